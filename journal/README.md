@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [inherited-tables](inherited-tables.md) | A node goes on serving the results of a worker that it killed to stop one task. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
 | [canonical-forms](canonical-forms.md) | Hash the graph of a pickle's objects, and hash arrays and tables without their layout. |
+| [unlike-processors](unlike-processors.md) | Rebuild a result on the kind of platform that made it. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
 | [verdicts](verdicts.md) | What a head needs before it declares a member dead, and what members do meanwhile. |
@@ -76,6 +77,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
-| [bugs](bugs) | One page for each reproduced bug: how it showed, its cause, its fix, its test, and what the fix cost. |
+| [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
+| [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. The title of an open one ends in "(open)". |
+| Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |
 | [review](review.md) | The code, read as by its next maintainer: the core, and then all round it. |
