@@ -188,5 +188,5 @@ suspect, and the backup was stopped as an overrun although no other attempt was 
 Seed 1913 is [H46](bugs/H46-slow-look-at-a-borrowed-input.md).
 
 In seed 1858 a task that does bring its node down fails with `NodeCrashedError`, and the oracle refuses that since the task had downed only one node. Random
-faults took the other three: 1 ms after it was sent, and 20 ms and 10 ms after it began. The owner cannot tell those from the task's own doing, as in
-[L8](bugs/L8-innocent-tasks.md). It is not fixed.
+faults took the other three: 1 ms after it was sent, and 20 ms and 10 ms after it began. Their timing does not tell those from the task's own doing, as in
+[L8](bugs/L8-innocent-tasks.md). The deaths were of two kinds, though, and on a task's only node that now counts in its favour.

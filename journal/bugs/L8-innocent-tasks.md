@@ -24,6 +24,9 @@ verdict was a strike, whatever had led to it.
   failed one in the check's `singles`.
 - With other outages about, the chance at which a task fails is divided by their fourth power, and not their cube. A later outage of an ancestor's node is one of those.
   With a fault every 4 s on four nodes, 2 seeds in 1,500 had blamed an innocent child, one for each of those two reasons. Counting the outages under other isolated attempts was tried, and changed nothing.
+- If only one node fits the task, four sudden strikes are decisive only if the node died in the same way each time. In seed 1858 it lost power twice and its
+  process was killed twice, and only one of those was the task's doing. `…its_only_node_that_are_not_alike` pins that. A poison task that harms its only node in
+  different ways now costs it twelve restarts.
 
 **What is left cannot be fixed.** The owner sees only that nodes die under the task, and the contract says that a task which does that to node after node fails. So
 for any limit, an innocent task that is killed that often at the same moments looks the same. The limit is four if each node dies within a second of the task's start, or

@@ -114,7 +114,9 @@ impl Node {
             return;
         }
         let outage = record(&mut placement.outages, node, cx.now);
-        placement.outages.describe(outage, cx.roster.get(node).and_then(|member| member.profile.clone()));
+        if let Some(line) = cx.roster.get(node) {
+            placement.outages.describe(outage, line);
+        }
         for (task, strike) in placement.strikes(node, outage, cx) {
             if let Some(owner) = self.owners.get_mut(task.owner) {
                 owner.on_strike(task.seq, strike);
@@ -129,7 +131,7 @@ impl Node {
         let was_runner = dead.profile.as_ref().is_some_and(|it| it.resources.runs_tasks() && !it.has_driver);
         if was_runner && processes.get(ProcessId::DRIVER).is_none() {
             let outage = placement.outages.on_verdict(dead.peer.incarnation.node, cx.now);
-            placement.outages.describe(outage, dead.profile.clone());
+            placement.outages.describe(outage, dead);
         }
     }
 

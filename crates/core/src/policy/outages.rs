@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::cluster::Suspicion;
 use crate::timing::PRESUME_LOST_AFTER;
-use crate::{NodeId, Profile, Time};
+use crate::{Member, NodeId, Profile, Time, Verdict};
 
 const MOST_REMEMBERED: usize = 1024;
 
@@ -44,6 +44,7 @@ pub(super) struct Outage {
     /// The node has come back, and says that it was only cut off.
     pub is_excused: bool,
     pub profile: Option<Arc<Profile>>,
+    pub verdict: Option<Verdict>,
 }
 
 impl Outages {
@@ -80,6 +81,7 @@ impl Outages {
             has_other_cause,
             is_excused,
             profile,
+            verdict: None,
         };
         self.log.insert(self.last_id, outage);
         if self.log.len() > MOST_REMEMBERED {
@@ -108,8 +110,8 @@ impl Outages {
         }
     }
 
-    pub fn describe(&mut self, id: OutageId, profile: Option<Arc<Profile>>) {
-        self.log.entry(id).and_modify(|outage| outage.profile = profile);
+    pub fn describe(&mut self, id: OutageId, line: &Member) {
+        self.log.entry(id).and_modify(|it| (it.profile, it.verdict) = (line.profile.clone(), line.verdict));
     }
 
     /// The node's latest verdict was for a cut.

@@ -202,8 +202,10 @@ impl Strikes {
             let are_confirmed = self.all.iter().all(|strike| strike.is_confirmed(outages));
             let limit = (FAIL_AT / (1.0 + other_outages).powi(FEWEST as i32)).max(ALWAYS_FAIL_AT);
             let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
-            // If one node alone fits the task, its outages may as well be that machine's own fault.
-            let may_be_the_machine = self.fit.most_nodes <= 1 && !is_sudden && other_outages == 0.0;
+            // If one node alone fits the task, its outages may as well be that machine's own fault. A task
+            // that is to blame for them all would bring it down at once, and in the same way each time.
+            let has_pattern = is_sudden && self.are_alike(outages);
+            let may_be_the_machine = self.fit.most_nodes <= 1 && !has_pattern && other_outages == 0.0;
             let can_spare_more = self.all.len() < FEWEST_IF_SLOW.min(self.fit.answering)
                 && self.all[1..].iter().all(|strike| strike.length() >= SUDDEN);
             let is_decisive =
@@ -238,6 +240,12 @@ impl Strikes {
             Some(longest) if is_suspicious => Supervision::isolated(longest),
             _ => Supervision::Confirmed,
         }))
+    }
+
+    /// False if one of the nodes fell silent, and another's process was plainly gone.
+    fn are_alike(&self, outages: &Outages) -> bool {
+        let mut verdicts = self.all.iter().filter_map(|strike| outage_of(strike, outages).verdict);
+        verdicts.next().is_none_or(|first| verdicts.all(|it| it == first))
     }
 
     fn drop_excused(&mut self, outages: &Outages) {
