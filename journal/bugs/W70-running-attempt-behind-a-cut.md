@@ -1,4 +1,4 @@
-# W70: an attempt that was running when its node was cut off may leave its file short
+# W70: an attempt that was running when its node was cut off may leave its file short (open)
 
 **Open.** It is what remains of [W9](W9-repeat-cut-short.md) after K5.
 
