@@ -134,6 +134,39 @@ MODULES = {
             time.sleep(0.1)  # Its thread becomes idle.
             return is_right
     """,
+    "a choice between sentinels travels": """
+        SLOW = MODE = object()
+        FAST = object()
+        def change():
+            global MODE
+            MODE = FAST
+        def check(): return MODE is FAST
+    """,
+    "an object with slots is changed in place": """
+        import dataclasses
+        @dataclasses.dataclass(slots=True)
+        class Settings: rate: int = 0
+        SETTINGS = Settings()
+        def change(): SETTINGS.rate = 5
+        def check(settings=SETTINGS): return settings.rate == 5
+    """,
+    "a switch that a task could also turn on travels": """
+        IS_ANTITHETIC = False
+        def turn_on():
+            global IS_ANTITHETIC
+            IS_ANTITHETIC = True
+        change = turn_on
+        def check(is_forced=False): return is_forced and turn_on() or IS_ANTITHETIC
+    """,
+    "a copy does not clean up the driver's file": """
+        import os
+        class Scratch:
+            uses = 0
+            def __del__(self): os.environ["ENDED"] = "1"
+        SCRATCH = Scratch()
+        def change(): SCRATCH.uses = 1
+        def check(): return SCRATCH.uses == 1 and "ENDED" not in os.environ
+    """,
     "a sentinel in a changed value is itself": """
         class Currency: pass
         UNSET, USD = object(), Currency()
@@ -198,7 +231,7 @@ def test_a_thread_does_not_send_old_values_while_another_works_out_the_new(site)
         class Slow:
             def __reduce__(self): return PICKLING.set() or time.sleep(0.2) or int, (1,)
         RATE = 0
-        def rate(): return RATE
+        def rate(): return Slow and RATE
         """
     program = """
         import config, threading

@@ -25,3 +25,8 @@ whether the file is a placeholder.
 ## Cost
 
 The audit hook, as for [W20](W20-data-outside-packages.md).
+
+## Review
+
+An independent review found that writing such a file failed: see [W84](W84-writes-to-ignored-files.md). It also checked the
+changed test, which is as strict as before: a placeholder has no content, and a file that was sent is no link.

@@ -40,3 +40,11 @@ With all of scikit-learn as the job's own code, 1,400 were in reach: a call took
 By reasoning, that first call also reads up to 64 MiB of each large variable in reach, and every function carries the changed
 values. A handle among them stays held for as long as the group's workers live, so a registry of handles that the tasks'
 code also fills is not sent. What the driver drops from a changed variable is let go up to 5 s later.
+
+## Review
+
+An independent review broke it in ordinary programs. [W80](W80-stale-changes-in-a-thread.md),
+[W81](W81-state-of-one-process.md), [W82](W82-imports-after-a-change.md), [W83](W83-objects-that-were-passed-over.md) and
+[W88](W88-a-worker-for-each-call.md) mend that, and replace what is said above of temporary paths and logs.
+[W86](W86-effects-that-ran-once.md) and [W87](W87-changes-read-through-another-module.md) are open. Rebuilds after a node was
+killed gave equal values.

@@ -27,3 +27,8 @@ whether one file exists is not covered: see [W40](W40-files-that-seem-absent.md)
 
 In such a worker each audit event takes about 0.13 µs more, and `id()` is one. Each such listing takes a round trip to the
 driver. A task that lists its own output under a relative path now raises if the driver has other files there.
+
+## Review
+
+In an independent review, listings of `/tmp`, of temporary folders and of new relative folders worked. Listing the folder in
+which the node started raises, also by its absolute path.

@@ -24,3 +24,8 @@ follows the script" in `tests/test_one_process.py`.
 This is a changed default. A call of a function with no variables took 1.8 µs of the caller's CPU, with one number 2.1 µs, with a
 dict of 50 entries 5 µs, and with a small frame 30 µs. A loop that changes a variable pickles the function, with all its data, for
 each call. The values that it was pickled with are kept until its next call.
+
+## Review
+
+It held in an independent review, with eight submitting threads, in IPython and under pytest, except that it kept views alive
+([W85](W85-dropped-views.md)).

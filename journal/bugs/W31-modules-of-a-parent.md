@@ -22,3 +22,8 @@ leaves is in [W42](W42-left-to-the-worker.md).
 
 Workers now watch the imports of the job's modules too. A parent explores what its children can reach, which took about 1.5 ms on a busy machine for 100
 variables. A parent that has changed one needs new workers for its children.
+
+## Review
+
+It held in an independent review, also with a node killed and with 60 groups of workers. A parent's setting no longer stays
+behind beside a loader ([W81](W81-state-of-one-process.md)).

@@ -25,7 +25,7 @@ from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickli
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
 from tenure._summaries import is_data_of, registry_of, summary_of
-from tenure._watch import Watch
+from tenure._watch import Watch, slots_of
 
 _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker, if the task's own code would load it."""
@@ -149,7 +149,7 @@ class Caller:
         ]
         before = inherited or Changes(0, ())
         group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
-        layers = *before.layers, _pickling.freeze((imports, steps))
+        layers = *before.layers, _pickling.freeze((imports, steps), _is_original)
         self.changes = Changes(group, layers) if steps else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
         self._checksums, self._last_imports = checksums, imports
@@ -267,7 +267,8 @@ def _is_changed(variable: Variable, is_thorough: bool) -> bool:
 
 def _is_original(variable: Variable) -> bool:
     """Whether it is still the object that the import made."""
-    record = _modules.records[variable.module]
+    if (record := _modules.records.get(variable.module)) is None:
+        return False
     mark, change = (record.marks or {}).get(variable.path), record.changes.get(variable.path)
     return mark is not None and mark.id == id(variable.read()) and (change is None or change.is_in_place)
 
@@ -284,7 +285,7 @@ def _not_reproduced(sent: dict[Variable, _Packed]) -> set[str]:
     """
     records = _modules.records.copy()
     followers = {name for name, record in records.items() if record.follows_a_change}
-    pickled = _pickling.freeze(list(sent.values()))[0] if followers else b""
+    pickled = _pickling.freeze(list(sent.values()), _is_original)[0] if followers else b""
     # Merely loading the changes might import one.
     if any(bytes([len(name) % 256]) + name.encode() in pickled for name in followers):
         return followers
@@ -390,6 +391,7 @@ def enter_group(group: int, layers: Any) -> None:
     for data, handles in layers:
         loaded = set(sys.modules)
         imports, steps = unpickle(data, None, handles)
+        _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
         for name in loaded.intersection(imports.after):
             raise RuntimeError(
                 f"This node preloads {name}, which the caller imported after it had changed a module that "
@@ -446,10 +448,21 @@ def _assign(step: _Assignment) -> None:
     elif type(value) is _Entries:
         if (unusable := _assign_entries(own, value, ".".join([variable.module, *variable.path]))) is not None:
             setattr(variable.holder(), variable.path[-1], unusable)
+    elif (
+        _pickling.is_token(value) and not step.is_in_place
+    ):  # It may be another sentinel that looks the same.
+        setattr(variable.holder(), variable.path[-1], value)
     elif is_present and _globals.are_equal(value, own):
         return
-    elif not (step.is_in_place and _inheritance._refill(own, value)):
+    elif not (step.is_in_place and (_inheritance._refill(own, value) or _refill_slots(own, value))):
         setattr(variable.holder(), variable.path[-1], value)
+
+
+def _refill_slots(own: object, value: object) -> bool:
+    names = slots_of(value) if type(own) is type(value) and not hasattr(value, "__dict__") else []
+    for name in names:
+        object.__setattr__(own, name, getattr(value, name))
+    return bool(names)
 
 
 def _assign_entries(own: Any, sent: _Entries, name: str) -> object:

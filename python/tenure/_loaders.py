@@ -34,7 +34,7 @@ def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
             continue
         uses, calls = uses_in(function.__code__), _calls_of(function, by_name)
         of_classes = _attributes_written(function, changed)
-        assigned = _globals_of(function, uses.assigned).union(*map(_assigned_by_a_step, calls))
+        assigned = _globals_of(function, uses.assigned).union(*(_assigned_by(it, function) for it in calls))
         if changed.isdisjoint(of_classes | assigned & _globals_of(function, uses.read)):
             continue
         written = of_classes | assigned | _globals_of(function, uses.filled) | _filled_by(calls, changed)
@@ -66,7 +66,8 @@ def _attributes_written(function: FunctionType, changed: set[Variable]) -> set[V
         return set()
     module, path = function.__globals__["__name__"], code.co_qualname.split(".")[:-1]
     uses = uses_in(code)
-    written = changed & {Variable(module, (*path, name)) for name in uses.attributes}
+    named = changed & {Variable(module, (*path, name)) for name in uses.attributes}
+    written = {it for it in named if _may_have_set(function, it)}
     return written if any(it.path[-1] in uses.attributes_read for it in written) else set()
 
 
@@ -78,13 +79,22 @@ def _calls_of(function: FunctionType, by_name: dict[str, list[FunctionType]]) ->
     return found
 
 
-def _assigned_by_a_step(function: FunctionType) -> set[Variable]:
-    """For `if not IS_READY: set_up()`. It takes no arguments, and sets a flag to the value that it has."""
-    if function.__code__.co_argcount > len(function.__defaults__ or ()):
+def _assigned_by(step: FunctionType, caller: FunctionType) -> set[Variable]:
+    """For `if not IS_READY: set_up()`: the caller reads the variable first, and gives no arguments."""
+    names = caller.__code__.co_names
+    if step.__name__ not in names or step.__code__.co_argcount > len(step.__defaults__ or ()):
         return set()
-    flags = [it for it in function.__code__.co_consts if type(it) is bool]
-    assigned = _globals_of(function, uses_in(function.__code__).assigned)
-    return {it for it in assigned if type(it.read()) is not bool or it.read() in flags}
+    assigned = uses_in(step.__code__).assigned
+    if assigned.isdisjoint(names[: names.index(step.__name__)]):
+        return set()
+    return {it for it in _globals_of(step, assigned) if _may_have_set(step, it)}
+
+
+def _may_have_set(function: FunctionType, variable: Variable) -> bool:
+    """A flag must have the value that is written in its code."""
+    return type(value := variable.read()) is not bool or any(
+        it is value for it in function.__code__.co_consts
+    )
 
 
 def _filled_by(functions: list[FunctionType], changed: set[Variable]) -> set[Variable]:

@@ -138,9 +138,12 @@ def measure(value: object, with_generators: bool) -> tuple[int, object]:
 class _PicklerOfChanges(FunctionPickler):
     """A module's sentinel is compared by identity, so the reader takes its own, if that is equal."""
 
+    is_original: Callable[[Variable], bool]
+
     def reducer_override(self, obj: object) -> Any:
-        if _is_token(obj) and (variables := self._homes.get(id(obj))) and (twin := copy.copy(obj)) is not obj:
-            return _globals.unite, (twin, variables[0])
+        homes = filter(self.is_original, self._homes.get(id(obj), ())) if is_token(obj) else iter(())
+        if (home := next(homes, None)) is not None and (twin := copy.copy(obj)) is not obj:
+            return _globals.unite, (twin, home)
         return super().reducer_override(obj)
 
     @functools.cached_property
@@ -149,11 +152,12 @@ class _PicklerOfChanges(FunctionPickler):
         return _globals.objects_of_modules({id(it) for each in modules for it in vars(each).copy().values()})
 
 
-def _is_token(value: object) -> bool:
+def is_token(value: object) -> bool:
     """An object that equals only itself, and has no parts but numbers and strings."""
     if type(value) is object:
         return True
     is_jobs = _classes.is_of_the_job(str(type(value).__module__)) and not isinstance(value, type)
+    is_jobs = is_jobs and not hasattr(type(value), "__del__")  # The end of a copy would run that.
     if not is_jobs or type(value).__eq__ is not vars(object)["__eq__"] or hasattr(type(value), "__slots__"):
         return False
     return all(
@@ -161,9 +165,10 @@ def _is_token(value: object) -> bool:
     )
 
 
-def freeze(value: object) -> tuple[bytes, list[ObjectRef[Any]]]:
-    file = io.BytesIO()
-    handles = dump(_PicklerOfChanges(file, protocol=5), value)
+def freeze(value: object, is_original: Callable[[Variable], bool]) -> tuple[bytes, list[ObjectRef[Any]]]:
+    pickler = _PicklerOfChanges(file := io.BytesIO(), protocol=5)
+    pickler.is_original = is_original
+    handles = dump(pickler, value)
     return file.getvalue(), handles
 
 

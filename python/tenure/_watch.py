@@ -121,7 +121,7 @@ class Watch:
     def _add_parts(self, value: object) -> list[object]:
         if _cells_in(value) is not None:
             self._tables.append(value)
-        slots, views = _slots_of(value), _views_of(value)
+        slots, views = slots_of(value), _views_of(value)
         self._objects += [value] * len(slots)
         self._attributes += slots
         self._views += [view for view in views if type(view) is not tuple]
@@ -164,7 +164,7 @@ def _look(is_in_use: Callable[[], bool]) -> None:
 def _size_of(value: object) -> int:
     if (cells := _cells_in(value)) is not None:
         return 1 + cells // _CELLS_PER_PART
-    return len(_slots_of(value)) + sum(map(len, _views_of(value)))
+    return len(slots_of(value)) + sum(map(len, _views_of(value)))
 
 
 def _cells_in(value: Any) -> int | None:
@@ -185,7 +185,7 @@ def _is_plain(kind: type) -> bool:
     return not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module))
 
 
-def _slots_of(value: object) -> list[str]:
+def slots_of(value: object) -> list[str]:
     """Those that are set, since reading another may call `__getattr__`."""
     found = []
     for cls in type(value).__mro__ if _is_plain(type(value)) else ():

@@ -1,0 +1,24 @@
+# W82: a module that was imported after a change was sent whole
+
+## How it showed
+
+After `config.ENV = "prod"; import model`, every function carried `model`'s table of 240 MB, and all workers had the driver's
+`PID`. A plugin that was imported so registered twice. The fix of [W17](W17-changes-to-modules.md) caused these.
+
+## Cause
+
+Every variable of such a module counted as changed, and a registry was assigned before its plugin was imported.
+
+## Fix
+
+An import records the changes that it found. If a worker will have made just those, its own import stands. Otherwise the
+variables travel as before. Registries are assigned after those imports.
+
+## Tests
+
+`test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process` and
+`test_a_plugin_that_is_imported_after_a_change_registers_once`.
+
+## Cost
+
+A task raises if its node preloads such a module, since that import came before the change.

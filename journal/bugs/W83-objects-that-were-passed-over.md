@@ -1,0 +1,22 @@
+# W83: a task passed over objects that the driver had added to a module
+
+## How it showed
+
+The driver added trades that have a lock or a generator to a module's list or dict, and a task summed none.
+
+## Cause
+
+What cannot be sent is left to the worker, whose list was empty.
+
+## Fix
+
+If they are of the job's own classes, and the task's code does not fill that container itself, using it raises. Entries under
+keys other than strings and integers are still passed over.
+
+## Tests
+
+`test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent`.
+
+## Cost
+
+A task that goes through a module's list of listeners raises if the driver has added one with a lock that is not callable.

@@ -1,0 +1,26 @@
+# W88: a log that the driver and its tasks add to took a worker for each call
+
+## How it showed
+
+40 calls started 40 workers, if the loop and the task both appended to a module's list of timings. At d808c23 they used 2.
+
+## Cause
+
+Each new value of a variable needs new workers ([W17](W17-changes-to-modules.md)).
+
+## Fix
+
+A global that the tasks' code only appends or adds to does not travel, since no result can depend on it.
+
+A cache that both fill, and a counter inside an object that the loop advances, still cost a worker for each call. Leaving
+them behind would give wrong answers to programs that look the same, such as one that numbers names as it meets them. The
+driver warns at the 100th value.
+
+## Tests
+
+`test_logs_that_the_driver_and_its_tasks_only_add_to_need_no_new_workers`.
+
+## Cost
+
+With such a cache in a module that imports SciPy, 40 calls take 11 s, and took 1.5 s at d808c23. And with 160 MB and a dict
+of 500,000 entries in reach, each new `remote(f)` takes about 70 ms to compare them, and took 6 ms in all.
