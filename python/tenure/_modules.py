@@ -66,13 +66,13 @@ class Record:
         self.marks: dict[Path, Mark] | None = None
         """As of the last look. `None` until its import has ended."""
         self.changes: dict[Path, Change] = {}
+        self.changes_found: dict[Variable, Mark | None] = {}
+        """The changed variables of the modules that it uses, as its import found them."""
         self.is_program = False
         """Whether its import used a pool, in which case no worker may repeat it."""
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
-        self.changes_found: dict[Variable, Mark | None] = {}
-        """The changed variables of the modules that it uses, as they were then."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:

@@ -53,12 +53,6 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
     return Summary(sink.checksum, sink.size + _BYTES_PER_VALUE, pickler.is_data)
 
 
-def is_data_of(module: str, users_modules: Container[str]) -> bool:
-    """Whether the objects of that module's classes are compared by their parts."""
-    is_plain = module in _WITH_PLAIN_ATTRIBUTES or module in users_modules
-    return is_plain or module.partition(".")[0] in _LIBRARIES_OF_DATA
-
-
 def registry_of(value: object) -> dict[type, object]:
     """That of a function under `singledispatch`. Anything else has none."""
     registry = vars(value).get("registry") if type(value) is FunctionType else None
@@ -155,6 +149,12 @@ def _contents_of(obj: Any) -> list[object]:
     if any(_attribute_of(base, "__dict__").get("__slots__") for base in _attribute_of(kind, "__mro__")):
         contents += gc.get_referents(obj)
     return contents
+
+
+def is_data_of(module: str, users_modules: Container[str]) -> bool:
+    """Whether the objects of that module's classes are compared by their parts."""
+    is_plain = module in _WITH_PLAIN_ATTRIBUTES or module in users_modules
+    return is_plain or module.partition(".")[0] in _LIBRARIES_OF_DATA
 
 
 def _attribute_of(kind: type, name: str) -> Any:
