@@ -328,3 +328,24 @@ def task_returns_handles_while_its_driver_is_muted():
 @pytest.mark.xfail(reason="K7", strict=False)
 def test_a_task_that_returns_handles_runs_once_though_its_driver_is_muted(sandboxed):
     sandboxed(task_returns_handles_while_its_driver_is_muted)
+
+
+@pytest.mark.xfail(reason="K10", strict=False)
+def test_a_worker_does_not_skip_a_set_up_that_only_its_driver_has_done(site):
+    """The module's set says what this process has done. Its effect, here on a thread, does not travel."""
+    source = """
+        import threading
+        started = set()
+        def start_once(name):
+            if name not in started:
+                started.add(name)
+                threading.Thread(target=threading.Event().wait, name=name, daemon=True).start()
+            return any(thread.name == name for thread in threading.enumerate())
+        """
+    site.write("home/job/feeds.py", source)
+    site.add_nodes()
+    driver = site.start("""
+        import feeds
+        report([feeds.start_once("rates"), run(feeds.start_once, "rates")])
+        """)
+    assert driver.read() == [True, True]
