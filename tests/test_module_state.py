@@ -167,6 +167,12 @@ MODULES = {
         def change(): SCRATCH.uses = 1
         def check(): return SCRATCH.uses == 1 and "ENDED" not in os.environ
     """,
+    "a set of what is loaded travels with its table": """
+        LOADED, ROWS = set(), []
+        def check():
+            if "swaps" not in LOADED: LOADED.add("swaps"), ROWS.append(7)
+            return ROWS == [7]
+    """,
     "a sentinel in a changed value is itself": """
         class Currency: pass
         UNSET, USD = object(), Currency()
@@ -303,10 +309,13 @@ STILL_DIFFERENT = {
     "W86": (
         """
         import effect
-        DONE = set()
-        def check():
-            if "curve" not in DONE: effect.register(), DONE.add("curve")
-            return effect.is_registered()
+        class Formats:
+            def __init__(self): self.is_ready = False
+            def check(self):
+                if not self.is_ready: self.is_ready = not effect.register()
+                return effect.is_registered()
+        FORMATS = Formats()
+        def check(): return FORMATS.check()
         """,
         "import case; case.check()",
     ),

@@ -1,6 +1,6 @@
-# K10: a worker skips a set-up that only its driver has done (open)
+# K10: a worker skips a set-up that only its driver has done
 
-**Open.** The fix for [W17](W17-changes-to-modules.md) caused it. The same program was right at d808c23.
+The fix for [W17](W17-changes-to-modules.md) caused it. The same program was right at d808c23.
 
 ## How it showed
 
@@ -12,11 +12,15 @@
 A module's variable that the driver has changed travels with its functions. Flags and counters are [left to the worker](W42-left-to-the-worker.md), but
 a set of what has been done is not. It arrives without the effects that it stands for.
 
-## What a user sees, and how to avoid it
+## Fix
 
-With `if name not in done: done.add(name); set_up(name)` in a module, a task skips the set-up if the driver has done it. There is no error.
-Put `os.getpid()` in the entry.
+A module's set that one function both searches with `in` and adds to counts as a flag (`_loaders.py`). It is left to the worker, unless that
+function has also filled a table, in which case both travel. A set inside an object is [W86](W86-effects-that-ran-once.md).
 
 ## Tests
 
 `skip_a_set_up` in `tests/bugs/test_checked.py`.
+
+## Cost
+
+What the driver has put into such a set on purpose does not reach its tasks, as at d808c23 ([W42](W42-left-to-the-worker.md)).

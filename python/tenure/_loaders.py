@@ -35,18 +35,20 @@ def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
         uses, calls = uses_in(function.__code__), _calls_of(function, by_name)
         of_classes = _attributes_written(function, changed)
         assigned = _globals_of(function, uses.assigned).union(*(_assigned_by(it, function) for it in calls))
-        if changed.isdisjoint(of_classes | assigned & _globals_of(function, uses.read)):
+        marks = {it for it in _globals_of(function, uses.searched & uses.filled) if type(it.read()) is set}
+        if changed.isdisjoint(marks | of_classes | assigned & _globals_of(function, uses.read)):
             continue
         written = of_classes | assigned | _globals_of(function, uses.filled) | _filled_by(calls, changed)
         given = {it for it in _globals_of(function, uses.read) - written if _may_be_filled(it.read())}
         counters = _globals_of(function, uses.counted)
-        values = [it.read() for it in (written | given) & changed - counters]
+        values = [it.read() for it in (written | given) & changed - counters - marks]
         yield Loader(written, given, _is_for_one_process(function, values))
 
 
 def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
     """A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
 
+    The same goes for the set in `if name not in DONE: DONE.add(name)`.
     A counter is each process's own too, or every call would need a new worker. So is a temporary path.
     """
     if _OF_THE_PROCESS.isdisjoint(function.__code__.co_names):

@@ -231,6 +231,8 @@ class Uses(NamedTuple):
     attributes_read: set[str]
     counted: set[str]
     """The globals that it counts in with `+= 1`."""
+    searched: set[str]
+    """The globals that it looks into with `in`."""
 
 
 @functools.lru_cache(maxsize=4096)
@@ -251,6 +253,11 @@ def uses_in(code: CodeType) -> Uses:
             step.argval
             for amount, sign, step in zip(steps, steps[1:], steps[2:], strict=False)
             if (amount.argrepr, sign.argrepr, step.opname) == ("1", "+=", "STORE_GLOBAL")
+        },
+        {
+            it.argval
+            for it, test in pairwise(steps)
+            if (it.opname, test.opname) == ("LOAD_GLOBAL", "CONTAINS_OP")
         },
     )
 

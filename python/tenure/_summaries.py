@@ -59,6 +59,12 @@ def registry_of(value: object) -> dict[type, object]:
     return dict(registry) if type(registry) is MappingProxyType else {}
 
 
+def is_data_of(module: str, users_modules: Container[str]) -> bool:
+    """Whether the objects of that module's classes are compared by their parts."""
+    is_plain = module in _WITH_PLAIN_ATTRIBUTES or module in users_modules
+    return is_plain or module.partition(".")[0] in _LIBRARIES_OF_DATA
+
+
 class _Sink:
     checksum = size = 0
 
@@ -149,12 +155,6 @@ def _contents_of(obj: Any) -> list[object]:
     if any(_attribute_of(base, "__dict__").get("__slots__") for base in _attribute_of(kind, "__mro__")):
         contents += gc.get_referents(obj)
     return contents
-
-
-def is_data_of(module: str, users_modules: Container[str]) -> bool:
-    """Whether the objects of that module's classes are compared by their parts."""
-    is_plain = module in _WITH_PLAIN_ATTRIBUTES or module in users_modules
-    return is_plain or module.partition(".")[0] in _LIBRARIES_OF_DATA
 
 
 def _attribute_of(kind: type, name: str) -> Any:

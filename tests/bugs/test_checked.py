@@ -330,7 +330,6 @@ def test_a_task_that_returns_handles_runs_once_though_its_driver_is_muted(sandbo
     sandboxed(task_returns_handles_while_its_driver_is_muted)
 
 
-@pytest.mark.xfail(reason="K10", strict=False)
 def test_a_worker_does_not_skip_a_set_up_that_only_its_driver_has_done(site):
     """The module's set says what this process has done. Its effect, here on a thread, does not travel."""
     source = """
