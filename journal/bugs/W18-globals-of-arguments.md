@@ -24,3 +24,7 @@ in `tests/test_one_process.py`.
 ## Cost
 
 By reasoning: each such task takes the digest of each object that both pickles have among their globals.
+
+## Review
+
+It held against new programs in an independent review.

@@ -31,3 +31,5 @@ stays a copy.
 
 The first fix counted references, and an independent review got the old value through a default argument, a second global and
 an import in the task's body. That rule is deleted. The test is "a module's object is shared by any route".
+
+It held against new programs in an independent review.

@@ -20,3 +20,7 @@ It is made from all names, and from each member's own number or string (`_classe
 ## Cost
 
 An enum of the script's in which two distinct members are equal numbers or strings is refused with a `TypeError`.
+
+## Review
+
+It held against new programs in an independent review.

@@ -21,3 +21,7 @@ It is pickled by name. Tasks also take the script's `lru_cache`, `singledispatch
 ## Cost
 
 None.
+
+## Review
+
+It held against new programs in an independent review.

@@ -20,3 +20,7 @@ it can reach. One that is defined after a function was last pickled is not among
 ## Cost
 
 By reasoning: such a job's functions are larger, and fail if a subclass cannot be pickled.
+
+## Review
+
+It held against new programs in an independent review.

@@ -19,3 +19,7 @@ The column is renamed before it is hashed.
 ## Cost
 
 None.
+
+## Review
+
+It held against new programs in an independent review.

@@ -23,3 +23,9 @@ workers for every parent. Pass such a value as an argument.
 ## Cost
 
 None.
+
+## Review
+
+An independent review mended a flag beside a counter, and `+=` of anything but 1 ([W81](W81-state-of-one-process.md)). It found two more
+ways, both as at d808c23: the driver changes an object that `functools.lru_cache` has returned, or a task asks with `is` whether a changed
+variable is one of the module's objects that has parts of its own, such as an exception.
