@@ -20,7 +20,7 @@ from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 from weakref import WeakSet
 
-from tenure import _checkpoints, _futures, _pool, _session, _task_errors
+from tenure import _checkpoints, _futures, _pool, _session, _task_errors, _waiting
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
@@ -153,10 +153,13 @@ class Executor(concurrent.futures.Executor):
         self._checkpoint = None
 
     def _wait_for_workers(self) -> None:
-        for node in list(self._unfinished_on):
-            assert self._pool.group is not None
-            self._client.await_group(self._pool.group[0], node)
-            self._unfinished_on.discard(node)
+        nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
+        # A task lends out its CPU meanwhile, since those threads may wait for tasks.
+        with _waiting.blocked(self._client, lambda: not nodes):
+            for node in list(nodes):
+                assert self._pool.group is not None
+                self._client.await_group(self._pool.group[0], node)
+                nodes.discard(node)
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)

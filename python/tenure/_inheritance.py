@@ -1,19 +1,21 @@
 """A new worker repeats what the program has done to its modules, which `_modules` has recorded.
 
-It imports the changed modules and those that use them, and makes the changes, in the program's order. Only
+It makes each change as it imports the module (`_replay`), and imports at once only what it must. Only
 changes are sent, so what a module works out from its own machine, such as a path, stays right.
 """
 
+import copy
 import enum
 import functools
 import importlib
+import re
 import sys
 from collections import deque
 from collections.abc import Callable
-from types import MethodType
+from types import MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _modules
+from tenure import _modules, _replay, _settings
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
 from tenure._writable import Reducer
@@ -52,8 +54,13 @@ class _Subclasses(NamedTuple):
     packed: list[Any]
 
 
-Step = str | _Assignment | _Subclasses
-"""A string is a module to import."""
+class _Beginning(NamedTuple):
+    numerics: _settings.Numerics
+    modules: list[str]
+    """To import at once."""
+
+
+Step = _Beginning | _replay.Import | _Assignment | _Subclasses
 
 
 # The caller's side
@@ -68,11 +75,14 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
             _modules.compare_with_source(name)
     changed = {name for name, record in records.items() if record.changes}
     subclasses = _subclasses(records)
-    changed |= {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
-    if not changed and not subclasses:
+    bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
+    numerics, changed = _settings.numerics(), changed | bases
+    if not changed and not subclasses and not any(numerics):
         return []
     repeated = _with_dependents(changed, records)
-    packer, steps, made = _Packer(records, repeated, pack), list[Step](), {}
+    at_once = _with_dependents(bases, records) | (repeated & _needed_at_once(records))
+    first = [name for name, record in records.items() if name in at_once and not record.is_program]
+    packer, steps, made = _Packer(records, repeated, pack), list[Step]([_Beginning(numerics, first)]), {}
     for name, record in records.items():
         for (module, path), version in record.earlier.copy().items():
             if module in changed:
@@ -80,8 +90,8 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
                 value = packer.pack((module, path), *[] if version.mark == now else version.copies)
                 steps.append(_Assignment((module, path), value, version.is_in_place))
                 made[module, path] = bool(now and version.mark and now.id == version.mark.id)
-        if name in repeated and not record.is_program:
-            steps.append(name)
+        if (name in repeated or any(numerics)) and not record.is_program:
+            steps.append(_replay.Import(name, record.numerics, name in repeated))
     # Those above are made again, since an import may have added to them what they had already.
     packer.packed.clear()
     is_whole = not any(records[name].is_program and records[name].marks is not None for name in repeated)
@@ -99,10 +109,24 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
     return steps + sorted(last, key=lambda step: not step.is_in_place)
 
 
+def _needed_at_once(records: dict[str, Record]) -> set[str]:
+    """Plugins, which no call names. And what a thread may import, as the others must not see earlier values."""
+    found = {name for name, record in records.items() if record.is_plugin}
+    for record in (_record_of_main(), *records.values()):
+        if b"Thread" in (source := record.source()):
+            lines = b" ".join(re.findall(rb"(?m)^[ \t].*\bimport.*", source)).decode(errors="replace")
+            words = set(re.findall(r"\w+", lines))
+            found |= {name for name in records if name.rpartition(".")[2] in words}
+    return found
+
+
+def _record_of_main() -> Record:
+    return Record(getattr(sys.modules.get("__main__"), "__file__", None) or "")
+
+
 def _subclasses(records: dict[str, Record]) -> list[type]:
     """If the program uses `__subclasses__`, then to define one changes the module of its base."""
-    main = Record(getattr(sys.modules.get("__main__"), "__file__", None) or "")
-    if not any(b"__subclasses__" in record.source() for record in (main, *records.values())):
+    if not any(b"__subclasses__" in record.source() for record in (_record_of_main(), *records.values())):
         return []
     owners = ["__main__", *records]
     values: list[Any] = [it for name in owners for _, it in _modules.variables_of(name)]
@@ -189,26 +213,77 @@ def _entries_of(value: object) -> dict[Any, Any] | None:
 # The worker's side
 
 _kept: list[object] = []
-"""A base refers to its subclasses only weakly."""
+"""A base refers to its subclasses only weakly. And a copy's `__del__` would clean up what the caller still uses."""
 
 
 def repeat(steps: list[Step]) -> None:
     _modules.watch()
-    has_an_import_failed = False
-    loaded: dict[int, object] = {}
+    if not steps:
+        return
+    beginning, loaded = steps[0], dict[int, object]()
+    assert isinstance(beginning, _Beginning)
+    in_place = {id(it.value): it for it in reversed(steps) if isinstance(it, _Assignment) and it.is_in_place}
+
+    def make(step: _Assignment) -> None:
+        if not step.is_in_place and (home := in_place.get(id(step.value))):  # They are to be one object.
+            if _replay.can_import(home.variable[0]) and id(step.value) not in loaded:
+                _assign(home, loaded)
+        _assign(step, loaded)
+
+    timeline = [
+        _replay.Change(it.variable[0], functools.partial(make, it), functools.partial(_save, it))
+        if isinstance(it, _Assignment)
+        else it
+        for it in steps
+        if isinstance(it, _replay.Import) or (isinstance(it, _Assignment) and not it.is_by_imports)
+    ]
+    failed = _replay.Replay(timeline, beginning.numerics).start(beginning.modules)
     for step in steps:
         if isinstance(step, _Subclasses):
             _kept.extend(packed() for packed in step.packed)
-            continue
-        if not isinstance(step, str) and step.is_by_imports and not has_an_import_failed:
-            continue
-        try:
-            importlib.import_module(step if isinstance(step, str) else step.variable[0])
-        except (Exception, SystemExit):  # Then no call can use it either.
-            has_an_import_failed = True
-            continue
-        if not isinstance(step, str):
+        elif (
+            failed
+            and isinstance(step, _Assignment)
+            and step.is_by_imports
+            and _replay.can_import(step.variable[0])
+        ):
             _assign(step, loaded)
+
+
+def _save(step: _Assignment) -> Callable[[], None]:
+    module, path = step.variable
+    try:
+        holder = _read(module, path[:-1])
+    except AttributeError:
+        return lambda: None
+    own = vars(holder).get(path[-1], _MISSING)
+    put_back = _save_contents(own) if step.is_in_place else None
+
+    def restore() -> None:
+        if put_back is not None:
+            put_back()
+        if vars(holder).get(path[-1], _MISSING) is not own:
+            delattr(holder, path[-1]) if own is _MISSING else setattr(holder, path[-1], own)
+
+    return restore
+
+
+def _save_contents(own: Any) -> Callable[[], object] | None:
+    """One level is enough, since `_refill` puts new objects in and leaves the old ones as they are."""
+    if type(own) is MethodType:
+        return _save_contents(own.__self__)
+    if type(own).__name__ in ("ndarray", "Generator", "Random", "RandomState"):
+        return functools.partial(_refill, own, own.copy() if hasattr(own, "copy") else copy.deepcopy(own))
+    if isinstance(own, dict):
+        items = list(own.items())
+        return lambda: (own.clear(), own.update(dict(items)))
+    if isinstance(own, set | list | deque):
+        parts = list(own)
+        return lambda: (own.clear(), own.update(parts) if isinstance(own, set) else own.extend(parts))
+    is_object = (
+        not isinstance(own, type | ModuleType | _Unusable) and (entries := _entries_of(own)) is not None
+    )
+    return _save_contents(entries) if is_object else None
 
 
 def _read(module: str, path: _modules.Path) -> Any:
@@ -234,6 +309,7 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
             own.register(kind, implementation)
         return
     elif step.is_in_place and _refill(own, value):
+        _kept.extend([value] if hasattr(type(value), "__del__") else [])
         value = loaded[id(packed)] = own
     if value is not own:
         setattr(holder, path[-1], value)

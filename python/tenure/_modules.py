@@ -20,8 +20,9 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from tenure import _settings
 from tenure._code import local
-from tenure._summaries import Summary, summary_of
+from tenure._summaries import Summary, cut_short, summary_of
 
 Path = tuple[str, ...]
 """A global, or a class or a function and its attribute."""
@@ -31,6 +32,9 @@ Variable = tuple[str, Path]
 _IMPORT = r"(?:from\s+([\w.]+)\s+)?\bimport(?:_module|__)?\b\s*(\([^)]*\)|(?:\\\n|[^\n;#])*)"
 _INDIRECT_BYTES = 256 << 10
 """How much an import compares of the modules that it uses only through others. The nearest come first."""
+_MODULE_BYTES = 384 << 20
+"""How much of a module is compared in full. Hundreds of its globals may lead to one large table."""
+HIDDEN_FILE = "<frozen importlib._bootstrap, for tenure>"
 
 
 class Mark(NamedTuple):
@@ -71,6 +75,10 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
+        self.is_plugin = False
+        """Whether its import, with those inside it, changed another module."""
+        self.numerics = _settings.Numerics()
+        """As its import began."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -106,8 +114,8 @@ _importing = threading.local()
 # Watching imports
 
 
-class _Watcher:
-    """A finder that leaves the finding to the others, and looks at the modules around each local import."""
+class Finder:
+    """It leaves the finding to the others, and adapts what they find."""
 
     _looking_for: str | None = None
 
@@ -119,14 +127,25 @@ class _Watcher:
             spec = self._ask_the_rest(name, path, target)
         finally:
             self._looking_for = outer
-        if spec is not None and isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
-            vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
+        if spec is not None:
+            self.adapt(spec)
         return spec
+
+    def adapt(self, spec: ModuleSpec) -> None:
+        raise NotImplementedError
 
     def _ask_the_rest(self, name: str, path: Any, target: Any) -> ModuleSpec | None:
         rest = sys.meta_path[sys.meta_path.index(self) + 1 :] if self in sys.meta_path else []
         finders = itertools.takewhile(lambda finder: hasattr(finder, "find_spec"), rest)
         return next(filter(None, (finder.find_spec(name, path, target) for finder in finders)), None)
+
+
+class _Watcher(Finder):
+    """Looks at the modules around each local import."""
+
+    def adapt(self, spec: ModuleSpec) -> None:
+        if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
+            vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
 
 
 _watcher = _Watcher()
@@ -158,7 +177,7 @@ class _UnfinishedSpec(ModuleSpec):
             with contextlib.suppress(Exception):
                 _note_end(self.name)
                 if not any(type(local.spec_of(each)) is _UnfinishedSpec for each in list(records)):
-                    look(list(records), is_by_imports=True, is_thorough=True)
+                    look(list(records), importer=self.name, is_thorough=True)
 
 
 def _is_users(spec: ModuleSpec) -> bool:
@@ -187,11 +206,11 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             with contextlib.suppress(Exception):
                 # Also inside the large values that it has made, such as a registry.
                 made = set(itertools.islice(_large.copy(), large_before, None))
-                look(used - {name}, is_by_imports=True, inside=made)
+                look(used - {name}, importer=name, inside=made)
 
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
-_execute.__code__ = _execute.__code__.replace(co_filename="<frozen importlib._bootstrap, for tenure>")
+_execute.__code__ = _execute.__code__.replace(co_filename=HIDDEN_FILE)
 
 
 def _add_record(spec: ModuleSpec) -> Record:
@@ -207,7 +226,7 @@ def _note_start(name: str) -> None:
             for variable in [it for it in versions if it[0] == name]:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
-        _add_record(spec)
+        _add_record(spec).numerics = _settings.numerics()
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     used.add(name)
@@ -228,7 +247,13 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
     seen = {id(it): _large[id(it)] for it in values.values() if id(it) in _large}
     alive = {id(it) for home in {home for home, _ in seen.values()} - {name} for _, it in variables_of(home)}
     known = {key: summary for key, (_, summary) in seen.items() if key in alive}
-    record.marks = marks = {path: _mark(name, value, known) for path, value in values.items()}
+    marks, spent_bytes = {}, 0
+    for path, value in values.items():
+        if is_new := id(value) not in known:
+            (cut_short.add if spent_bytes > _MODULE_BYTES else cut_short.discard)(id(value))
+        marks[path] = _mark(name, value, known)
+        spent_bytes += marks[path].summary.size if is_new else 0
+    record.marks = marks
     record.follows_a_change = any(
         it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))
@@ -251,13 +276,17 @@ def uses_of(name: str) -> list[str]:
 def look(
     names: Iterable[str],
     *,
-    is_by_imports: bool = False,
+    importer: str | None = None,
     is_thorough: bool = False,
     inside: Container[int] = (),
 ) -> int:
-    """Only a thorough look sees inside all large values. Returns the size of the small ones."""
+    """Only a thorough look sees inside all large values. Returns the size of the small ones.
+
+    Args:
+        importer: The module whose import has made the changes, unless the program has.
+    """
     known: dict[int, Summary] = {}
-    size = 0
+    size, is_by_imports = 0, importer is not None
     for name in names:
         record = records.get(name)
         if record is None or (before := record.marks) is None or not is_loaded(name):
@@ -274,6 +303,8 @@ def look(
             if (old := before.get(path)) != (new := marks.get(path)):
                 change = Change(old is not None and new is not None and old.id == new.id, is_by_imports)
                 _note_change((name, path), change, new, values.get(path))
+                if importer in records:
+                    records[importer].is_plugin = True
     return size
 
 

@@ -33,6 +33,11 @@ from tenure.exceptions import ClusterConnectionError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
+_PROCESS_POOLS = (
+    "concurrent.futures.process",
+    "joblib.externals.loky.process_executor",
+    "loky.process_executor",
+)
 
 
 class InitializerError(Exception):
@@ -208,7 +213,7 @@ def prepare(start: Start, state: State | None) -> None:
 
 
 def _load_after(state: State, load: Any) -> object:
-    _script_copy.current.update(state)
+    _script_copy.current.complete(state)
     return load()
 
 
@@ -248,6 +253,9 @@ def finish() -> None:
     """A pool's own worker ends as a process pool's does, after its finalizers and its threads."""
     if has_this_worker():
         if (util := sys.modules.get("multiprocessing.util")) is not None:
+            # The idle processes of a pool that a call has left open would be waited for next.
+            for module in filter(None, map(sys.modules.get, _PROCESS_POOLS)):
+                getattr(module, "_python_exit", int)()
             util._exit_function()
         threading._shutdown()  # type: ignore[attr-defined]
 

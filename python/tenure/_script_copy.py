@@ -2,7 +2,7 @@
 
 **A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
 the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, split one
-object in two, or keep some of the caller's changes to an object but not the rest, the call raises.
+object in two, or keep only some of the caller's changes to a part that the worker has left alone, the call raises.
 """
 
 import builtins
@@ -13,6 +13,7 @@ import io
 import pickle
 import sys
 import zlib
+from collections import deque
 from collections.abc import Callable, Container, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -20,11 +21,12 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _native, _pickling, _summaries, _wrappers
+from tenure import _classes, _inheritance, _native, _pickling, _summaries, _wrappers
 from tenure._native import ObjectRef
 from tenure._results import get
 
 _MISSING: Any = object()
+_ATOMS = {str, bytes, int, float, bool, type(None)}
 
 
 class Parcel(NamedTuple):
@@ -62,6 +64,7 @@ class _Piece:
     def __init__(self, value: Any, objects: list[object], needs: "list[_Piece]", origins: frozenset[int]):
         self.value, self.objects, self.needs, self.origins = value, objects, needs, origins
         self.as_loaded: object = None
+        self.reload: Callable[[], object] = lambda: _MISSING
         self.is_original = True
         """Otherwise the caller had changed it since the pool first sent it."""
 
@@ -103,7 +106,8 @@ class Copy:
 
     def update(self, state: State, wanted: int | None = None) -> Any:
         """Brings in what a call can reach. Returns the wanted piece, which lasts while it is referred to."""
-        self._state = state
+        outer = self._state, self._used_modules, self._new_pieces  # An import may lead here again.
+        self._state, self._new_pieces = state, []
         self._used_modules = set(sys.modules) if self.has_run_code and self._has_new_homes() else ()
         try:
             for key in state.classes:
@@ -115,10 +119,14 @@ class Copy:
                 self._filled.add(key)
             return None if wanted is None else self._piece(wanted)
         finally:
-            self._state = State({}, {}, [], [])
-            while self._new_pieces:  # Only now are their classes whole.
-                piece = self._new_pieces.pop()
+            new_pieces = self._new_pieces
+            self._state, self._used_modules, self._new_pieces = outer
+            for piece in new_pieces:  # Only now are their classes whole.
                 piece.as_loaded = piece.fingerprint()
+
+    def complete(self, state: State) -> None:
+        """Takes only the variables that are missing. Calls may have brought later values of the others."""
+        self.update(state._replace(variables=[it for it in state.variables if it[:2] not in self._variables]))
 
     def holder(self, key: int) -> Any:
         if key not in self._holders:
@@ -159,12 +167,20 @@ class Copy:
             last = _Variable(
                 number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
             )
-        if _is_workers(holder, name, last, assignments) or (key, name) in self._of_initializer:
+        is_overruled = functools.partial(self._is_overruled, last.piece, number)
+        if _is_workers(holder, name, last, assignments, is_overruled) or (key, name) in self._of_initializer:
             self._variables[key, name] = last._replace(number=number, assignments=assignments)
         else:
             piece = self._piece(number)
             _write(holder, name, piece.value)
             self._variables[key, name] = _Variable(number, assignments, piece, _read(holder, name))
+
+    def _is_overruled(self, own: _Piece | None, number: int) -> bool:
+        """Whether this worker too has changed every part that the caller has, as when both fill a cache."""
+        assert own is not None
+        parcel = self._state.pieces[number]
+        callers, _ = _Unpickler(parcel, {needed: self._piece(needed) for needed in parcel.needs}).load()
+        return _overrules(own.value, callers, own.reload(), set())
 
     def _piece(self, number: int) -> _Piece:
         if (piece := self._pieces.get(number)) is not None:
@@ -178,8 +194,11 @@ class Copy:
         value, objects = _Unpickler(parcel, needs).load()
         if parcel.homes:
             value = objects[0] = self._unite(value, parcel.homes, is_newer=bool(older))
+        if (piece := self._pieces.get(number)) is not None:  # An import has loaded it meanwhile.
+            return piece
         piece = self._pieces[number] = _Piece(value, objects, list(needs.values()), parcel.origins)
         piece.is_original = number in parcel.origins
+        piece.reload = lambda: _Unpickler(parcel, needs).load()[0]
         self._new_pieces.append(piece)
         return piece
 
@@ -207,17 +226,49 @@ class Copy:
         return value
 
 
-def _is_workers(holder: object, name: str, last: _Variable, assignments: int) -> bool:
+def _is_workers(
+    holder: object, name: str, last: _Variable, assignments: int, is_overruled: Callable[[], bool]
+) -> bool:
     """Whether this worker's value stands, though the caller has another."""
     if _read(holder, name) is not last.value:
         return True
     if last.piece is None:
         return False
     is_in_place = assignments == last.assignments
-    if is_in_place and assignments == 1 and last.piece.is_original:
-        return last.piece.has_any_change()
-    if last.piece.has_any_change() if is_in_place else last.piece.is_changed():
-        raise _conflict(f"the script's {name!r}")
+    if not (last.piece.has_any_change() if is_in_place else last.piece.is_changed()):
+        return False
+    if is_in_place and assignments == 1 and (last.piece.is_original or is_overruled()):
+        return True
+    raise _conflict(f"the script's {name!r}")
+
+
+def _overrules(own: Any, callers: Any, base: Any, seen: set[int]) -> bool:
+    """Both began as `base`. Adding or removing an entry changes a dict, and assigning one changes that entry."""
+    if id(base) in seen or _is_same(callers, base):
+        return True
+    if not type(own) is type(callers) is type(base) or type(base) in _ATOMS:
+        return not _is_same(own, base)
+    seen.add(id(base))
+    if isinstance(base, dict):
+        shared = base.keys() & callers.keys() & own.keys()
+        are_keys_overruled = callers.keys() == base.keys() or own.keys() != base.keys()
+        return are_keys_overruled and all(_overrules(own[it], callers[it], base[it], seen) for it in shared)
+    if isinstance(base, list | tuple) and len(own) == len(callers) == len(base):
+        return all(_overrules(*parts, seen) for parts in zip(own, callers, base, strict=True))
+    if isinstance(base, list | set | deque) and not len(own) == len(callers) == len(base):
+        return len(own) != len(base) != len(callers)
+    if (attributes := _inheritance._entries_of(base)) is not None:
+        return vars(callers).keys() <= attributes.keys() | vars(own).keys() and _overrules(
+            vars(own), vars(callers), attributes, seen
+        )
+    return not hasattr(base, "__len__") and not _is_same(own, base)  # A generator is one part, an array many.
+
+
+def _is_same(one: object, other: object) -> bool:
+    if type(one) in _ATOMS and one == other:
+        return True
+    with contextlib.suppress(Exception):  # It has been given a lock, say.
+        return fingerprint(one) == fingerprint(other)
     return False
 
 

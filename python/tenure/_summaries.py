@@ -1,18 +1,22 @@
 """Tells whether a value has changed, without keeping it alive and without running the user's code."""
 
 import contextlib
+import enum
 import gc
 import pickle
 import sys
+import threading
 import zlib
 from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 _SMALL_BYTES = 64 << 10
 _MOST_BYTES = 64 << 20
 """How much of one value is compared. Every program that imports tenure pays for it."""
+_CUT_SHORT_BYTES = 1 << 20
+_DEEPEST = 10_000
 _BYTES_PER_OBJECT = 1024
 """An instance takes about as long to summarize as this much plain data."""
 _BYTES_PER_VALUE = 256
@@ -24,13 +28,21 @@ _LIBRARIES_OF_DATA = {
     *("numpy", "pandas", "pyarrow", "scipy", "sklearn"),
 }
 """Their objects are compared by how they pickle. Any other library's are compared by identity."""
+_RUN_FOR_A_COPY = {
+    *("__new__", "__del__", "__deepcopy__", "__getattr__", "__getattribute__"),
+    *("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"),
+}
+
+cut_short: set[int] = set()
+"""By `id`, the values of which only the beginning is compared."""
 
 
 class Summary(NamedTuple):
     checksum: int
     size: int = _BYTES_PER_VALUE
     is_data: bool = True
-    """Otherwise it has a part such as a handle or an open file, whose end a program may rely on."""
+    """Otherwise it has a part such as a handle or an open file, whose end a program may rely on, or one that
+    cannot be copied without running the user's code."""
 
     @property
     def is_small(self) -> bool:
@@ -43,14 +55,30 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
         return Summary(hash((id(value), id(value.__code__), *registered)))
     if issubclass(type(value), _CODE):
         return Summary(id(value))
-    sink = _Sink()
+    sink = _Sink(_CUT_SHORT_BYTES if id(value) in cut_short else _MOST_BYTES)
     pickler, level = _Pickler(sink, users_modules), [value]
     # The limit is reached, or another thread is changing the value.
-    with contextlib.suppress(Exception):
+    with contextlib.suppress(Exception), _within_the_stack():
         while level:  # Breadth first, since a long chain of objects would overflow the stack.
             pickler.dump(level)
             level, pickler.parts = pickler.parts, []
     return Summary(sink.checksum, sink.size + _BYTES_PER_VALUE, pickler.is_data)
+
+
+@contextlib.contextmanager
+def _within_the_stack() -> Iterator[None]:
+    """Python 3.11's pickler recurses as deep as the program allows, and crashes. The limit is every thread's."""
+    limit = sys.getrecursionlimit()
+    is_lowered = (
+        limit > _DEEPEST and sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
+    )
+    try:
+        if is_lowered:
+            sys.setrecursionlimit(_DEEPEST)
+        yield
+    finally:
+        if is_lowered:
+            sys.setrecursionlimit(limit)
 
 
 def registry_of(value: object) -> dict[type, object]:
@@ -60,16 +88,17 @@ def registry_of(value: object) -> dict[type, object]:
 
 
 class _Sink:
-    checksum = size = 0
+    def __init__(self, most_bytes: int) -> None:
+        self.checksum, self.size, self._most_bytes = 0, 0, most_bytes
 
     def write(self, data: Any) -> None:
         view = pickle.PickleBuffer(data).raw()
-        self.checksum = zlib.crc32(view[: _MOST_BYTES - self.size], self.checksum)
+        self.checksum = zlib.crc32(view[: self._most_bytes - self.size], self.checksum)
         self.spend(len(view))
 
     def spend(self, size: int) -> None:
         self.size += size
-        if self.size > _MOST_BYTES:
+        if self.size > self._most_bytes:
             raise OverflowError
 
 
@@ -81,6 +110,7 @@ class _Pickler(pickle.Pickler):
         self._sink, self._users_modules = sink, users_modules
         self.parts: list[object] = []
         self.is_data = True
+        self._kinds: set[int] = set()
 
     def reducer_override(self, obj: Any) -> Any:
         if obj is tuple:
@@ -106,6 +136,9 @@ class _Pickler(pickle.Pickler):
             return self._parts_of_array(obj)
         module = _attribute_of(kind, "__module__")
         if module in _WITH_PLAIN_ATTRIBUTES or module in self._users_modules:
+            if id(kind) not in self._kinds:
+                self._kinds.add(id(kind))
+                self.is_data &= not _runs_code_for_a_copy(kind)
             return id(obj), _contents_of(obj)
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
         if not is_library_data or kind.__name__ == "memmap" or _is_global_generator(obj):
@@ -149,6 +182,15 @@ def _contents_of(obj: Any) -> list[object]:
     if any(_attribute_of(base, "__dict__").get("__slots__") for base in _attribute_of(kind, "__mro__")):
         contents += gc.get_referents(obj)
     return contents
+
+
+def _runs_code_for_a_copy(kind: type) -> bool:
+    """A singleton would be overwritten by its own copy, and a copy's `__del__` would clean up too soon."""
+    if issubclass(kind, tuple | enum.Enum):
+        return False
+    methods = (_attribute_of(base, "__dict__") for base in _attribute_of(kind, "__mro__"))
+    found = (each.get(name) for each in methods for name in each.keys() & _RUN_FOR_A_COPY)
+    return any(type(it) in (FunctionType, staticmethod) for it in found)
 
 
 def _attribute_of(kind: type, name: str) -> Any:

@@ -17,7 +17,7 @@ T = TypeVar("T")
 
 
 @contextlib.contextmanager
-def _blocked(client: Client, is_ready: Callable[[], bool]) -> Iterator[None]:
+def blocked(client: Client, is_ready: Callable[[], bool]) -> Iterator[None]:
     request = None if is_ready() else client.block()
     try:
         yield
@@ -33,18 +33,18 @@ class TaskFuture(Future[T]):
 
     def result(self, timeout: float | None = None) -> T:
         try:
-            with _blocked(self._client, super().done):
+            with blocked(self._client, super().done):
                 return super().result(timeout)
         finally:
             del self  # A traceback would tie the error to the future that holds it.
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        with _blocked(self._client, super().done):
+        with blocked(self._client, super().done):
             return super().exception(timeout)
 
     def done(self) -> bool:
         """Asking is a poll."""
-        with _blocked(self._client, super().done):
+        with blocked(self._client, super().done):
             return super().done()
 
     def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
@@ -80,5 +80,5 @@ class _Event(threading.Event):
         self._client = client
 
     def wait(self, timeout: float | None = None) -> bool:
-        with _blocked(self._client, self.is_set):
+        with blocked(self._client, self.is_set):
             return super().wait(timeout)
