@@ -15,7 +15,7 @@ from collections.abc import Callable
 from types import MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _modules, _replay, _settings
+from tenure import _import_context, _modules, _replay
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
 from tenure._writable import Reducer
@@ -55,7 +55,6 @@ class _Subclasses(NamedTuple):
 
 
 class _Beginning(NamedTuple):
-    numerics: _settings.Numerics
     modules: list[str]
     """To import at once."""
 
@@ -66,7 +65,8 @@ Step = _Beginning | _replay.Import | _Assignment | _Subclasses
 # The caller's side
 
 
-def steps_to_repeat(pack: Pack) -> list[Step]:
+def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
+    """Unless `is_fork`, imports see the final environment and directory, as they do in a process that is spawned."""
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
     _modules.look(records, is_thorough=True)
     for name, record in records.items():
@@ -76,13 +76,14 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
     changed = {name for name, record in records.items() if record.changes}
     subclasses = _subclasses(records)
     bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
-    numerics, changed = _settings.numerics(), changed | bases
-    if not changed and not subclasses and not any(numerics):
+    imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
+    contexts, changed = _import_context.contexts_of(imports, is_fork=is_fork), changed | bases
+    if not changed and not subclasses and not contexts:
         return []
     repeated = _with_dependents(changed, records)
-    at_once = _with_dependents(bases, records) | (repeated & _needed_at_once(records))
+    at_once = _with_dependents(bases, records) | ({*repeated, *contexts} & _needed_at_once(records))
     first = [name for name, record in records.items() if name in at_once and not record.is_program]
-    packer, steps, made = _Packer(records, repeated, pack), list[Step]([_Beginning(numerics, first)]), {}
+    packer, steps, made = _Packer(records, repeated, pack), list[Step]([_Beginning(first)]), {}
     for name, record in records.items():
         for (module, path), version in record.earlier.copy().items():
             if module in changed:
@@ -90,8 +91,8 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
                 value = packer.pack((module, path), *[] if version.mark == now else version.copies)
                 steps.append(_Assignment((module, path), value, version.is_in_place))
                 made[module, path] = bool(now and version.mark and now.id == version.mark.id)
-        if (name in repeated or any(numerics)) and not record.is_program:
-            steps.append(_replay.Import(name, record.numerics, name in repeated))
+        if (name in repeated or name in contexts) and not record.is_program:
+            steps.append(_replay.Import(name, contexts.get(name, {}), name in repeated))
     # Those above are made again, since an import may have added to them what they had already.
     packer.packed.clear()
     is_whole = not any(records[name].is_program and records[name].marks is not None for name in repeated)
@@ -114,7 +115,9 @@ def _needed_at_once(records: dict[str, Record]) -> set[str]:
     found = {name for name, record in records.items() if record.is_plugin}
     for record in (_record_of_main(), *records.values()):
         if b"Thread" in (source := record.source()):
-            lines = b" ".join(re.findall(rb"(?m)^[ \t].*\bimport.*", source)).decode(errors="replace")
+            lines = b" ".join(re.findall(rb"(?m)^[ \t].*\bimport(?:_module)?\b.*", source)).decode(
+                errors="replace"
+            )
             words = set(re.findall(r"\w+", lines))
             found |= {name for name in records if name.rpartition(".")[2] in words}
     return found
@@ -237,7 +240,7 @@ def repeat(steps: list[Step]) -> None:
         for it in steps
         if isinstance(it, _replay.Import) or (isinstance(it, _Assignment) and not it.is_by_imports)
     ]
-    failed = _replay.Replay(timeline, beginning.numerics).start(beginning.modules)
+    failed = _replay.Replay(timeline).start(beginning.modules)
     for step in steps:
         if isinstance(step, _Subclasses):
             _kept.extend(packed() for packed in step.packed)

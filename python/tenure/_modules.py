@@ -20,7 +20,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _settings
+from tenure import _import_context
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, summary_of
 
@@ -77,8 +77,8 @@ class Record:
         """Whether its import may have read what the program had changed in another."""
         self.is_plugin = False
         """Whether its import, with those inside it, changed another module."""
-        self.numerics = _settings.Numerics()
-        """As its import began."""
+        self.snapshots: list[_import_context.Snapshot] = []
+        """As its import began, and as it ended."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -200,6 +200,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         loader.exec_module(module)
         with contextlib.suppress(Exception):
             _note_end(name, old)
+            records[name].snapshots.append(_import_context.snapshot())
     finally:
         if is_outermost:
             vars(_importing).clear()
@@ -226,7 +227,7 @@ def _note_start(name: str) -> None:
             for variable in [it for it in versions if it[0] == name]:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
-        _add_record(spec).numerics = _settings.numerics()
+        _add_record(spec).snapshots.append(_import_context.snapshot())
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     used.add(name)

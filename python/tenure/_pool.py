@@ -49,6 +49,7 @@ class Start(NamedTuple):
 
     changes: Changes
     is_stateful: bool
+    inherits: bool
     load_initializer: Any = None
     """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
     load_inheritance: Any = None
@@ -75,6 +76,7 @@ class Pool:
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
         self._script = _script.Script() if is_stateful or initializer is not None else None
         self._inherits, self._has_one_worker = inherits, has_one_worker
+        self._is_fork = is_stateful
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
@@ -116,8 +118,12 @@ class Pool:
         return self._script.describe_initializer(self._initializer)
 
     def _begin(self, initializer: Deferred | None) -> None:
-        start = Start(Changes.of_this_process(), self._script is not None, initializer)
-        steps = _inheritance.steps_to_repeat(self._pack_inherited) if self._inherits else []
+        start = Start(Changes.of_this_process(), self._script is not None, self._inherits, initializer)
+        steps = (
+            _inheritance.steps_to_repeat(self._pack_inherited, is_fork=self._is_fork)
+            if self._inherits
+            else []
+        )
         settings = _settings.of_this_process() if self._inherits else []
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
@@ -200,6 +206,7 @@ def prepare(start: Start, state: State | None) -> None:
     global _started
     if _started is None:
         start.changes.apply()
+        _script_copy.current.has_callers_modules = start.inherits
         if start.load_inheritance is not None:
             _inherit(*start.load_inheritance())
         elif start.is_stateful:

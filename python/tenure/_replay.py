@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _modules, _settings
+from tenure import _import_context, _modules
 
 
 class Change(NamedTuple):
@@ -25,7 +25,7 @@ class Change(NamedTuple):
 
 class Import(NamedTuple):
     module: str
-    numerics: _settings.Numerics
+    context: _import_context.Context
     is_dependent: bool
     """Whether it may read a variable that has been changed."""
 
@@ -33,11 +33,10 @@ class Import(NamedTuple):
 class Replay(_modules.Finder):
     """A time is a position among the steps."""
 
-    def __init__(self, steps: list[Change | Import], numerics: _settings.Numerics) -> None:
+    def __init__(self, steps: list[Change | Import]) -> None:
         self._changes = {time: it for time, it in enumerate(steps) if isinstance(it, Change)}
         self._imports = {it.module: (time, it) for time, it in enumerate(steps) if isinstance(it, Import)}
         self._unimported = {it.module for it in steps} - sys.modules.keys()
-        self._numerics = numerics
         self._times = [len(steps)]
         """The end, and those of the steps that are under way."""
         self._undo: dict[int, Callable[[], object]] = {}
@@ -67,7 +66,7 @@ class Replay(_modules.Finder):
                 if step.is_dependent:
                     stack.enter_context(self._at(time))
                     self._catch_up()
-                stack.enter_context(_settings.going_back(self._numerics, step.numerics))
+                stack.enter_context(_import_context.within(step.context))
             loader.exec_module(module)
             self._unimported.discard(name)
 

@@ -13,7 +13,7 @@ import io
 import pickle
 import sys
 import zlib
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -21,7 +21,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _inheritance, _native, _pickling, _summaries, _wrappers
+from tenure import _classes, _inheritance, _modules, _native, _pickling, _summaries, _wrappers
 from tenure._native import ObjectRef
 from tenure._results import get
 
@@ -93,6 +93,8 @@ class _Variable(NamedTuple):
 class Copy:
     def __init__(self) -> None:
         self.has_run_code = False
+        self.has_callers_modules = False
+        """Whether the modules began with the caller's changes."""
         self._holders: dict[int, Any] = {}
         self._filled: set[int] = set()
         """The holders that have been given their variables."""
@@ -103,6 +105,8 @@ class Copy:
         self._state = State({}, {}, [], [])
         self._new_pieces: list[_Piece] = []
         self._used_modules: Container[str] = ()
+        self._changed_by_calls: set[int] = set()
+        """The values of modules that differed from the script's when a call first used its name for them."""
 
     def update(self, state: State, wanted: int | None = None) -> Any:
         """Brings in what a call can reach. Returns the wanted piece, which lasts while it is referred to."""
@@ -122,7 +126,7 @@ class Copy:
             new_pieces = self._new_pieces
             self._state, self._used_modules, self._new_pieces = outer
             for piece in new_pieces:  # Only now are their classes whole.
-                piece.as_loaded = piece.fingerprint()
+                piece.as_loaded = () if id(piece.value) in self._changed_by_calls else piece.fingerprint()
 
     def complete(self, state: State) -> None:
         """Takes only the variables that are missing. Calls may have brought later values of the others."""
@@ -216,6 +220,9 @@ class Copy:
             if _native.digest(theirs[0]) == _native.digest(value):
                 return theirs[0]
             if any(module in self._used_modules for module, _ in homes):
+                if self.has_callers_modules and _summaries.summary_of(value, _modules.records).is_data:
+                    self._changed_by_calls.add(id(theirs[0]))
+                    return theirs[0]
                 raise RuntimeError(
                     f"The script has its own name for {'.'.join(homes[0])}, which this worker's copy of that "
                     "module no longer agrees with. Refer to it through the module, and set it up in the "
@@ -244,11 +251,13 @@ def _is_workers(
 
 def _overrules(own: Any, callers: Any, base: Any, seen: set[int]) -> bool:
     """Both began as `base`. Adding or removing an entry changes a dict, and assigning one changes that entry."""
-    if id(base) in seen or _is_same(callers, base):
+    if id(base) in seen or callers is base or _is_same(callers, base):
         return True
     if not type(own) is type(callers) is type(base) or type(base) in _ATOMS:
         return not _is_same(own, base)
     seen.add(id(base))
+    if isinstance(base, dict) and _is_tally(callers):
+        return not _is_same(own, base)
     if isinstance(base, dict):
         shared = base.keys() & callers.keys() & own.keys()
         are_keys_overruled = callers.keys() == base.keys() or own.keys() != base.keys()
@@ -258,10 +267,17 @@ def _overrules(own: Any, callers: Any, base: Any, seen: set[int]) -> bool:
     if isinstance(base, list | set | deque) and not len(own) == len(callers) == len(base):
         return len(own) != len(base) != len(callers)
     if (attributes := _inheritance._entries_of(base)) is not None:
-        return vars(callers).keys() <= attributes.keys() | vars(own).keys() and _overrules(
-            vars(own), vars(callers), attributes, seen
+        parts = (
+            [vars(it).get(name, _MISSING) for it in (own, callers, base)]
+            for name in attributes | vars(callers)
         )
+        return all(_overrules(mine, theirs, first, seen) for mine, theirs, first in parts)
     return not hasattr(base, "__len__") and not _is_same(own, base)  # A generator is one part, an array many.
+
+
+def _is_tally(entries: dict[Any, Any]) -> bool:
+    """Such as hits and misses. It counts as one part."""
+    return isinstance(entries, Counter | defaultdict) or all(type(it) is int for it in entries.values())
 
 
 def _is_same(one: object, other: object) -> bool:

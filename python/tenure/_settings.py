@@ -6,8 +6,8 @@ import importlib
 import pickle
 import sys
 import warnings
-from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import Any
 
 import cloudpickle
 
@@ -16,7 +16,7 @@ _DEFAULT_DECIMAL_CONTEXT = (
     "Context(prec=28, rounding=ROUND_HALF_EVEN, Emin=-999999, Emax=999999, capitals=1, clamp=0, flags=[], "
     "traps=[InvalidOperation, DivisionByZero, Overflow])"
 )
-_DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _DEFAULT_PRINTING = {"precision": 8, "threshold": 1000, "suppress": False, "legacy": False, "linewidth": 75}
 
 
@@ -34,35 +34,6 @@ def seed_of_this_process() -> list[Callable[[], object]]:
     if numpy is None or numpy.get_bit_generator().seed_seq is not None:  # Seeding discards that.
         return []
     return [functools.partial(_call, "numpy.random", "set_state", numpy.get_state(legacy=False))]
-
-
-class Numerics(NamedTuple):
-    """The settings that decide what a module computes as it is imported. `None` stands for the defaults."""
-
-    decimal_context: Any = None
-    error_modes: Any = None
-
-
-def numerics() -> Numerics:
-    context: Any = _read("decimal")
-    numpy: Any = _read("numpy")
-    return Numerics(
-        None if context is None or context[1] else context[0],
-        None if numpy is None or numpy[0][0] == _DEFAULT_ERROR_MODES else numpy[0][0],
-    )
-
-
-@contextlib.contextmanager
-def going_back(now: Numerics, then: Numerics) -> Iterator[None]:
-    """For an import that the caller made earlier. What it sets is in the caller's settings, or was overruled."""
-    with contextlib.ExitStack() as stack:
-        if now.decimal_context or then.decimal_context:
-            decimal = importlib.import_module("decimal")
-            stack.enter_context(decimal.localcontext(then.decimal_context or decimal.Context()))
-        if now.error_modes or then.error_modes:
-            numpy = importlib.import_module("numpy")
-            stack.enter_context(numpy.errstate(**then.error_modes or _DEFAULT_ERROR_MODES))
-        yield
 
 
 def _call(module: str, function: str, *args: object) -> None:
@@ -119,7 +90,7 @@ def _write_locale(locale: Any, names: dict[int, str]) -> None:
 def _read_numpy(numpy: Any) -> tuple[object, bool]:
     modes = {error: mode for error, mode in numpy.geterr().items() if mode not in ("call", "log")}
     printing = {name: it for name, it in numpy.get_printoptions().items() if name in _DEFAULT_PRINTING}
-    are_defaults = modes == _DEFAULT_ERROR_MODES and printing == _DEFAULT_PRINTING
+    are_defaults = modes == DEFAULT_ERROR_MODES and printing == _DEFAULT_PRINTING
     return (modes, printing), are_defaults
 
 

@@ -85,8 +85,12 @@ def _new_folder() -> folders.Current | str | None:
 
 
 def this_folder() -> folders.Current | str | None:
+    return as_found_elsewhere(folders.current())
+
+
+def as_found_elsewhere(folder: folders.Current | None) -> folders.Current | str | None:
     """As another process of the job can find it."""
-    folder, working_dir = folders.current(), _start.working_dir
+    working_dir = _start.working_dir
     if folder is not None and working_dir is not None:
         path = os.path.relpath(folder[0], os.path.realpath(working_dir))
         if path.partition(os.sep)[0] != os.pardir:
