@@ -126,6 +126,68 @@ PROJECTS = {
             print(in_a_pool(read))
             """,
     },
+    "a module that no call needs does not open its report again": {
+        "config": "import os\nRATE, REPORT = 1, os.environ['FOLDER'] + '/report'\ndef read(): return RATE",
+        "report": """
+            import config
+            FILE, ROWS = open(config.REPORT, "w"), []
+            def write(row): ROWS.append(row); print(row, file=FILE, flush=True)
+            """,
+        "main": """
+            import tenure, config, report
+            config.RATE = 2
+            report.write("rate")
+            report.write(in_a_pool(config.read))
+            print(repr(open(config.REPORT).read()))
+            """,
+    },
+    "calls import in another order than the script did": {
+        "config": "RATE, SHOCKS, PLUGINS = 1, {}, []",
+        "plugin": "import config\nconfig.PLUGINS.append(1)",
+        **dict.fromkeys(
+            ["first", "second", "third"], "from config import *\nVALUE = RATE, dict(SHOCKS), list(PLUGINS)"
+        ),
+        "main": """
+            import tenure, config, first, plugin
+            config.RATE = config.SHOCKS["rate"] = 2
+            import second
+            config.RATE = config.SHOCKS["rate"] = 3
+            import third
+            def read():
+                config.RATE += 10
+                import third, second, first
+                return first.VALUE, second.VALUE, third.VALUE, config.RATE, config.SHOCKS
+            print(in_a_pool(read))
+            """,
+    },
+    "an import has the settings of its time, and overrules no later ones": {
+        "rounding": "import decimal\ndecimal.getcontext().prec = 6",
+        "model": """
+            import decimal, os, numpy as np, rounding
+            VALUES = decimal.Decimal(1) / 3, os.getenv("DAY"), os.getcwd(), np.random.rand(), np.geterr()
+            os.environ["DESK"] = "default"
+            def read(): return VALUES, decimal.Decimal(1) / 3, os.getenv("DESK"), os.getcwd(), np.geterr()
+            """,
+        "main": """
+            import decimal, numpy as np, tenure
+            np.random.seed(1); os.chdir(os.environ["FOLDER"])
+            import model
+            decimal.getcontext().prec = 3
+            os.environ.update(DESK="rates", DAY="1"); os.chdir("/"); np.seterr(all="raise")
+            print(in_a_pool(model.read))
+            """,
+    },
+    "a module's seed does not undo the call's": {
+        "model": "import random, numpy as np\nrandom.seed(0); np.random.seed(0)",
+        "main": """
+            import random, numpy as np, tenure, model
+            def draw():
+                random.seed(7); np.random.seed(7)
+                import model
+                return random.random(), np.random.rand()
+            print(in_a_pool(draw))
+            """,
+    },
     "large values, library objects and slots are changed in place": {
         "data": """
             import dataclasses, numpy as np, pandas as pd, random
@@ -283,6 +345,51 @@ def test_a_value_that_a_module_lets_go_of_is_freed_at_once(run):
         assert later[0]() is later[1]() is None
         """
     run(main=main, data="import numpy as np\nGRID = np.ones(1 << 20)", user="import data")
+
+
+def test_no_copy_overwrites_a_singleton_or_cleans_up_for_its_original(run):
+    config = """
+        import os, shutil, tempfile
+        class Settings:
+            one = None
+            def __new__(cls):
+                cls.one = cls.one or super().__new__(cls)
+                return cls.one
+        class Scratch:
+            def __init__(self): self.path, self.uses = tempfile.mkdtemp(dir=os.environ["FOLDER"]), 0
+            def __del__(self, remove=shutil.rmtree): remove(self.path, True)
+        SETTINGS, SCRATCH = Settings(), None
+        def read(): return os.path.isdir(SCRATCH.path)
+        """
+    main = """
+        import tenure, config
+        limits = config.SETTINGS.limits = {}
+        config.SCRATCH = config.Scratch()
+        import user
+        config.SCRATCH.uses += 1
+        assert config.SETTINGS.limits is limits
+        assert in_a_pool(config.read) and config.read()
+        """
+    run(main=main, config=config, user="import config")
+
+
+def test_a_deep_value_does_not_crash_its_import(run):
+    chain = "import sys\nsys.setrecursionlimit(10**6)\nREST = None\nfor it in range(300_000): REST = it, REST"
+    run(main="import tenure, chain\nassert sys.getrecursionlimit() == 10**6", chain=chain)
+
+
+def test_a_table_that_many_globals_lead_to_is_not_read_for_each(run):
+    book = """
+        class Quote: pass
+        MARKET = [Quote() for _ in range(20_000)]
+        globals().update({f"TRADE{number}": [MARKET] for number in range(200)})
+        """
+    main = """
+        import tenure, book
+        assert sum(it.summary.size for it in tenure._modules.records["book"].marks.values()) < 1 << 30
+        assert not tenure._inheritance.steps_to_repeat(lambda value, _: value)
+        """
+    run(main=main, book=book)
 
 
 def test_importing_many_modules_looks_at_each_a_few_times(run):

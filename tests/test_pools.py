@@ -343,6 +343,27 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(tighten).result(), pool.submit(tighten).result())
         """,
+    "the script and the calls both fill a cache, and keep counts": """
+        class Pricer:
+            def __init__(self): self.cache, self.log, self.calls = {}, [], 0
+        PRICER, COUNTS = Pricer(), {"hit": 0, "miss": 0}
+        def price(day):
+            COUNTS["hit" if day in PRICER.cache else "miss"] += 1
+            PRICER.calls += 1; PRICER.log.append(day)
+            return PRICER.cache.setdefault(day, day * day)
+        def price_later(day): return price(day) if day > 1 else 0
+        start()
+        with Pool() as pool:
+            print([(price(-day), price(-day), pool.submit(price_later, day).result()) for day in range(5)])
+        """,
+    "a call uses the script's name for what earlier calls have filled in a module": """
+        import market
+        from market import RATES
+        def rate(): return RATES["USD"]
+        start()
+        with Pool() as pool:
+            print(pool.submit(market.load, 2).result(), pool.submit(rate).result())
+        """,
     "classes of every kind keep their state": """
         REGISTRY = {}
         class Product(abc.ABC):
@@ -671,6 +692,11 @@ STILL_DIFFERENT = {
         start()
         print(Pool().submit(mimetypes.guess_type, "monday.trades").result())
         """,
+    "W96": """
+        import config, early
+        start()
+        print(Pool(initializer=config.shift, initargs=[1]).submit(early.read).result())
+        """,
     "W4d": """
         import signal, sqlite3
         def connect():
@@ -801,11 +827,14 @@ def test_a_pools_worker_ends_with_it_after_its_threads_and_leaves_its_results(lo
         global KEPT
         KEPT = ThreadPoolExecutor(1), tenure.put("held")
         KEPT[0].submit(lambda: (trace.stop_at("gate"), trace.note("written")))
+        threading._register_atexit(trace.note, "dismissed")
         return os.getpid(), tenure.put(np.ones(1 << 18)), tenure.remote(abs).remote(-7)
 
     with tenure.Executor(1) as pool:
         pid, stored, computed = pool.submit(leave_things_behind).result(PATIENCE_S)
         pool.shutdown(wait=False)
+        # If the gate opened sooner, a worker that does not wait for its threads could pass.
+        eventually(lambda: trace.count("dismissed"), "the worker to begin its exit")
         trace.open("gate")
     eventually(lambda: not os.path.exists(f"/proc/{pid}"), "the worker to exit")
     assert trace.count("written") == 1
@@ -826,6 +855,45 @@ def test_shutdown_waits_for_the_thread_of_a_call_that_raised_and_for_finalizers(
     with tenure.Executor(1, set_up) as pool:
         pool.submit(int)
     assert trace.count("closed") == 1
+
+
+def test_shutdown_does_not_wait_for_the_idle_processes_of_a_pool_that_a_call_left_open(run):
+    program = """
+        def leave_a_pool():
+            import joblib
+            return joblib.Parallel(2)(joblib.delayed(abs)(it) for it in [1, 2])
+        start()
+        with Pool(2) as pool:
+            assert pool.submit(leave_a_pool).result() == [1, 2]
+        """
+    run(program, "tenure").succeed()
+
+
+def test_a_task_that_waits_in_shutdown_lends_its_cpu_to_the_tasks_of_a_thread(run):
+    program = """
+        import threading
+        def leave_a_thread(): threading.Timer(0.5, lambda: tenure.get(tenure.remote(abs).remote(1))).start()
+        def use_a_pool():
+            with Pool(2) as pool:
+                pool.submit(leave_a_thread).result()
+        start()
+        tenure.get(tenure.remote(use_a_pool).remote())
+        """
+    run(program, "tenure").succeed()
+
+
+def test_a_program_whose_shutdown_is_interrupted_does_not_wait_again_as_it_exits(run):
+    program = """
+        import contextlib, signal, threading
+        def leave_a_thread(caller):
+            threading._register_atexit(os.kill, caller, signal.SIGINT)
+            threading.Timer(1000, int).start()
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        start()
+        with contextlib.suppress(KeyboardInterrupt), Pool(2) as pool:
+            pool.submit(leave_a_thread, os.getpid()).result()
+        """
+    run(program, "tenure").succeed()
 
 
 def test_shutdown_does_not_wait_for_the_threads_of_a_dead_node(cluster, run, tmp_path):

@@ -19,9 +19,6 @@ from typing import Any, NamedTuple
 from tenure import _settings, _surroundings
 from tenure._code import folders
 
-Context = dict[str, Any]
-"""What an import began with, by part. It has only the parts that the worker may have otherwise."""
-
 _GENERATORS = ("random", "numpy.random")
 _SPAWNED_WITH = ("environment", "folder")
 _DECIMAL_FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
@@ -34,6 +31,13 @@ _DEFAULT_DECIMAL: Any = (
 class Snapshot(NamedTuple):
     number: int
     parts: dict[str, Any]
+
+
+class Context(NamedTuple):
+    span: range
+    """The numbers of the snapshots during the import."""
+    parts: dict[str, Any]
+    """What it began with. It has only those that the worker may have otherwise."""
 
 
 # The caller's side
@@ -71,7 +75,7 @@ def contexts_of(imports: dict[str, list[Snapshot]], *, is_fork: bool) -> dict[st
             elif first is None and _is_unseeded():
                 continue
             if first or part not in _SPAWNED_WITH:
-                found.setdefault(name, {})[part] = first
+                found.setdefault(name, Context(range(start.number, end.number), {})).parts[part] = first
     return found
 
 
@@ -92,20 +96,23 @@ _importing = threading.local()
 
 @contextlib.contextmanager
 def within(context: Context) -> Iterator[None]:
-    """An inner import leaves its changes for the outer one to see."""
+    """An inner import leaves its changes if the outer one has gone on from what it began with."""
     with contextlib.ExitStack() as stack:
-        for part, value in context.items():
+        for part, value in context.parts.items():
             read, write = _PARTS[part]
             if part == "environment":
                 stack.callback(write, {name: os.environb.get(name) for name in value})
             elif part == "folder":
                 with contextlib.suppress(OSError):  # It has been removed.
                     stack.callback(os.chdir, os.getcwd())
-            elif part not in vars(_importing):
+            else:
                 importlib.import_module(part)
-                stack.callback(write, read())
-                setattr(_importing, part, True)
-                stack.callback(delattr, _importing, part)
+                before = read()
+                span, first = outer = vars(_importing).get(part, (range(0), None))
+                if context.span.start not in span or before == first:
+                    stack.callback(write, before)
+                setattr(_importing, part, (context.span, value))
+                stack.callback(setattr, _importing, part, outer)
             write(value)
         yield
 

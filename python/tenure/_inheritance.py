@@ -92,7 +92,11 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
                 steps.append(_Assignment((module, path), value, version.is_in_place))
                 made[module, path] = bool(now and version.mark and now.id == version.mark.id)
         if (name in repeated or name in contexts) and not record.is_program:
-            steps.append(_replay.Import(name, contexts.get(name, {}), name in repeated))
+            steps.append(
+                _replay.Import(
+                    name, contexts.get(name, _import_context.Context(range(0), {})), name in repeated
+                )
+            )
     # Those above are made again, since an import may have added to them what they had already.
     packer.packed.clear()
     is_whole = not any(records[name].is_program and records[name].marks is not None for name in repeated)
@@ -112,7 +116,11 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
 
 def _needed_at_once(records: dict[str, Record]) -> set[str]:
     """Plugins, which no call names. And what a thread may import, as the others must not see earlier values."""
-    found = {name for name, record in records.items() if record.is_plugin}
+    found, order = set(), {name: number for number, name in enumerate(records)}
+    last_plugins = {home: name for name, record in records.items() for home in record.plugs_into}
+    for home, plugin in last_plugins.items():  # What a plugin does cannot be taken back for earlier imports.
+        found |= {it for it in _with_dependents({home}, records) if order.get(it, 0) < order[plugin]}
+    found |= {name for name, record in records.items() if record.plugs_into}
     for record in (_record_of_main(), *records.values()):
         if b"Thread" in (source := record.source()):
             lines = b" ".join(re.findall(rb"(?m)^[ \t].*\bimport(?:_module)?\b.*", source)).decode(
@@ -219,12 +227,12 @@ _kept: list[object] = []
 """A base refers to its subclasses only weakly. And a copy's `__del__` would clean up what the caller still uses."""
 
 
-def repeat(steps: list[Step]) -> None:
+def repeat(steps: list[Step]) -> Callable[[], None]:
+    """From now on. Returns what makes the imports that cannot wait for a call."""
     _modules.watch()
     if not steps:
-        return
-    beginning, loaded = steps[0], dict[int, object]()
-    assert isinstance(beginning, _Beginning)
+        return lambda: None
+    loaded: dict[int, object] = {}
     in_place = {id(it.value): it for it in reversed(steps) if isinstance(it, _Assignment) and it.is_in_place}
 
     def make(step: _Assignment) -> None:
@@ -240,9 +248,16 @@ def repeat(steps: list[Step]) -> None:
         for it in steps
         if isinstance(it, _replay.Import) or (isinstance(it, _Assignment) and not it.is_by_imports)
     ]
-    failed = _replay.Replay(timeline).start(beginning.modules)
+    sys.meta_path.insert(0, replay := _replay.Replay(timeline))
+    return functools.partial(_begin, replay, steps, loaded)
+
+
+def _begin(replay: _replay.Replay, steps: list[Step], loaded: dict[int, object]) -> None:
+    failed: list[str] = []
     for step in steps:
-        if isinstance(step, _Subclasses):
+        if isinstance(step, _Beginning):
+            failed = replay.import_in_order(step.modules)
+        elif isinstance(step, _Subclasses):
             _kept.extend(packed() for packed in step.packed)
         elif (
             failed

@@ -75,8 +75,8 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
-        self.is_plugin = False
-        """Whether its import, with those inside it, changed another module."""
+        self.plugs_into: set[str] = set()
+        """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
 
@@ -305,7 +305,7 @@ def look(
                 change = Change(old is not None and new is not None and old.id == new.id, is_by_imports)
                 _note_change((name, path), change, new, values.get(path))
                 if importer in records:
-                    records[importer].is_plugin = True
+                    records[importer].plugs_into.add(name)
     return size
 
 

@@ -225,8 +225,8 @@ def _load_after(state: State, load: Any) -> object:
 
 
 def _inherit(settings: list[Callable[[], object]], steps: list[_inheritance.Step]) -> None:
-    _inheritance.repeat(steps)
-    for make in settings:
+    make_the_first_imports = _inheritance.repeat(steps)
+    for make in (*settings, make_the_first_imports, *settings):  # Imports read settings, and may make others.
         make()
 
 

@@ -42,9 +42,8 @@ class Replay(_modules.Finder):
         self._undo: dict[int, Callable[[], object]] = {}
         self._redo: dict[int, Callable[[], object]] = {}
 
-    def start(self, first: list[str]) -> list[str]:
-        """Imports these in order, with no later change in between. Returns those that fail."""
-        sys.meta_path.insert(0, self)
+    def import_in_order(self, first: list[str]) -> list[str]:
+        """With no later change in between. Returns those that fail."""
         failed = []
         for name in first:
             with self._at(self._imports[name][0]):

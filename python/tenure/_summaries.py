@@ -143,6 +143,8 @@ class _Pickler(pickle.Pickler):
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
         if not is_library_data or kind.__name__ == "memmap" or _is_global_generator(obj):
             return self._identity_of(obj)
+        if numpy is not None and issubclass(kind, numpy.ndarray) and obj.nbytes > _MOST_BYTES:
+            return self._parts_of_array(numpy.asarray(obj))  # A subclass copies itself to be pickled.
         if isinstance(reduced := reduce_without_caches(obj), str):
             return reduced
         return reduced[1:3], [list(items) for items in reduced[3:5] if items is not None]
