@@ -693,9 +693,11 @@ STILL_DIFFERENT = {
         print(Pool().submit(mimetypes.guess_type, "monday.trades").result())
         """,
     "W96": """
-        import config, early
+        import pathlib
+        pathlib.Path(FOLDER, "reader.py").write_text("from config import RATE\\ndef read(): return RATE")
+        import config, reader
         start()
-        print(Pool(initializer=config.shift, initargs=[1]).submit(early.read).result())
+        print(Pool(initializer=config.shift, initargs=[1]).submit(reader.read).result())
         """,
     "W4d": """
         import signal, sqlite3

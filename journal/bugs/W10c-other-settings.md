@@ -21,3 +21,7 @@ do not, on purpose: their workers would all draw the same numbers. Settings of o
 ## Cost
 
 None.
+
+## Review
+
+No setting leaked between pools, and filters for the script's own categories held. Settings reached imports that the caller had made earlier: see W94.

@@ -21,3 +21,7 @@ gate only after `shutdown` had returned. It now opens it after `shutdown(wait=Fa
 ## Cost
 
 The protocol changes: `Request::AwaitGroup`, `Message::IsGroupGone` and `Message::GroupGone`. A thread that never ends now blocks `shutdown`, as it does the standard pool's.
+
+## Review
+
+It hung in three ways, mended in W93. The changed test was as strict as before, but in both forms its gate could open before the worker was dismissed. It now waits for that.

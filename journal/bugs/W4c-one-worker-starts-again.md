@@ -28,3 +28,5 @@ What calls have changed goes to the caller whenever any of it changes, so a grow
 ## Review
 
 An independent attack. Generators, variables and the environment held. It lost what W4d lists, and a variable that a call had added to a module.
+
+A second attack found only W96.

@@ -26,3 +26,7 @@ The last five of `tests/test_changed_modules.py`.
 
 Each global of a local module is read once when its import ends, up to 64 MiB of it, and again at a pool's first call. Measured with copies of libraries as local
 modules, on a loaded machine: Dask and Jedi imported in 0.9 s and not 0.7 s. The 250 lexers of Pygments, imported one by one, took 2.1 s and not 0.4 s.
+
+## Review
+
+It held with threads that import at once, pytest and `%autoreload`. It broke in the ways of W90.

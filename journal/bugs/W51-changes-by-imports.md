@@ -27,3 +27,7 @@ global has too is sent by that name. The script's functions and classes are thos
 ## Cost
 
 In a project with a registry, a new worker imports most modules at once, as one that is spawned does.
+
+## Review
+
+Its imports at once destroyed a file: see W91. A value that is pickled but cannot be loaded, such as a local copy of Dask's filled dispatch table, still raises when it is used.

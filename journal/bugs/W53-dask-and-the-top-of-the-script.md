@@ -19,3 +19,7 @@ Dask's workers inherit the same. Graphs that would start workers alike share the
 ## Cost
 
 Each `compute` reads the globals of the local modules, and starts new workers if they have changed since the last.
+
+## Review
+
+It held for changes between graphs, and leaked no setting.

@@ -26,3 +26,5 @@ their last values stay referenced until the next. Workers import a changed modul
 ## Review
 
 An independent attack broke it in many ways, and it was rewritten: see W50, W51 and W5g. Its cost is now that of W50.
+
+A second attack found W91 and W94.

@@ -19,3 +19,7 @@ It stands only if it began as the first version that the pool sent, which is wha
 ## Cost
 
 A program in which the caller and the calls both keep changing one global object, such as a cache or a generator, may now raise, if a worker joins after the caller's first change.
+
+## Review
+
+It raised for harmless caches and counters. See W92.

@@ -15,7 +15,7 @@ is found by comparing it with the source. See W51 too.
 
 These are still not seen, and a call then has the value that importing gives:
 - Changes to an installed package, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
-- Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB.
+- Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB (1 MiB in a very large module, W90).
 - Changes to anything but a constant before tenure is imported.
 - A global of the script that only a module's function looks up, in `__main__`.
 - What an object's own `__getstate__` leaves out, also of a global of the script.

@@ -1,8 +1,8 @@
 """What an import reads of its process, and does to it, besides the variables of modules.
 
-A forked worker has the caller's modules already. Ours imports them after it has the caller's final settings, and
-perhaps after the initializer. So that import must see the settings of its own time, and must overrule no later
-one: a module's `seed(0)` would undo the initializer's, and all workers would draw the same numbers.
+A forked worker has the caller's modules already. Ours imports them after it has the caller's final settings,
+and perhaps after the initializer. So that import must see the settings of its own time, and must overrule no
+later one: a module's `seed(0)` would undo the initializer's, and all workers would draw the same numbers.
 """
 
 import contextlib

@@ -66,7 +66,7 @@ Step = _Beginning | _replay.Import | _Assignment | _Subclasses
 
 
 def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
-    """Unless `is_fork`, imports see the final environment and directory, as they do in a process that is spawned."""
+    """Unless `is_fork`, imports see the final environment and directory, as in a process that is spawned."""
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
     _modules.look(records, is_thorough=True)
     for name, record in records.items():
@@ -115,7 +115,7 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
 
 
 def _needed_at_once(records: dict[str, Record]) -> set[str]:
-    """Plugins, which no call names. And what a thread may import, as the others must not see earlier values."""
+    """Plugins, which no call names. And what a thread may import, lest others see earlier values."""
     found, order = set(), {name: number for number, name in enumerate(records)}
     last_plugins = {home: name for name, record in records.items() for home in record.plugs_into}
     for home, plugin in last_plugins.items():  # What a plugin does cannot be taken back for earlier imports.
@@ -224,7 +224,7 @@ def _entries_of(value: object) -> dict[Any, Any] | None:
 # The worker's side
 
 _kept: list[object] = []
-"""A base refers to its subclasses only weakly. And a copy's `__del__` would clean up what the caller still uses."""
+"""A base refers to its subclasses only weakly. A copy's `__del__` would clean up what the caller uses."""
 
 
 def repeat(steps: list[Step]) -> Callable[[], None]:
@@ -236,9 +236,9 @@ def repeat(steps: list[Step]) -> Callable[[], None]:
     in_place = {id(it.value): it for it in reversed(steps) if isinstance(it, _Assignment) and it.is_in_place}
 
     def make(step: _Assignment) -> None:
-        if not step.is_in_place and (home := in_place.get(id(step.value))):  # They are to be one object.
-            if _replay.can_import(home.variable[0]) and id(step.value) not in loaded:
-                _assign(home, loaded)
+        home = None if step.is_in_place else in_place.get(id(step.value))  # They are to be one object.
+        if home and _replay.can_import(home.variable[0]) and id(step.value) not in loaded:
+            _assign(home, loaded)
         _assign(step, loaded)
 
     timeline = [
@@ -292,12 +292,8 @@ def _save_contents(own: Any) -> Callable[[], object] | None:
         return _save_contents(own.__self__)
     if type(own).__name__ in ("ndarray", "Generator", "Random", "RandomState"):
         return functools.partial(_refill, own, own.copy() if hasattr(own, "copy") else copy.deepcopy(own))
-    if isinstance(own, dict):
-        items = list(own.items())
-        return lambda: (own.clear(), own.update(dict(items)))
-    if isinstance(own, set | list | deque):
-        parts = list(own)
-        return lambda: (own.clear(), own.update(parts) if isinstance(own, set) else own.extend(parts))
+    if isinstance(own, dict | set | list | deque):
+        return functools.partial(_replace_parts, own, dict(own) if isinstance(own, dict) else list(own))
     is_object = (
         not isinstance(own, type | ModuleType | _Unusable) and (entries := _entries_of(own)) is not None
     )
@@ -363,8 +359,7 @@ def _refill(own: Any, value: Any) -> bool:
     if own is value or kind is not type(value):
         return own is value
     if isinstance(own, dict | set | list | deque):
-        own.clear()
-        own.extend(value) if isinstance(own, list | deque) else own.update(value)
+        _replace_parts(own, value)
         getattr(own, "__dict__", {}).update(getattr(value, "__dict__", {}))
     elif kind.__name__ == "ndarray" and (own.shape, own.dtype) == (value.shape, value.dtype):
         if not own.flags.writeable:
@@ -381,6 +376,11 @@ def _refill(own: Any, value: Any) -> bool:
     else:
         return False
     return True
+
+
+def _replace_parts(own: Any, parts: Any) -> None:
+    own.clear()
+    own.extend(parts) if isinstance(own, list | deque) else own.update(parts)
 
 
 class _Unusable:

@@ -1,8 +1,8 @@
 """Makes the caller's changes to a module when this worker imports it, and no sooner.
 
-Importing a module that no call needs could repeat what only the caller should do, such as opening a report for
-writing. So imports come in another order than the caller's. While one runs, the changes that the caller made
-after it are taken back, and it reads the values that it read there.
+Importing a module that no call needs could repeat what only the caller should do, such as opening a report
+for writing. So imports come in another order than the caller's. While one runs, the changes that the caller
+made after it are taken back, and it reads the values that it read there.
 """
 
 import contextlib
@@ -57,7 +57,8 @@ class Replay(_modules.Finder):
 
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         if sys.modules.get(name) is not module:  # It is somebody's private copy.
-            return loader.exec_module(module)
+            loader.exec_module(module)
+            return
         time, step = self._imports.get(name, (0, None))
         with contextlib.ExitStack() as stack:
             stack.callback(self._catch_up)

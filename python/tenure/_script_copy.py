@@ -2,7 +2,8 @@
 
 **A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
 the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, split one
-object in two, or keep only some of the caller's changes to a part that the worker has left alone, the call raises.
+object in two, or keep only some of the caller's changes to a part that the worker has left alone, the
+call raises.
 """
 
 import builtins
@@ -250,7 +251,7 @@ def _is_workers(
 
 
 def _overrules(own: Any, callers: Any, base: Any, seen: set[int]) -> bool:
-    """Both began as `base`. Adding or removing an entry changes a dict, and assigning one changes that entry."""
+    """Both began as `base`. Adding or removing an entry changes a dict. Assigning changes the entry."""
     if id(base) in seen or callers is base or _is_same(callers, base):
         return True
     if not type(own) is type(callers) is type(base) or type(base) in _ATOMS:

@@ -67,7 +67,7 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
 
 @contextlib.contextmanager
 def _within_the_stack() -> Iterator[None]:
-    """Python 3.11's pickler recurses as deep as the program allows, and crashes. The limit is every thread's."""
+    """Python 3.11's pickler recurses as deep as it may, and crashes. The limit is every thread's."""
     limit = sys.getrecursionlimit()
     is_lowered = (
         limit > _DEEPEST and sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
