@@ -160,6 +160,24 @@ PROJECTS = {
             print(in_a_pool(read))
             """,
     },
+    "a late import sees no later registration, nor a later change beside a lock": {
+        "config": """
+            import functools, threading, types
+            price = functools.singledispatch(lambda trade: 0)
+            DESK = types.SimpleNamespace(book=types.SimpleNamespace(lock=threading.Lock(), size=1))
+            def read(): return price(1), DESK.book.size
+            """,
+        "early": "import config\nVALUE = config.read()",
+        "main": """
+            import tenure, config, early
+            config.price.register(int, abs); config.DESK.book.size = 2
+            def read():
+                config.read()
+                import early
+                return early.VALUE, config.read()
+            print(in_a_pool(read))
+            """,
+    },
     "an import has the settings of its time, and overrules no later ones": {
         "rounding": "import decimal\ndecimal.getcontext().prec = 6",
         "model": """

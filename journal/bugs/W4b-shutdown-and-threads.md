@@ -25,3 +25,4 @@ The protocol changes: `Request::AwaitGroup`, `Message::IsGroupGone` and `Message
 ## Review
 
 It hung in three ways, mended in W93. The changed test was as strict as before, but in both forms its gate could open before the worker was dismissed. It now waits for that.
+With a paused node it ended in 6 s, and it needs no head. If the head and the worker's node are both dead, it waits until a head is back.

@@ -7,15 +7,16 @@ changes are sent, so what a module works out from its own machine, such as a pat
 import copy
 import enum
 import functools
+import gc
 import importlib
 import re
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _import_context, _modules, _replay
+from tenure import _import_context, _modules, _pickling, _replay
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
 from tenure._writable import Reducer
@@ -275,29 +276,34 @@ def _save(step: _Assignment) -> Callable[[], None]:
     except AttributeError:
         return lambda: None
     own = vars(holder).get(path[-1], _MISSING)
-    put_back = _save_contents(own) if step.is_in_place else None
+    put_back = list(_save_contents(own, step.value)) if step.is_in_place else []
 
     def restore() -> None:
-        if put_back is not None:
-            put_back()
+        for each in put_back:
+            each()
         if vars(holder).get(path[-1], _MISSING) is not own:
             delattr(holder, path[-1]) if own is _MISSING else setattr(holder, path[-1], own)
 
     return restore
 
 
-def _save_contents(own: Any) -> Callable[[], object] | None:
-    """One level is enough, since `_refill` puts new objects in and leaves the old ones as they are."""
+def _save_contents(own: Any, packed: object) -> Iterator[Callable[[], object]]:
+    """Goes only as deep as `_assign`, which puts new objects in and leaves the old ones as they are."""
     if type(own) is MethodType:
-        return _save_contents(own.__self__)
-    if type(own).__name__ in ("ndarray", "Generator", "Random", "RandomState"):
-        return functools.partial(_refill, own, own.copy() if hasattr(own, "copy") else copy.deepcopy(own))
-    if isinstance(own, dict | set | list | deque):
-        return functools.partial(_replace_parts, own, dict(own) if isinstance(own, dict) else list(own))
-    is_object = (
-        not isinstance(own, type | ModuleType | _Unusable) and (entries := _entries_of(own)) is not None
-    )
-    return _save_contents(entries) if is_object else None
+        yield from _save_contents(own.__self__, None)
+    elif registry_of(own):
+        yield from (*_save_contents(gc.get_referents(own.registry)[0], None), own._clear_cache)
+    elif type(own).__name__ == "ndarray":
+        yield functools.partial(_refill, own, own.copy())
+    elif _pickling.is_generator(own) and type(own).__module__.startswith(("numpy.", "random")):
+        yield functools.partial(_refill, own, copy.deepcopy(own))
+    elif isinstance(own, set | list | deque):
+        yield functools.partial(_replace_parts, own, list(own))
+    elif not isinstance(own, type | ModuleType | _Unusable) and (entries := _entries_of(own)) is not None:
+        yield functools.partial(_replace_parts, entries, dict(entries.items()))
+        for key, it in (packed.entries or {}).items() if isinstance(packed, _Unsent) else ():
+            if isinstance(it, _Unsent):
+                yield from _save_contents(entries.get(key), it)
 
 
 def _read(module: str, path: _modules.Path) -> Any:
