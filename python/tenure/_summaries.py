@@ -87,6 +87,12 @@ def registry_of(value: object) -> dict[type, object]:
     return dict(registry) if type(registry) is MappingProxyType else {}
 
 
+def is_data_of(module: str, users_modules: Container[str]) -> bool:
+    """Whether the objects of that module's classes are compared by their parts."""
+    is_plain = module in _WITH_PLAIN_ATTRIBUTES or module in users_modules
+    return is_plain or module.partition(".")[0] in _LIBRARIES_OF_DATA
+
+
 class _Sink:
     def __init__(self, most_bytes: int) -> None:
         self.checksum, self.size, self._most_bytes = 0, 0, most_bytes

@@ -235,10 +235,27 @@ def test_no_reader_takes_a_file_that_git_ignores_for_an_empty_one(site):
         report([
             run(lambda: [each.is_file() for each in os.scandir(os.path.dirname(path()))]),
             run(lambda: len(numpy.fromfile(path()))),
+            run(lambda: len(numpy.fromfile(os.path.realpath(path())))),
             run(lambda: subprocess.check_output(["cat", path()], text=True)),
         ])
         """)
-    assert driver.read() == [[True], "error", "error"], driver.output()
+    assert driver.read() == [[True], "error", "error", "error"], driver.output()
+
+
+def test_a_task_may_write_a_file_that_git_ignores_and_a_new_worker_does_not_take_it_for_the_drivers(site):
+    site.write("home/job/desk/.gitignore", "*.log\n*.txt")
+    site.write("home/job/desk/cache.txt", "the driver's")
+    source = """
+        import logging, pathlib
+        FOLDER, RATE = pathlib.Path(__file__).parent, 0
+        logging.getLogger("desk").addHandler(logging.FileHandler(FOLDER / "desk.log"))
+        def write(): return (FOLDER / "cache.txt").write_text("own") and read()
+        def read(): return RATE, (FOLDER / "cache.txt").read_text()
+        """
+    site.write("home/job/desk/__init__.py", source)
+    site.add_nodes()
+    driver = site.start("import desk; own = run(desk.write); desk.RATE = 1; report([own, run(desk.read)])")
+    assert driver.read() == [[0, "own"], "error"], driver.output()
 
 
 @pytest.mark.parametrize(("imported", "version"), [("", "new"), ("import risklib", "old")])
