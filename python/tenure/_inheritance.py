@@ -1,19 +1,22 @@
 """A new worker repeats what the program has done to its modules, which `_modules` has recorded.
 
-It imports the changed modules and those that use them, and makes the changes, in the program's order. Only
+It makes each change as it imports the module (`_replay`), and imports at once only what it must. Only
 changes are sent, so what a module works out from its own machine, such as a path, stays right.
 """
 
+import copy
 import enum
 import functools
+import gc
 import importlib
+import re
 import sys
 from collections import deque
-from collections.abc import Callable
-from types import MethodType
+from collections.abc import Callable, Iterator
+from types import MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _modules
+from tenure import _import_context, _modules, _pickling, _replay
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
 from tenure._writable import Reducer
@@ -52,14 +55,19 @@ class _Subclasses(NamedTuple):
     packed: list[Any]
 
 
-Step = str | _Assignment | _Subclasses
-"""A string is a module to import."""
+class _Beginning(NamedTuple):
+    modules: list[str]
+    """To import at once."""
+
+
+Step = _Beginning | _replay.Import | _Assignment | _Subclasses
 
 
 # The caller's side
 
 
-def steps_to_repeat(pack: Pack) -> list[Step]:
+def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
+    """Unless `is_fork`, imports see the final environment and directory, as in a process that is spawned."""
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
     _modules.look(records, is_thorough=True)
     for name, record in records.items():
@@ -68,11 +76,15 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
             _modules.compare_with_source(name)
     changed = {name for name, record in records.items() if record.changes}
     subclasses = _subclasses(records)
-    changed |= {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
-    if not changed and not subclasses:
+    bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
+    imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
+    contexts, changed = _import_context.contexts_of(imports, is_fork=is_fork), changed | bases
+    if not changed and not subclasses and not contexts:
         return []
     repeated = _with_dependents(changed, records)
-    packer, steps, made = _Packer(records, repeated, pack), list[Step](), {}
+    at_once = _with_dependents(bases, records) | ({*repeated, *contexts} & _needed_at_once(records))
+    first = [name for name, record in records.items() if name in at_once and not record.is_program]
+    packer, steps, made = _Packer(records, repeated, pack), list[Step]([_Beginning(first)]), {}
     for name, record in records.items():
         for (module, path), version in record.earlier.copy().items():
             if module in changed:
@@ -80,8 +92,12 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
                 value = packer.pack((module, path), *[] if version.mark == now else version.copies)
                 steps.append(_Assignment((module, path), value, version.is_in_place))
                 made[module, path] = bool(now and version.mark and now.id == version.mark.id)
-        if name in repeated and not record.is_program:
-            steps.append(name)
+        if (name in repeated or name in contexts) and not record.is_program:
+            steps.append(
+                _replay.Import(
+                    name, contexts.get(name, _import_context.Context(range(0), {})), name in repeated
+                )
+            )
     # Those above are made again, since an import may have added to them what they had already.
     packer.packed.clear()
     is_whole = not any(records[name].is_program and records[name].marks is not None for name in repeated)
@@ -99,10 +115,30 @@ def steps_to_repeat(pack: Pack) -> list[Step]:
     return steps + sorted(last, key=lambda step: not step.is_in_place)
 
 
+def _needed_at_once(records: dict[str, Record]) -> set[str]:
+    """Plugins, which no call names. And what a thread may import, lest others see earlier values."""
+    found, order = set(), {name: number for number, name in enumerate(records)}
+    last_plugins = {home: name for name, record in records.items() for home in record.plugs_into}
+    for home, plugin in last_plugins.items():  # What a plugin does cannot be taken back for earlier imports.
+        found |= {it for it in _with_dependents({home}, records) if order.get(it, 0) < order[plugin]}
+    found |= {name for name, record in records.items() if record.plugs_into}
+    for record in (_record_of_main(), *records.values()):
+        if b"Thread" in (source := record.source()):
+            lines = b" ".join(re.findall(rb"(?m)^[ \t].*\bimport(?:_module)?\b.*", source)).decode(
+                errors="replace"
+            )
+            words = set(re.findall(r"\w+", lines))
+            found |= {name for name in records if name.rpartition(".")[2] in words}
+    return found
+
+
+def _record_of_main() -> Record:
+    return Record(getattr(sys.modules.get("__main__"), "__file__", None) or "")
+
+
 def _subclasses(records: dict[str, Record]) -> list[type]:
     """If the program uses `__subclasses__`, then to define one changes the module of its base."""
-    main = Record(getattr(sys.modules.get("__main__"), "__file__", None) or "")
-    if not any(b"__subclasses__" in record.source() for record in (main, *records.values())):
+    if not any(b"__subclasses__" in record.source() for record in (_record_of_main(), *records.values())):
         return []
     owners = ["__main__", *records]
     values: list[Any] = [it for name in owners for _, it in _modules.variables_of(name)]
@@ -189,26 +225,85 @@ def _entries_of(value: object) -> dict[Any, Any] | None:
 # The worker's side
 
 _kept: list[object] = []
-"""A base refers to its subclasses only weakly."""
+"""A base refers to its subclasses only weakly. A copy's `__del__` would clean up what the caller uses."""
 
 
-def repeat(steps: list[Step]) -> None:
+def repeat(steps: list[Step]) -> Callable[[], None]:
+    """From now on. Returns what makes the imports that cannot wait for a call."""
     _modules.watch()
-    has_an_import_failed = False
+    if not steps:
+        return lambda: None
     loaded: dict[int, object] = {}
+    in_place = {id(it.value): it for it in reversed(steps) if isinstance(it, _Assignment) and it.is_in_place}
+
+    def make(step: _Assignment) -> None:
+        home = None if step.is_in_place else in_place.get(id(step.value))  # They are to be one object.
+        if home and _replay.can_import(home.variable[0]) and id(step.value) not in loaded:
+            _assign(home, loaded)
+        _assign(step, loaded)
+
+    timeline = [
+        _replay.Change(it.variable[0], functools.partial(make, it), functools.partial(_save, it))
+        if isinstance(it, _Assignment)
+        else it
+        for it in steps
+        if isinstance(it, _replay.Import) or (isinstance(it, _Assignment) and not it.is_by_imports)
+    ]
+    sys.meta_path.insert(0, replay := _replay.Replay(timeline))
+    return functools.partial(_begin, replay, steps, loaded)
+
+
+def _begin(replay: _replay.Replay, steps: list[Step], loaded: dict[int, object]) -> None:
+    failed: list[str] = []
     for step in steps:
-        if isinstance(step, _Subclasses):
+        if isinstance(step, _Beginning):
+            failed = replay.import_in_order(step.modules)
+        elif isinstance(step, _Subclasses):
             _kept.extend(packed() for packed in step.packed)
-            continue
-        if not isinstance(step, str) and step.is_by_imports and not has_an_import_failed:
-            continue
-        try:
-            importlib.import_module(step if isinstance(step, str) else step.variable[0])
-        except (Exception, SystemExit):  # Then no call can use it either.
-            has_an_import_failed = True
-            continue
-        if not isinstance(step, str):
+        elif (
+            failed
+            and isinstance(step, _Assignment)
+            and step.is_by_imports
+            and _replay.can_import(step.variable[0])
+        ):
             _assign(step, loaded)
+
+
+def _save(step: _Assignment) -> Callable[[], None]:
+    module, path = step.variable
+    try:
+        holder = _read(module, path[:-1])
+    except AttributeError:
+        return lambda: None
+    own = vars(holder).get(path[-1], _MISSING)
+    put_back = list(_save_contents(own, step.value)) if step.is_in_place else []
+
+    def restore() -> None:
+        for each in put_back:
+            each()
+        if vars(holder).get(path[-1], _MISSING) is not own:
+            delattr(holder, path[-1]) if own is _MISSING else setattr(holder, path[-1], own)
+
+    return restore
+
+
+def _save_contents(own: Any, packed: object) -> Iterator[Callable[[], object]]:
+    """Goes only as deep as `_assign`, which puts new objects in and leaves the old ones as they are."""
+    if type(own) is MethodType:
+        yield from _save_contents(own.__self__, None)
+    elif registry_of(own):
+        yield from (*_save_contents(gc.get_referents(own.registry)[0], None), own._clear_cache)
+    elif type(own).__name__ == "ndarray":
+        yield functools.partial(_refill, own, own.copy())
+    elif _pickling.is_generator(own) and type(own).__module__.startswith(("numpy.", "random")):
+        yield functools.partial(_refill, own, copy.deepcopy(own))
+    elif isinstance(own, set | list | deque):
+        yield functools.partial(_replace_parts, own, list(own))
+    elif not isinstance(own, type | ModuleType | _Unusable) and (entries := _entries_of(own)) is not None:
+        yield functools.partial(_replace_parts, entries, dict(entries.items()))
+        for key, it in (packed.entries or {}).items() if isinstance(packed, _Unsent) else ():
+            if isinstance(it, _Unsent):
+                yield from _save_contents(entries.get(key), it)
 
 
 def _read(module: str, path: _modules.Path) -> Any:
@@ -234,6 +329,7 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
             own.register(kind, implementation)
         return
     elif step.is_in_place and _refill(own, value):
+        _kept.extend([value] if hasattr(type(value), "__del__") else [])
         value = loaded[id(packed)] = own
     if value is not own:
         setattr(holder, path[-1], value)
@@ -269,8 +365,7 @@ def _refill(own: Any, value: Any) -> bool:
     if own is value or kind is not type(value):
         return own is value
     if isinstance(own, dict | set | list | deque):
-        own.clear()
-        own.extend(value) if isinstance(own, list | deque) else own.update(value)
+        _replace_parts(own, value)
         getattr(own, "__dict__", {}).update(getattr(value, "__dict__", {}))
     elif kind.__name__ == "ndarray" and (own.shape, own.dtype) == (value.shape, value.dtype):
         if not own.flags.writeable:
@@ -287,6 +382,11 @@ def _refill(own: Any, value: Any) -> bool:
     else:
         return False
     return True
+
+
+def _replace_parts(own: Any, parts: Any) -> None:
+    own.clear()
+    own.extend(parts) if isinstance(own, list | deque) else own.update(parts)
 
 
 class _Unusable:

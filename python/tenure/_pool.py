@@ -33,6 +33,11 @@ from tenure.exceptions import ClusterConnectionError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
+_PROCESS_POOLS = (
+    "concurrent.futures.process",
+    "joblib.externals.loky.process_executor",
+    "loky.process_executor",
+)
 
 
 class InitializerError(Exception):
@@ -44,6 +49,7 @@ class Start(NamedTuple):
 
     changes: Changes
     is_stateful: bool
+    inherits: bool
     load_initializer: Any = None
     """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
     load_inheritance: Any = None
@@ -70,6 +76,7 @@ class Pool:
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
         self._script = _script.Script() if is_stateful or initializer is not None else None
         self._inherits, self._has_one_worker = inherits, has_one_worker
+        self._is_fork = is_stateful
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
@@ -111,8 +118,12 @@ class Pool:
         return self._script.describe_initializer(self._initializer)
 
     def _begin(self, initializer: Deferred | None) -> None:
-        start = Start(Changes.of_this_process(), self._script is not None, initializer)
-        steps = _inheritance.steps_to_repeat(self._pack_inherited) if self._inherits else []
+        start = Start(Changes.of_this_process(), self._script is not None, self._inherits, initializer)
+        steps = (
+            _inheritance.steps_to_repeat(self._pack_inherited, is_fork=self._is_fork)
+            if self._inherits
+            else []
+        )
         settings = _settings.of_this_process() if self._inherits else []
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
@@ -195,6 +206,7 @@ def prepare(start: Start, state: State | None) -> None:
     global _started
     if _started is None:
         start.changes.apply()
+        _script_copy.current.has_callers_modules = start.inherits
         if start.load_inheritance is not None:
             _inherit(*start.load_inheritance())
         elif start.is_stateful:
@@ -208,13 +220,13 @@ def prepare(start: Start, state: State | None) -> None:
 
 
 def _load_after(state: State, load: Any) -> object:
-    _script_copy.current.update(state)
+    _script_copy.current.complete(state)
     return load()
 
 
 def _inherit(settings: list[Callable[[], object]], steps: list[_inheritance.Step]) -> None:
-    _inheritance.repeat(steps)
-    for make in settings:
+    make_the_first_imports = _inheritance.repeat(steps)
+    for make in (*settings, make_the_first_imports, *settings):  # Imports read settings, and may make others.
         make()
 
 
@@ -248,6 +260,9 @@ def finish() -> None:
     """A pool's own worker ends as a process pool's does, after its finalizers and its threads."""
     if has_this_worker():
         if (util := sys.modules.get("multiprocessing.util")) is not None:
+            # The idle processes of a pool that a call has left open would be waited for next.
+            for module in filter(None, map(sys.modules.get, _PROCESS_POOLS)):
+                getattr(module, "_python_exit", int)()
             util._exit_function()
         threading._shutdown()  # type: ignore[attr-defined]
 

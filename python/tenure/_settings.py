@@ -16,7 +16,7 @@ _DEFAULT_DECIMAL_CONTEXT = (
     "Context(prec=28, rounding=ROUND_HALF_EVEN, Emin=-999999, Emax=999999, capitals=1, clamp=0, flags=[], "
     "traps=[InvalidOperation, DivisionByZero, Overflow])"
 )
-_DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _DEFAULT_PRINTING = {"precision": 8, "threshold": 1000, "suppress": False, "legacy": False, "linewidth": 75}
 
 
@@ -90,7 +90,7 @@ def _write_locale(locale: Any, names: dict[int, str]) -> None:
 def _read_numpy(numpy: Any) -> tuple[object, bool]:
     modes = {error: mode for error, mode in numpy.geterr().items() if mode not in ("call", "log")}
     printing = {name: it for name, it in numpy.get_printoptions().items() if name in _DEFAULT_PRINTING}
-    are_defaults = modes == _DEFAULT_ERROR_MODES and printing == _DEFAULT_PRINTING
+    are_defaults = modes == DEFAULT_ERROR_MODES and printing == _DEFAULT_PRINTING
     return (modes, printing), are_defaults
 
 
