@@ -227,7 +227,6 @@ def thread_of_an_earlier_task_reads_from_a_paused_lender():
     assert tenure.get(submit(needs_nothing), timeout=15) == "right"
 
 
-@pytest.mark.xfail(reason="K6")
 def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
-    """It needs nothing of the silent driver's. But its attempt is void, and its reader is shown the thread's error."""
+    """It needs nothing of the silent driver's. Its attempt is void, but its reader must not be shown the thread's error."""
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)

@@ -60,6 +60,15 @@ impl Client {
         })
     }
 
+    /// Tells the node if the read that follows is an earlier task's, so that it does not show the error as this one's.
+    fn session_for_read(&self) -> PyResult<&Session> {
+        let session = self.open_session()?;
+        if self.activity.is_stray_thread() {
+            session.channel.post(Request::StrayRead);
+        }
+        Ok(session)
+    }
+
     fn open_session(&self) -> PyResult<&Session> {
         self.session.channel.check_open().map(|()| &self.session)
     }
@@ -211,7 +220,7 @@ impl Client {
     }
 
     fn get<'py>(&self, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        reads::get(self.open_session()?, refs, timeout)
+        reads::get(self.session_for_read()?, refs, timeout)
     }
 
     fn wait<'py>(
@@ -233,7 +242,7 @@ impl Client {
 
     /// Starts a `get` for `next_watched` and `collect` to finish. Keep the handle until then.
     fn watch(&self, handle: &ObjectRef) -> PyResult<u64> {
-        let session = self.open_session()?;
+        let session = self.session_for_read()?;
         let request = session.channel.new_request();
         reads::watch(session, handle, request).map(|()| request.0)
     }

@@ -111,6 +111,7 @@ impl Node {
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
+            Request::StrayRead => self.runner.on_stray_read(process),
             Request::Began => self.runner.on_began(process, services.cx.now),
             Request::Importing(is_importing) => {
                 self.runner.on_importing(process, is_importing, services.cx.now)

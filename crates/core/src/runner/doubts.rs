@@ -16,7 +16,7 @@ use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::reads::{Item, ReadId};
 use crate::timing::SUSPECT_AFTER;
-use crate::{Failure, JobId, Message, NodeId, Outcome, ResultId, Time};
+use crate::{Failure, JobId, Message, NodeId, Outcome, ProcessId, ResultId, Time};
 
 /// On another's word, an attempt is shelved for long enough that this node can ask the owner by itself.
 const HEARSAY_LASTS: Duration = SUSPECT_AFTER.saturating_mul(2);
@@ -52,12 +52,20 @@ impl Runner {
         }
     }
 
+    pub fn on_stray_read(&mut self, process: ProcessId) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.has_stray_reads = true;
+        }
+    }
+
     fn doubt(&mut self, read: ReadId, miss: Miss, has_waited: bool, cx: &Context) {
         let Some(worker) = self.pool.get_mut(read.process) else { return };
         worker.doubts.insert(miss.node);
         // A read that began before the running task is some earlier task's.
         let is_awaited = worker.reads.contains(&read.request) || worker.watches.contains(&read.request);
-        if let Some(id) = worker.running().filter(|_| !has_waited || is_awaited) {
+        // So may one that began later. The task then runs again at once, on a worker that is not in doubt.
+        if let Some(id) = worker.running().filter(|_| (!has_waited || is_awaited) && !worker.has_stray_reads)
+        {
             self.slots.slot(id).missed.get_or_insert(miss);
         }
         if worker.state == State::Idle {

@@ -42,6 +42,8 @@ pub(super) struct Worker {
     pub reads: BTreeSet<RequestId>,
     /// The process's unanswered watches, whichever task made them.
     pub watches: BTreeSet<RequestId>,
+    /// Whether a read that is open during the running task may be an earlier task's.
+    pub has_stray_reads: bool,
     pub polling: Option<Polling>,
     /// The running task has stopped waiting for something that may still be running, with what it has lent.
     pub has_given_up: bool,
@@ -130,6 +132,7 @@ impl Worker {
             grant: None,
             reads: BTreeSet::new(),
             watches: BTreeSet::new(),
+            has_stray_reads: false,
             polling: None,
             has_given_up: false,
             blocked_since: now,
@@ -185,6 +188,7 @@ impl Worker {
     /// Its task has ended. Any read that is left belongs to a thread that has outlived the task, and blocks nothing.
     pub fn stop_waiting(&mut self) {
         self.reads.clear();
+        self.has_stray_reads = !self.watches.is_empty();
         (self.polling, self.has_given_up) = (None, false);
     }
 

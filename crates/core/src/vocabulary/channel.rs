@@ -109,6 +109,8 @@ pub enum Request {
         runner: NodeId,
         group: WorkerGroup,
     },
+    /// A thread that an earlier task started is about to read.
+    StrayRead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

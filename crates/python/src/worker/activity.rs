@@ -71,6 +71,11 @@ impl Activity {
         if TURN.get().is_some_and(is_running) { Caller::Task } else { Caller::Other }
     }
 
+    /// Whether this thread descends from a task that has ended.
+    pub fn is_stray_thread(&self) -> bool {
+        TURN.get().is_some() && self.caller() == Caller::Other
+    }
+
     pub fn note_loaded_name(&self) {
         if let Some(running) = &mut *self.running.lock() {
             running.loaded_names = true;
