@@ -230,3 +230,35 @@ def thread_of_an_earlier_task_reads_from_a_paused_lender():
 def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
     """It needs nothing of the silent driver's. Its attempt is void, but its reader must not be shown the thread's error."""
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
+
+
+def driver_polls_with_no_head():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("headless")
+            deadline = time.monotonic() + 10
+            while not (ready := tenure.wait([curve], timeout=0)[0]) and time.monotonic() < deadline:
+                time.sleep(1)
+            tell("outcome", "told" if ready else "not told")
+        """)  # fmt: skip
+        hear("loaded")
+        lender.pause()
+        time.sleep(22)
+        network.unplug(network.hub)
+        time.sleep(8)
+        (scratch() / "headless").touch()
+        assert hear("outcome") == "told"
+
+
+def test_a_driver_that_polls_with_no_head_is_told_of_an_owners_loss(sandboxed):
+    """Each poll puts the loss off until the driver is up to date, and is too short to make it so."""
+    sandboxed(driver_polls_with_no_head)

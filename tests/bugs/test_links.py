@@ -70,6 +70,33 @@ def test_the_only_node_still_works_once_large_packets_are_lost(sandboxed, sides)
     sandboxed(exchange_through_a_black_hole, sides)
 
 
+def join_with_a_large_hello() -> None:
+    stage = Stage(seed=0, networked=True)
+    host = stage.network.add_host()
+    drop_large_packets(stage.network.hub)
+    resources = {f"dataset/{number:092}": 1 for number in range(20)}
+    stage.cluster.add_node(1, host=host.address, prefix=host.prefix, resources=resources)
+    assert tenure.get(tenure.remote(len).remote(bytes(MIB)), timeout=60) == MIB
+
+
+def test_a_node_joins_though_its_large_packets_to_the_head_are_lost(sandboxed):
+    sandboxed(join_with_a_large_hello)
+
+
+def send_through_own_firewall() -> None:
+    stage = Stage(seed=0, networked=True)
+    stage.add_nodes(1)
+    rule = "type filter hook output priority 0; oifname != lo meta length gt 1400 drop;"
+    stage.network.hosts[1].nft(f"table ip faults {{\nchain output {{ {rule} }}\n}}")
+    assert len(tenure.get(tenure.remote(os.urandom).remote(MIB), timeout=10)) == MIB
+
+
+@pytest.mark.xfail(reason="H51", strict=False)
+def test_a_node_still_works_if_its_own_firewall_drops_its_large_packets(sandboxed):
+    """Its kernel counts no retransmissions, so the node never takes to small packets."""
+    sandboxed(send_through_own_firewall)
+
+
 def join_through_a_black_hole() -> None:
     """The roster fills a packet."""
     stage = Stage(seed=0, networked=True)

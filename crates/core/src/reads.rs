@@ -246,8 +246,8 @@ impl Reads {
         [self.expire_due(services), self.confirm_due(services)].into_iter().flatten().min()
     }
 
-    /// Call it on every tick. Asks again for what need be put off no longer, and says whether anything still is.
-    pub fn review_postponed(&mut self, cx: &Context) -> bool {
+    /// Call it on every tick. Asks again for what need be put off no longer.
+    pub fn review_postponed(&mut self, cx: &Context) {
         let is_up_to_date = cx.suspicion.is_up_to_date(cx.now);
         self.postponing.retain(|id| {
             let Some(read) = self.open.get_mut(id) else { return false };
@@ -260,7 +260,6 @@ impl Reads {
             self.busy.extend(read.has_steps().then_some(*id));
             read.is_postponing()
         });
-        self.is_postponing()
     }
 
     pub fn is_postponing(&self) -> bool {
@@ -348,7 +347,7 @@ impl Read {
     }
 
     /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.
-    fn postpone(&mut self, item: Item, answer: &Answer, cx: &Context) -> bool {
+    fn postpone(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
         let owner = self.items[item.index as usize].0.owner;
         let postponed = match answer {
             Answer::Failed(it)
@@ -364,7 +363,10 @@ impl Read {
             _ => return false,
         };
         let may_be_old = !cx.suspicion.is_up_to_date(cx.now);
-        postponed.extend(may_be_old.then_some(item.index));
+        if may_be_old {
+            postponed.push(item.index);
+            cx.suspicion.want_news();
+        }
         may_be_old
     }
 
@@ -464,7 +466,7 @@ impl Read {
             }
             return Ok(());
         }
-        if self.postpone(item, &answer, &services.cx) {
+        if self.postpone(item, &answer, &mut services.cx) {
             return Ok(());
         }
         let (result, progress) = &mut self.items[item.index as usize];

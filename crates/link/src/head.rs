@@ -81,15 +81,12 @@ pub(crate) async fn stay_connected(
         while goodbyes.try_join_next().is_some() {}
         is_late.send_replace(false);
         let has_spoken = AtomicBool::new(false);
-        let on_word = || {
-            has_spoken.store(true, Ordering::Relaxed);
-            is_late.send_if_modified(std::mem::take);
-        };
+        let on_word = || _ = is_late.send_if_modified(std::mem::take);
         trusts_refusals = wire.far_end().is_some_and(|head| is_this_machine(head.ip()));
         let seeking = find_successor(wire.far_end(), is_late.subscribe(), &caller);
         tokio::select! {
             biased;
-            ending = talk_to_head(wire, &caller, on_word) => {
+            ending = talk_to_head(wire, &caller, &has_spoken, on_word) => {
                 trusts_refusals |= ending.as_ref().map_or_else(was_closed_by_kernel, Option::is_none);
                 match ending {
                     Ok(open) => goodbyes.extend(open.map(Wire::close)),
@@ -107,13 +104,19 @@ pub(crate) async fn stay_connected(
 }
 
 /// Returns the wire if it is for this end to close it.
-async fn talk_to_head(wire: Wire, caller: &Caller, on_word: impl Fn()) -> io::Result<Option<Wire>> {
+async fn talk_to_head(
+    wire: Wire,
+    caller: &Caller,
+    has_spoken: &AtomicBool,
+    on_word: impl Fn(),
+) -> io::Result<Option<Wire>> {
     let wire = settle(wire)?;
     let socket = Arc::new(wire.duplicate_socket()?);
     let ((sender, from_loop), (to_wire, outgoing)) =
         (mpsc::channel(QUEUE_MESSAGES), mpsc::channel(QUEUE_MESSAGES));
     caller.post.send(Inbound::HeadConnected(sender, Arc::downgrade(&socket))).await;
     let deliver = |word| {
+        has_spoken.store(true, Ordering::Relaxed);
         on_word();
         caller.post.event(Event::FromHead(word))
     };
@@ -121,11 +124,19 @@ async fn talk_to_head(wire: Wire, caller: &Caller, on_word: impl Fn()) -> io::Re
         heartbeats::forward(from_loop, to_wire, || caller.node_loop.is_busy()).await;
         pending().await
     };
-    tokio::select! {
+    let ending = tokio::select! {
         biased;
         never = forwarding => never,
         ending = converse(wire, outgoing, deliver) => ending,
+    };
+    // The handshake got through a moment ago and the `Hello` does not, so it is probably too large for the path.
+    if let Ok(Some(wire)) = &ending
+        && !has_spoken.load(Ordering::Relaxed)
+        && wire.is_retransmitting()
+    {
+        wire.note_black_hole();
     }
+    ending
 }
 
 async fn find_leader(Caller { credentials, heads, post, .. }: &Caller, trusts_refusals: bool) -> Wire {

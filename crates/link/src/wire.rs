@@ -112,7 +112,7 @@ impl Wire {
     }
 
     /// Later packets to its host will be small. Dropping this wire resets it, since a goodbye would never arrive.
-    fn note_black_hole(&self) {
+    pub(crate) fn note_black_hole(&self) {
         let socket = self.stream.get_ref().0.socket();
         let _ = SockRef::from(socket).set_linger(Some(Duration::ZERO));
         if let Ok(address) = socket.peer_addr() {

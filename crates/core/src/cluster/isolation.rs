@@ -48,6 +48,8 @@ pub(super) struct Isolation {
     tested: Option<Time>,
     /// When it last did so because an answer was overdue.
     doubted: Option<Time>,
+    /// A read has put off a loss, and no head has answered since.
+    wants_news: bool,
     /// The head does not answer, but its machine does.
     is_head_down: bool,
     /// When it last seemed to be cut off.
@@ -66,7 +68,13 @@ impl Isolation {
 
     pub fn on_head_answered(&mut self, now: Time) {
         self.on_answered(now);
-        self.head_answered = now;
+        (self.head_answered, self.wants_news) = (now, false);
+    }
+
+    /// From now on it pings other members, though it waits for no peer. That outlasts the read, or a program that polls
+    /// with short timeouts would never be up to date.
+    pub fn want_news(&mut self) {
+        self.wants_news = true;
     }
 
     pub fn note_head_down(&mut self, is_down: bool) {
@@ -140,9 +148,9 @@ impl Isolation {
     }
 
     /// Whether to ping one more member now. The pings back off, so a long cut does not dial the whole fleet.
-    /// One that `wants_news` pings though it waits for no peer.
-    pub fn take_ping(&mut self, wants_news: bool, now: Time) -> bool {
-        let silence = if wants_news { (now - self.answered).min(PRESUME_LOST_AFTER) } else { self.silence };
+    pub fn take_ping(&mut self, now: Time) -> bool {
+        let silence =
+            if self.wants_news { (now - self.answered).min(PRESUME_LOST_AFTER) } else { self.silence };
         let has_head = now - self.head_answered < HEAD_SILENCE;
         let is_due = silence >= if has_head { PING_OTHERS_AFTER } else { PING_OTHERS_WITHOUT_HEAD_AFTER }
             && self.tested.is_none_or(|last| now - last >= silence / 8);

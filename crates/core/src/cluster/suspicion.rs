@@ -93,18 +93,17 @@ impl Suspicion {
         self.isolation.iter_mut().for_each(|isolation| isolation.on_head_answered(now));
     }
 
+    pub fn want_news(&mut self) {
+        self.isolation.iter_mut().for_each(Isolation::want_news);
+    }
+
     pub fn note_head_down(&mut self, is_down: bool) {
         self.isolation.iter_mut().for_each(|isolation| isolation.note_head_down(is_down));
     }
 
     /// If nobody is answering, returns one more of these members to ping. Its answer would show that there is no cut.
-    pub fn test_isolation(
-        &mut self,
-        members: impl Iterator<Item = NodeId>,
-        wants_news: bool,
-        now: Time,
-    ) -> Option<NodeId> {
-        self.isolation.as_mut()?.take_ping(wants_news, now).then_some(())?;
+    pub fn test_isolation(&mut self, members: impl Iterator<Item = NodeId>, now: Time) -> Option<NodeId> {
+        self.isolation.as_mut()?.take_ping(now).then_some(())?;
         let member =
             members.filter(|&it| !self.is_pinged(it)).min_by_key(|it| Reverse(self.last_heard.get(it)))?;
         self.on_called(member, now);

@@ -28,7 +28,7 @@ impl Node {
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
-        let wants_news = self.reads.review_postponed(cx);
+        self.reads.review_postponed(cx);
         // Another driver on this machine would answer though the machine were cut off.
         let host = self.membership.host();
         let is_beside = |line: &Member| {
@@ -36,8 +36,7 @@ impl Node {
         };
         let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_beside(line));
         let members = members.map(|line| line.peer.incarnation.node);
-        if let Some(member) =
-            cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), wants_news, cx.now)
+        if let Some(member) = cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now)
         {
             cx.send(member, Message::Ping);
         }
