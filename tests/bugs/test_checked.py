@@ -294,7 +294,7 @@ def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
 
 
-def driver_polls_with_no_head():
+def driver_polls_with_no_head(has_verdict):
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         first, second, third = (network.add_host() for _ in range(3))
         cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
@@ -307,23 +307,24 @@ def driver_polls_with_no_head():
             curve = pickle.loads(bytes.fromhex(hear("name")))
             tell("loaded")
             hear("headless")
-            deadline = time.monotonic() + 10
+            deadline = time.monotonic() + 15
             while not (ready := tenure.wait([curve], timeout=0)[0]) and time.monotonic() < deadline:
                 time.sleep(1)
             tell("outcome", "told" if ready else "not told")
         """)  # fmt: skip
         hear("loaded")
         lender.pause()
-        time.sleep(22)
+        time.sleep(22 if has_verdict else 0)
         network.unplug(network.hub)
-        time.sleep(8)
+        time.sleep(8 if has_verdict else 0)
         (scratch() / "headless").touch()
         assert hear("outcome") == "told"
 
 
-def test_a_driver_that_polls_with_no_head_is_told_of_an_owners_loss(sandboxed):
-    """Each poll puts the loss off until the driver is up to date, and is too short to make it so."""
-    sandboxed(driver_polls_with_no_head)
+@pytest.mark.parametrize("has_verdict", [True, False])
+def test_a_driver_that_polls_with_no_head_is_told_of_an_owners_loss(sandboxed, has_verdict):
+    """Each poll is too short to bring the driver up to date, or to be open at the tick that gives up."""
+    sandboxed(driver_polls_with_no_head, has_verdict)
 
 
 def task_returns_handles_while_its_driver_is_muted():

@@ -87,6 +87,8 @@ pub(crate) struct Locator {
     by_node: BTreeMap<NodeId, Questions>,
     /// The questions whose answers were not for their askers. They are put again at the next tick.
     deferred: Vec<(ResultId, Need)>,
+    /// The nodes that were given up on at the last tick.
+    given_up: BTreeSet<NodeId>,
 }
 
 impl Locator {
@@ -207,12 +209,22 @@ impl Locator {
         is_told: impl Fn(Asker) -> bool,
         cx: &mut Context,
     ) -> Vec<(Asker, ResultId)> {
+        self.given_up.insert(node);
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
             told.extend(askers.iter().filter(|&asker| is_told(asker)).map(|asker| (asker, result)));
             askers.give_up(result, node, &is_told, cx);
         }
         told
+    }
+
+    pub fn has_given_up_on(&self, node: NodeId) -> bool {
+        self.given_up.contains(&node)
+    }
+
+    /// Call it on every tick, before giving up on any node again.
+    pub fn forget_given_up(&mut self) {
+        self.given_up.clear();
     }
 
     /// This node is a new incarnation, and the old one's questions will not be answered.

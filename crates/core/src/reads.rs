@@ -18,7 +18,7 @@ use crate::context::{Context, Services, Signal};
 use crate::locator::Asker;
 use crate::owner::{may_return, send_acknowledgements};
 use crate::store::{Taker, Unavailable};
-use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER};
+use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER, TICK};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
     Refusal, Reply, RequestId, ResultId, Sizes, Time, View,
@@ -418,7 +418,11 @@ impl Read {
     fn ask(&mut self, item: Item, Services { cx, locator, .. }: &mut Services) {
         let result = self.items[item.index as usize].0;
         if locator.ask(result, self.mode.need(), Asker::Read(item), cx) && result.owner.node != cx.me.node {
-            self.not_before = cx.now + ROUND_TRIP;
+            self.not_before = self.not_before.max(cx.now + ROUND_TRIP);
+        }
+        // Only a tick tells of a loss that has no verdict, so a read with no timeout would never hear of it.
+        if locator.has_given_up_on(result.owner.node) {
+            self.not_before = cx.now + TICK + ROUND_TRIP;
         }
     }
 

@@ -26,6 +26,7 @@ pub(super) struct Bearings(BTreeMap<JobId, Time>);
 
 impl Node {
     pub(super) fn presume_losses(&mut self) {
+        self.services.locator.forget_given_up();
         let silent_drivers = self.give_up_on_silent_drivers();
         self.take_bearings();
         let lost = self.presumed_lost(&silent_drivers);
