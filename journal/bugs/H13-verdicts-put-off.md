@@ -25,3 +25,5 @@ Cuts that follow each other within a verdict's 6 s, while some member stays sile
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+On real processes, standbys that were scraped several times a second took over within 2 s, four times. The 5 minutes were not attacked again.

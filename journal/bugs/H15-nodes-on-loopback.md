@@ -26,3 +26,8 @@ Such a node no longer runs tasks, even in a job that would never have crossed ma
 
 What its workers owned before the other machine joined still cannot be read from there. The node stays until those handles are dropped, since stopping would
 lose them, and such a read waits meanwhile, with the warning.
+
+## Review
+
+No node stopped in these set-ups: `localhost`, 127.0.1.1, 127.0.0.5 and the machine's own address side by side, with a remote driver and a remote node with
+no CPUs; and a local `init()`. The reads that wait are [H52](H52-earlier-handles-on-loopback.md).

@@ -26,3 +26,7 @@ A driver with no head that finds none of those 64 alive goes on pinging one memb
 
 Reasoned. While a silent node has attempts and no verdict is to be had, their submitter dials 8 more nodes for each silent one, and pings those that it has not heard every 3 s.
 Nothing is pinged while the fleet is overloaded. The head still allocates nodes that it does not hear.
+
+## Review
+
+With 11 real nodes of 12 silent, 50 tasks took 4.2 s with a head and 3.3 s with a paused one.

@@ -23,3 +23,5 @@ More requests for a large roster. A single profile over etcd's limit is still re
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+On real processes, 18 nodes with 2 MiB of profiles outlasted four kills of a head, and `status` was right within 2 s of each.

@@ -22,3 +22,7 @@ blocking work, so the node now keeps one. A disk that hangs while no thread can 
 ## Cost
 
 One idle thread in each node. A hand-over between threads for each 128 KiB that is transferred to or from the disk, not measured. What shares a connection with the hung copy still waits behind it.
+
+## Review
+
+Read by somebody else, who found no mistake. Nothing new was run against it.

@@ -19,3 +19,7 @@ Only a verdict of `Gone` counts. It waits 20 s for a node that is not listed, an
 ## Cost
 
 If the node really left just as the head lost its folder, the command fails after 20 s.
+
+## Review
+
+An ordinary drain still ends with "has left". No mistake was found by reading.

@@ -21,3 +21,7 @@ answers have begun again. It then asks afresh.
 ## Cost
 
 If the lender is still silent, the error comes up to 3 s after the cut has healed.
+
+## Review
+
+See the review of [K3](K3-old-verdicts.md).

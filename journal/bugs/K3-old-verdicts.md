@@ -27,3 +27,7 @@ Both cases of `does_not_act_on_an_old_verdict` in `tests/bugs/test_checked.py`.
 ## Cost
 
 A driver that has just been paused or cut off, or is idle with no head, takes about 3 s to be told of a loss that it used to be told of at once.
+
+## Review
+
+It caused [T20](T20-polling-never-caught-up.md). Otherwise blocking and polling readers, and readers of dependent tasks, were told within 4 s after a pause, a cut or the loss of the head.

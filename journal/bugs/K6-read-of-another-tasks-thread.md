@@ -1,6 +1,4 @@
-# K6: a task's reader is shown the provisional error of an earlier task's thread (open)
-
-**Open.**
+# K6: a task's reader is shown the provisional error of an earlier task's thread
 
 ## How it showed
 
@@ -12,10 +10,16 @@ driver's result, and the task ran again. A thread that an earlier task had left 
 `doubt`, in `runner/doubts.rs`, counts every read that begins while a task runs as that task's. The attempt is void, which is safe, since the thread may
 be working for it. But it is also shelved, and its readers are shown the error, although on another worker the task would simply succeed.
 
-## What a user sees, and how to avoid it
+## Fix
 
-A provisional `OwnerLostError` from a task that has nothing to do with the silent owner. Read again, or leave no thread that reads handles after its task has ended.
+A worker tells its node when a thread that an earlier task started is about to read (`StrayRead`). The node also knows of the watches that an earlier
+task has left open. In either case the attempt is void but not shelved. It runs again at once, on a worker that is not in doubt.
 
 ## Tests
 
-`read_of_an_earlier_tasks_thread` in `tests/bugs/test_checked.py`, which is expected to fail.
+`read_of_an_earlier_tasks_thread` in `tests/bugs/test_checked.py`. The case of a watch has no test.
+
+## Cost
+
+One more request to the node for each read by such a thread, and a new variant of `Request`. A task that really needs the silent owner's value, and reads it
+through a pool of threads that an earlier task made, runs again on each such worker that it meets before its own readers get the provisional error.

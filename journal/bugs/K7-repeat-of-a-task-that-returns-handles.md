@@ -1,6 +1,6 @@
-# K7: a task that returns handles runs again if its driver is muted (open)
+# K7: a task that returns handles runs again if its driver is muted
 
-**Open.** It is what is left of P2.
+It is what is left of P2.
 
 ## How it showed
 
@@ -9,13 +9,17 @@ It ran again as the fault healed. That breaks B10 and D1. The value was right.
 
 ## Cause
 
-Not confirmed. A result with handles inside must be copied to its owner's node before it is ready. A muted driver hears that the task has returned, and
-its download then fails, which it seems to take for the loss of the copy. A cut of 12 s in both directions does not show it.
+It is [T14](T14-download-broken-by-a-cut.md), whose fix the checked commit did not have. A result with handles inside is copied to its owner's node before
+it is ready, and a download that the driver's own cut broke gave up its source.
 
-## What a user sees, and how to avoid it
+## Fix
 
-Such a task's side effects are repeated after a one-way cut of its driver. Make them safe to repeat, as any task's must be when a node fails.
+That of T14.
 
 ## Tests
 
-`returns_handles_runs_once` in `tests/bugs/test_checked.py`, which is expected to fail.
+`returns_handles_runs_once` in `tests/bugs/test_checked.py`. It passed in four runs of four with that fix, and is no longer expected to fail.
+
+## Cost
+
+None beyond T14's.

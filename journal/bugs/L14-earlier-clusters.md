@@ -34,3 +34,9 @@ trimmed. That check now waits 2 s first if it would look in the middle of a trim
 The protocol changed (`Incarnation`, `Horizon`, `RosterUpdate`), and so did the format of the saved roster: an older one reads as empty. Every join takes
 one more round trip to the head, as it already did once a verdict had been forgotten. An incarnation is 5 bytes longer on the wire. The horizon grows by
 about 7 bytes for each term in which a member joined that has since died, and never shrinks. It is now sent only after a `Hello` and when it changes.
+
+## Review
+
+It held on real processes: a folder and an etcd of d808c23's, eight joins during restarts with empty or old folders, eight during takeovers, and a forgotten
+node that woke under a head with the same, an old or an empty folder. By reading, one gap is left. If a head condemns a node that no member knows, it guesses its term, so
+the horizon may not cover it. Such a node is admitted as it is if it wakes after that verdict has been forgotten. Handles that had failed then read rightly.

@@ -19,3 +19,7 @@ A default folder's name now has the hostname and the kernel's boot id. A node re
 ## Cost
 
 A folder stays if its machine never starts another node, or comes back from a reboot with another hostname.
+
+## Review
+
+Nodes with an empty hostname, one of 64 bytes and one with `:`, `@` and `/` ran tasks. A dead one's folder was removed by a node with another hostname on the same kernel.

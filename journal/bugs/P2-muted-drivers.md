@@ -27,3 +27,7 @@ and a short cut beside a node that is suspected or about to be.
 
 Reasoned. A driver with no head sends about three pings a second while some peer is silent. If the head's answer is over 0.1 s late just as a node dies, the driver suspects
 that node up to about a second later.
+
+## Review
+
+`check.py --theme absences --seed 27013` repeated 29 tasks before this fix and T14, and two after. [Those two](../leads-silence.md) had not finished.

@@ -23,3 +23,5 @@ None.
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+On real processes, `status` did not go back after four cuts of 1.5 to 4.5 s.

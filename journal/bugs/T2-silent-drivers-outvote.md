@@ -23,3 +23,5 @@ A head that is cut off with half of the other members, from a machine with many 
 ## Review
 
 An independent search read the change, ran nothing against it, and found no mistake.
+
+On real processes, five drivers of one machine outlasted its cut of 12 s, and the cut of the head for 25 s. They had their verdicts 19 s after it lost power.

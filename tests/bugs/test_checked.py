@@ -357,6 +357,5 @@ def task_returns_handles_while_its_driver_is_muted():
         assert len(runs := (scratch() / "runs").read_text().split()) == 4, f"the runs were {runs}"
 
 
-@pytest.mark.xfail(reason="K7", strict=False)
 def test_a_task_that_returns_handles_runs_once_though_its_driver_is_muted(sandboxed):
     sandboxed(task_returns_handles_while_its_driver_is_muted)

@@ -17,6 +17,8 @@ from cluster import MIB, Machine, kill_all, pause_all, program, wait_until
 from harness.sandbox import scratch
 from network import Network
 
+import tenure
+
 TENURE = program("tenure")
 
 
@@ -366,6 +368,26 @@ def join_on_loopback(comes_first):
 @pytest.mark.parametrize("comes_first", [False, True])
 def test_a_node_on_loopback_leaves_a_cluster_of_several_machines_and_says_why(sandboxed, comes_first):
     sandboxed(join_on_loopback, comes_first)
+
+
+def read_from_afar_what_a_loopback_node_owns():
+    os.environ.setdefault("TENURE_TOKEN", os.urandom(32).hex())
+    with Network() as network:
+        address = f"{network.hub.address}:7411"
+        Machine("head", [TENURE, "head", "--host=0.0.0.0"], scratch() / "head")
+        Machine("beside", [TENURE, "node", "--address=localhost:7411", "--cpus=1"], scratch() / "beside")
+        tenure.init(address)
+        box = tenure.get(tenure.remote(lambda: [tenure.put("kept")]).remote(), timeout=60)
+        far = [TENURE, "node", f"--address={address}", "--cpus=1", '--resources={"far": 1}']
+        Machine("far", [*network.add_host().prefix, *far], scratch() / "far")
+        read = tenure.remote(lambda box: tenure.get(box[0])).options(resources={"far": 1})
+        assert tenure.get(read.remote(box), timeout=10) == "kept"
+
+
+@pytest.mark.xfail(reason="H52")
+def test_another_machine_reads_what_a_node_on_loopback_owned_before_it_joined(sandboxed):
+    """The read waits, and the driver warns."""
+    sandboxed(read_from_afar_what_a_loopback_node_owns)
 
 
 # A driver's death

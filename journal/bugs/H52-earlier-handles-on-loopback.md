@@ -1,0 +1,24 @@
+# H52: other machines cannot read what a node on loopback owned before they joined
+
+**Open.** It is what is left of [H15](H15-nodes-on-loopback.md).
+
+## How it showed
+
+A task on a node that listens on loopback returned a handle of its own. A node on another machine then joined, and its read of that handle waited.
+
+## Cause
+
+Only the owner's node can answer, and no other machine can reach it.
+
+## What was tried
+
+Nothing more. A relay would have to open its loopback to other machines, which H15 rejected. Stopping the node would lose the values.
+
+## What a user sees, and how to avoid it
+
+The driver warns, and names the node. The read waits, and by [T11](T11-vouching-for-ever.md) gives up after 5 minutes. Start every node with an address
+that the other machines can use.
+
+## Tests
+
+`owned_before_it_joined` in `tests/bugs/test_head_and_access.py`, which is expected to fail.

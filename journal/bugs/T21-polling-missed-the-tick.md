@@ -1,0 +1,23 @@
+# T21: a read with a timeout of 0 was told of a silent owner late, or never
+
+## How it showed
+
+A lender's machine lost power. A blocking `get` of its handle failed after 6 s. A driver that polled with `timeout=0` was told after 19 s, and with no head
+not at all. That breaks promise 4. d808c23 did the same.
+
+## Cause
+
+A loss that has no verdict is told at a tick, to the reads that are open then. A poll ends before the next tick.
+
+## Fix
+
+A read of an owner that was given up on at the last tick stays open until the next (`reads.rs`). A polling driver is now told after 6 s, or 8 s with no head.
+
+## Tests
+
+`polls_with_no_head` in `tests/bugs/test_checked.py`, with no verdict.
+
+## Cost
+
+Such a read outlasts its timeout by up to 70 ms. With no head, a *worker* that only polls may be told up to 6 s later than one that blocks, since it first checks
+that its job's driver answers. That was reasoned, not measured.
