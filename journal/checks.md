@@ -47,7 +47,7 @@ The promises that each theme broke:
 | B8 in `sizes` | [K4](bugs/K4-rebuild-fills-one-store.md). |
 | D8, run 2 | A node exited with -15. SIGTERM came about 0.1 s after its process was started, before it had a handler or had joined. The schedule's 5 s of rest is skipped if a fault begins and ends between two of its turns. Nothing was lost, and the check is unchanged. |
 | C7, run 5 | Two workers outlived their driver by 54 s. Most members had lost power with it, so the head gave no verdict until they were back. C30 forbids killing a worker before then, so the check's 30 s cannot be met there. |
-| D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. |
+| D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. The record fits `NodeNotAllocated` in the guarantees: the idle node ran nothing from the head's death until its return, and the tasks ran on one that their job already had. |
 
 ### Each promise in run 6
 
