@@ -289,10 +289,42 @@ def thread_of_an_earlier_task_reads_from_a_paused_lender():
     assert tenure.get(submit(needs_nothing), timeout=15) == "right"
 
 
-@pytest.mark.xfail(reason="K6")
 def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
-    """It needs nothing of the silent driver's. But its attempt is void, and its reader is shown the thread's error."""
+    """It needs nothing of the silent driver's. Its attempt is void, but its reader must not be shown the thread's error."""
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
+
+
+def driver_polls_with_no_head(has_verdict):
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("headless")
+            deadline = time.monotonic() + 15
+            while not (ready := tenure.wait([curve], timeout=0)[0]) and time.monotonic() < deadline:
+                time.sleep(1)
+            tell("outcome", "told" if ready else "not told")
+        """)  # fmt: skip
+        hear("loaded")
+        lender.pause()
+        time.sleep(22 if has_verdict else 0)
+        network.unplug(network.hub)
+        time.sleep(8 if has_verdict else 0)
+        (scratch() / "headless").touch()
+        assert hear("outcome") == "told"
+
+
+@pytest.mark.parametrize("has_verdict", [True, False])
+def test_a_driver_that_polls_with_no_head_is_told_of_an_owners_loss(sandboxed, has_verdict):
+    """Each poll is too short to bring the driver up to date, or to be open at the tick that gives up."""
+    sandboxed(driver_polls_with_no_head, has_verdict)
 
 
 def task_returns_handles_while_its_driver_is_muted():
@@ -325,7 +357,6 @@ def task_returns_handles_while_its_driver_is_muted():
         assert len(runs := (scratch() / "runs").read_text().split()) == 4, f"the runs were {runs}"
 
 
-@pytest.mark.xfail(reason="K7", strict=False)
 def test_a_task_that_returns_handles_runs_once_though_its_driver_is_muted(sandboxed):
     sandboxed(task_returns_handles_while_its_driver_is_muted)
 
