@@ -257,10 +257,69 @@ def an_attempt_opens_its_file_behind_a_cut():
     wait_until(lambda: path.stat().st_size == 50, 18, "the file to be whole")
 
 
-@pytest.mark.xfail(reason="W70", strict=False)
 def test_an_attempt_that_was_running_when_its_node_was_cut_off_leaves_its_file_whole(sandboxed):
-    """It opens the file after its task has succeeded elsewhere. Its node then hears its own verdict, and kills it."""
+    """It opens the file after its task has succeeded elsewhere. Its node then hears its own verdict."""
     sandboxed(an_attempt_opens_its_file_behind_a_cut)
+
+
+def write_own_name(held_on):
+    name = os.environ["ACCEPTANCE_NODE"]
+    with open(flag("log"), "ab", buffering=0), open(flag("rows"), "wb", buffering=0) as file:
+        file.write(b"header")
+        flag("begun").touch()
+        while name == held_on:
+            time.sleep(0.1)
+        file.write(name.encode())
+
+
+def an_attempt_wakes_behind_a_finished_file():
+    stage = Stage(0)
+    node = stage.add_node(cpus=1)
+    result = submit(write_own_name, node.name)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    node.pause()
+    stage.add_node()
+    tenure.get(result, timeout=60)
+    wait_until(lambda: stage.live_nodes() == 1, 30, "the verdict")
+    node.resume()
+    tenure.get(submit(os.getpid, **node.pin), timeout=20)
+
+
+def test_a_dead_nodes_attempt_is_not_spared_for_a_log_or_a_file_that_another_has_finished(sandboxed):
+    sandboxed(an_attempt_wakes_behind_a_finished_file)
+
+
+def write_or_die(first_node):
+    with open(flag("rows"), "wb", buffering=0) as file:
+        if os.environ["ACCEPTANCE_NODE"] == first_node:
+            file.write(b"\n" * 50)
+            flag("begun").touch()
+            wait_until(flag("reopened").exists, 30, "the second attempt")
+        elif not flag("reopened").exists():
+            flag("reopened").touch()
+            time.sleep(3)
+            os._exit(1)
+        else:
+            file.write(b"\n" * 50)
+
+
+def a_repeat_dies_with_its_file_open():
+    stage = Stage(0)
+    node = stage.add_node()
+    result = submit(write_or_die, node.name)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    node.pause()
+    stage.add_node()
+    wait_until(flag("reopened").exists, 30, "the second attempt")
+    node.resume()
+    tenure.get(result, timeout=60)
+    assert flag("rows").stat().st_size == 50
+
+
+@pytest.mark.xfail(reason="W9", strict=False)
+def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed):
+    """The first attempt returns after a short pause. The second has emptied the file by then, and its worker dies."""
+    sandboxed(a_repeat_dies_with_its_file_open)
 
 
 def leaves_a_reader(handles):

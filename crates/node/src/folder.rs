@@ -14,7 +14,7 @@ use rustix::fs::{FlockOperation, FsWord, flock, statfs};
 use rustix::io::Errno;
 use tenure_core::NodeId;
 
-const SPILL_FILE: &str = "tenure.spill";
+pub const SPILL_FILE: &str = "tenure.spill";
 const CODE_FOLDER: &str = "tenure.code";
 const DEFAULT_PREFIX: &str = "node-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;

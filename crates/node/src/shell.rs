@@ -319,6 +319,7 @@ impl Shell {
             // The worker learns its job from `Welcome`.
             Effect::Spawn(process, _) => self.workers.spawn(process),
             Effect::Kill(process) => self.workers.kill(process, &mut self.events),
+            Effect::KillAfterWrites(process) => self.workers.kill_after_writes(process),
             Effect::Log(job, printed) => self.logs.append(calendar::date(), job, *printed),
             Effect::Revoke { process, turn } => self.workers.revoke(process, turn, &mut self.events),
 

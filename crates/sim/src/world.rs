@@ -324,7 +324,7 @@ impl<'plan> World<'plan> {
 
             Effect::Reply(process, reply) => machine.post(process, reply, env),
             Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,
-            Effect::Kill(process) => {
+            Effect::Kill(process) | Effect::KillAfterWrites(process) => {
                 ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");
                 machine.kill(process, kills, env);
                 oracle.killed(OwnerId { node, process }, kills, &self.machines, env)?;

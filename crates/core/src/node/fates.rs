@@ -249,7 +249,7 @@ impl Node {
         // turn it into a different result for a driver that comes back.
         let departure = Departure::of(dead);
         match departure {
-            Departure::Final => self.kill_workers(|job| job.driver() == node),
+            Departure::Final => self.kill_workers(Doom::Unwanted, |job| job.driver() == node),
             Departure::MayReturn { .. } => self.suspend(JobId::of_driver(node)),
         }
         self.note_outage(node, Outages::on_verdict);
@@ -272,7 +272,7 @@ impl Node {
     fn rejoin(&mut self, number: u32) {
         let (old, to_reassure) = (self.services.cx.me, self.owed_an_excuse());
         self.services.cx.effects.push(Effect::Forget(old));
-        self.kill_workers(|_| true);
+        self.kill_workers(Doom::DeclaredDead, |_| true);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
         // No peer is a suspect any more, and the driver still lists its copies on them.
@@ -349,7 +349,7 @@ impl Node {
 
     pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
         let was_alive = self.runner.kill(process, doom, &mut self.services);
-        if doom == Doom::Unwanted {
+        if matches!(doom, Doom::Unwanted | Doom::DeclaredDead) {
             return self.dispossess(process);
         }
         if was_alive {
@@ -370,9 +370,9 @@ impl Node {
     }
 
     /// Ends the workers of these jobs, and the tables that were inherited from them.
-    fn kill_workers(&mut self, mut is_of: impl FnMut(JobId) -> bool) {
+    fn kill_workers(&mut self, doom: Doom, mut is_of: impl FnMut(JobId) -> bool) {
         let workers: Vec<_> = self.runner.workers().filter(|(_, job)| is_of(*job)).collect();
-        workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Unwanted));
+        workers.into_iter().for_each(|(process, _)| self.kill(process, doom));
         self.owners.close_inherited(|owner| is_of(owner.job()), &mut self.services);
     }
 

@@ -87,7 +87,7 @@ impl Runner {
     pub fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64, services: &mut Services) {
         let worker = self.pool.remove(process, &mut self.slots.queue, services.cx.now);
         let death = match worker.state {
-            State::Doomed(Doom::Unwanted | Doom::Stopped) => Outcome::HandedBack,
+            State::Doomed(Doom::Unwanted | Doom::DeclaredDead | Doom::Stopped) => Outcome::HandedBack,
             // A task that finished while its worker was being killed uses up no retry.
             State::Doomed(Doom::TimedOut(_)) if worker.finished_late > 0 => Outcome::HandedBack,
             State::Doomed(Doom::TimedOut(limit)) => {
@@ -146,7 +146,14 @@ impl Runner {
             return false;
         }
         self.pool.set_state(process, State::Doomed(doom), services.cx.now);
-        services.cx.effects.push(Effect::Kill(process));
+        // A task that is blocked in a read will never be answered.
+        let is_computing = state == State::Busy && self.pool.worker(process).reads.is_empty();
+        let may_write = doom == Doom::DeclaredDead && is_computing;
+        services.cx.effects.push(if may_write {
+            Effect::KillAfterWrites(process)
+        } else {
+            Effect::Kill(process)
+        });
         if let State::Starting(first) = state {
             self.slots.resume(first, services);
         }

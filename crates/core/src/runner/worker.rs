@@ -88,11 +88,13 @@ pub(super) enum State {
     Doomed(Doom),
 }
 
-/// Why a node kills one of its workers. Unless the worker is `Unwanted`, the node inherits its table.
+/// Why a node kills one of its workers. Unless the worker is `Unwanted` or `DeclaredDead`, the node inherits its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Doom {
-    /// Its job is over, or its node has been declared dead.
+    /// Its job is over.
     Unwanted,
+    /// Its node has been declared dead, so its task may have succeeded elsewhere.
+    DeclaredDead,
     /// Its running task must end or may have read a damaged file, or its driver has been silent for too long.
     Stopped,
     /// Its running task has reached this time limit.

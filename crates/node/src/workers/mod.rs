@@ -12,6 +12,7 @@ mod stalls;
 mod tests;
 mod usage;
 mod worker;
+mod writes;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -77,6 +78,10 @@ impl Workers {
         }
     }
 
+    pub fn kill_after_writes(&mut self, process: ProcessId) {
+        self.live.get_mut(&process).into_iter().for_each(Worker::kill_after_writes);
+    }
+
     pub fn revoke(&mut self, process: ProcessId, turn: u64, events: &mut Vec<Event>) {
         events.extend(self.live.get(&process).map(|worker| worker.revoke(turn)));
     }
@@ -116,7 +121,11 @@ impl Workers {
         }
         self.bury_unreported(now, events);
         if !self.live.is_empty() {
-            events.extend(self.pressure.poll(now, &self.live, cx));
+            let alarm = self.pressure.poll(now, &self.live, cx);
+            // The core kills nothing for memory until the workers that it has already killed are gone.
+            let is_due = |it: &&mut Worker| it.kill_at().is_some_and(|due| due <= now || alarm.is_some());
+            self.live.values_mut().filter(is_due).for_each(Worker::kill);
+            events.extend(alarm);
         }
     }
 

@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::task::{Context, Waker};
+use std::time::Instant;
 
 use rustix::process::{Signal, pidfd_send_signal};
 use tenure_core::{Event, Exit, Printed, ProcessId, Reply, Request};
@@ -16,6 +17,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::channel::{Broken, Channel};
+use super::writes;
 use crate::watch::watch;
 use crate::wire::INTERRUPT_SIGNAL;
 
@@ -35,6 +37,15 @@ pub struct Worker {
     life: Life,
     /// An `Interrupt` is in the outbox. A busy worker looks for it only when it is signalled.
     owes_signal: bool,
+    reprieve: Option<Reprieve>,
+}
+
+/// It has been given up, and lives only to finish the files that it is writing.
+#[derive(Clone, Copy)]
+struct Reprieve {
+    until: Instant,
+    /// Where its turnstile stood when that was closed.
+    claimed: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +72,7 @@ impl Worker {
             bell,
             life: Life::Running,
             owes_signal: false,
+            reprieve: None,
         })
     }
 
@@ -86,9 +98,14 @@ impl Worker {
         let is_dead = self.pidfd.poll_read_ready(&mut cx).is_ready();
         match self.life {
             Life::Running => {
-                let process = self.process;
-                let outcome =
-                    self.channel.read(&mut cx, |request| events.push(Event::Request(process, request)));
+                let (process, mut is_done) = (self.process, false);
+                let outcome = self.channel.read(&mut cx, |request| {
+                    is_done |= matches!(request, Request::Done(_));
+                    events.push(Event::Request(process, request));
+                });
+                if is_done && self.reprieve.is_some() {
+                    self.kill();
+                }
                 self.kill_if_broken(outcome);
                 self.flush();
             }
@@ -128,6 +145,21 @@ impl Worker {
         }
     }
 
+    pub fn kill_after_writes(&mut self) {
+        self.reprieve = Some(Reprieve {
+            until: Instant::now() + writes::PATIENCE,
+            claimed: self.turnstile.swap(u64::MAX),
+        });
+        if self.pidfd.get_ref().try_clone().and_then(|pidfd| writes::kill_when_done(self.pid, pidfd)).is_err()
+        {
+            self.kill();
+        }
+    }
+
+    pub fn kill_at(&self) -> Option<Instant> {
+        self.reprieve.map(|it| it.until)
+    }
+
     pub fn orphan(&mut self) {
         self.kill();
         self.life = Life::Orphaned;
@@ -145,7 +177,8 @@ impl Worker {
                 Printed { pid, task: "worker".into(), id: None, to_stderr: true, to_driver: true, text };
             events.push(Event::Request(process, Request::Print(printed)));
         }
-        events.push(Event::Exited { process, exit, claimed: self.turnstile.position() });
+        let claimed = self.reprieve.map_or(self.turnstile.position(), |it| it.claimed);
+        events.push(Event::Exited { process, exit, claimed });
     }
 
     fn read_crash_log(&self) -> io::Result<String> {

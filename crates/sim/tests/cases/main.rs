@@ -15,6 +15,7 @@ mod headless;
 mod hubs;
 mod inherited;
 mod laggards;
+mod leases;
 mod locality;
 mod memory;
 mod nesting;

@@ -1,0 +1,80 @@
+//! Puts off a worker's death while that would leave a file short.
+//!
+//! The task of a node that was declared dead has run elsewhere, and may have succeeded. If the attempt here has since
+//! emptied the task's file, nobody else will fill it again.
+//!
+//! Invariant: a worker goes on only for a file that ends where it has got to. So it never overwrites what another attempt
+//! has finished, and never adds to a file that it only appends to.
+
+use std::collections::BTreeSet;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use rustix::fs::OFlags;
+use rustix::process::{Signal, pidfd_send_signal};
+
+use crate::folder::SPILL_FILE;
+
+/// The worker is killed after this long, whatever it is writing.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// A process that is in a slow system call is looked at without having stopped.
+const STOP_PATIENCE: Duration = Duration::from_millis(100);
+
+/// A device and an inode.
+type FileId = (u64, u64);
+
+/// Another thread does the looking, since a network file system may be slow to answer just after a cut.
+pub fn kill_when_done(pid: u32, pidfd: OwnedFd) -> io::Result<()> {
+    let watch = move || {
+        let (mut unfinished, signal) = (BTreeSet::new(), |signal| pidfd_send_signal(&pidfd, signal));
+        // It is stopped for each look, or it could open its next file between the look and its death.
+        while signal(Signal::STOP).is_ok() {
+            await_stop(pid);
+            unfinished = unfinished_files(pid, &unfinished);
+            if unfinished.is_empty() {
+                let _ = signal(Signal::KILL);
+                return;
+            }
+            let _ = signal(Signal::CONT);
+            thread::sleep(LOOK_EVERY);
+        }
+    };
+    thread::Builder::new().name("tenure-writes".into()).spawn(watch).map(drop)
+}
+
+fn await_stop(pid: u32) {
+    let is_running =
+        |stat: String| stat.rsplit_once(") ").is_some_and(|(_, it)| it.starts_with(['R', 'S', 'D']));
+    let until = Instant::now() + STOP_PATIENCE;
+    while fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(is_running) && Instant::now() < until {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// A file that was unfinished `before` stays so until it is closed, since its writer may go back to fill in a header.
+fn unfinished_files(pid: u32, before: &BTreeSet<FileId>) -> BTreeSet<FileId> {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let is_the_nodes =
+        |entry: &fs::DirEntry| fs::read_link(entry.path()).is_ok_and(|it| it.ends_with(SPILL_FILE));
+    let unfinished = descriptors.filter(|entry| !is_the_nodes(entry)).filter_map(|entry| {
+        let position = write_position(&Path::new(&format!("/proc/{pid}/fdinfo")).join(entry.file_name()))?;
+        let file = fs::metadata(entry.path()).ok().filter(|file| file.is_file() && file.nlink() > 0)?;
+        Some((file.dev(), file.ino())).filter(|id| position == file.len() || before.contains(id))
+    });
+    unfinished.collect()
+}
+
+/// `None` if the descriptor only reads, or appends.
+fn write_position(fdinfo: &Path) -> Option<u64> {
+    let info = fs::read_to_string(fdinfo).ok()?;
+    let field = |name| info.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    let flags = OFlags::from_bits_retain(u32::from_str_radix(field("flags:")?, 8).ok()?);
+    let writes = flags.intersects(OFlags::WRONLY | OFlags::RDWR) && !flags.contains(OFlags::APPEND);
+    field("pos:").filter(|_| writes)?.parse().ok()
+}
