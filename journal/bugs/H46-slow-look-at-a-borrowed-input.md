@@ -21,3 +21,7 @@ Seed 1913, in `seeds_that_once_failed_keep_every_promise`. A later change to the
 ## Cost
 
 Reasoned: such a task asks the owner once a second at first. A rebuild that keeps failing is still tried at most every 10 s.
+
+## Review
+
+Read, not run: no fault was found. The shorter pause still grows to 10 s, and no limit on a stall depends on the number of looks.

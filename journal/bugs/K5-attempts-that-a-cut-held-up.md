@@ -38,3 +38,9 @@ All reasoned, not measured.
 - Protocol: the messages `AskLease` and `Lease`. A runner asks at most 2.5 times a second, and only while it has attempts to start.
 - A task waits one more round trip if its submitter has sent its node nothing for about a second, and two if the submitter is over a second behind.
 - While a submitter is paused or cut off, its attempts that have not begun wait for it, chains included. They used to run on.
+
+## Review
+
+No hang, rerun or false timeout was found under resets, one-way cuts, pauses and verdicts of either end, a drain, or a driver that holds the GIL
+(`cases/leases.rs` in the simulator, and real processes). Measured in the simulator: a round trip of 0.1 s costs up to 4%. One of 0.8 to 2 s makes a job up to
+2.2 times as long, and a task may then wait over 9 s beside an idle CPU. A submitter that is always 2 to 4 s behind makes it up to 2.9 times as long.

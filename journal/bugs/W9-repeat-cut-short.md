@@ -21,6 +21,7 @@ Each wait is bounded by 10 s plus three times the function's longest run, so a r
 
 What is left: a repeat whose own node or worker dies after it has reopened the file leaves it short, and so does one that outlasts
 the bound. An attempt that was out of reach when the result became ready may reopen the file under a reader.
+`a_repeat_that_dies` in `tests/bugs/test_checked.py` shows the first of these, and is expected to fail.
 
 ## Tests
 

@@ -233,12 +233,12 @@ def test_an_attempt_that_waited_behind_a_cut_does_not_empty_the_file_of_a_finish
     sandboxed(attempts_wait_on_a_node_that_is_cut_off, waiting)
 
 
-def compute_and_write(path, held_on):
+def compute_and_write(path, held_on, rows=50):
     flag("begun").touch()
     is_held = os.environ["ACCEPTANCE_NODE"] == held_on
     while is_held and not flag("go on").exists():
         time.sleep(0.01)
-    write_rows(path, 50, 0.3 if is_held else 0)
+    write_rows(path, rows, 0.3 if is_held else 0)
 
 
 def an_attempt_opens_its_file_behind_a_cut():
@@ -260,6 +260,36 @@ def an_attempt_opens_its_file_behind_a_cut():
 def test_an_attempt_that_was_running_when_its_node_was_cut_off_leaves_its_file_whole(sandboxed):
     """It opens the file after its task has succeeded elsewhere. Its node then hears its own verdict."""
     sandboxed(an_attempt_opens_its_file_behind_a_cut)
+
+
+def compute_and_append(path, held_on):
+    compute_and_write(path, held_on, rows=0)
+    for _ in range(50):
+        with open(path, "ab") as file:
+            file.write(b"\n")
+        time.sleep(0.1 if os.environ["ACCEPTANCE_NODE"] == held_on else 0)
+
+
+def an_attempt_appends_while_its_node_is_stopped():
+    """Only the node's own process is stopped, so its worker runs on as it would behind a cut."""
+    stage = Stage(0)
+    node, path = stage.add_node(), flag("rows")
+    result = submit(compute_and_append, path, node.name)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    node.process.suspend()
+    stage.add_node()
+    tenure.get(result, timeout=60)
+    wait_until(lambda: stage.live_nodes() == 1, 30, "the verdict")
+    flag("go on").touch()
+    wait_until(lambda: path.stat().st_size < 50, 10, "the file to be opened again")
+    node.process.resume()
+    wait_until(lambda: path.stat().st_size == 50, 7, "the file to be whole")
+
+
+@pytest.mark.xfail(reason="W70", strict=False)
+def test_a_dead_nodes_attempt_that_writes_its_file_in_parts_leaves_it_whole(sandboxed):
+    """It has closed the file between two parts, so its node cannot see that it is unfinished."""
+    sandboxed(an_attempt_appends_while_its_node_is_stopped)
 
 
 def write_own_name(held_on):

@@ -21,7 +21,7 @@ use crate::folder::SPILL_FILE;
 /// The worker is killed after this long, whatever it is writing.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// A process that is in a slow system call is looked at without having stopped.
 const STOP_PATIENCE: Duration = Duration::from_millis(100);
@@ -32,17 +32,20 @@ type FileId = (u64, u64);
 /// Another thread does the looking, since a network file system may be slow to answer just after a cut.
 pub fn kill_when_done(pid: u32, pidfd: OwnedFd) -> io::Result<()> {
     let watch = move || {
-        let (mut unfinished, signal) = (BTreeSet::new(), |signal| pidfd_send_signal(&pidfd, signal));
-        // It is stopped for each look, or it could open its next file between the look and its death.
+        let signal = |signal| pidfd_send_signal(&pidfd, signal);
+        // It is stopped for the look that decides, or it could open its next file between that and its death.
         while signal(Signal::STOP).is_ok() {
             await_stop(pid);
-            unfinished = unfinished_files(pid, &unfinished);
+            let mut unfinished = unfinished_files(pid, &BTreeSet::new());
             if unfinished.is_empty() {
                 let _ = signal(Signal::KILL);
                 return;
             }
             let _ = signal(Signal::CONT);
-            thread::sleep(LOOK_EVERY);
+            while !unfinished.is_empty() {
+                thread::sleep(LOOK_EVERY);
+                unfinished = unfinished_files(pid, &unfinished);
+            }
         }
     };
     thread::Builder::new().name("tenure-writes".into()).spawn(watch).map(drop)
