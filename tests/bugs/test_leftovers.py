@@ -100,6 +100,32 @@ def test_two_values_that_contain_each_other_are_reclaimed(sandboxed, owners):
     sandboxed(two_values_contain_each_other, owners)
 
 
+def pass_on(box, _gate):
+    return box
+
+
+def many_results_lead_to_one_large_container():
+    Stage(seed=0).add_node()
+    table = tenure.put([tenure.put(index) for index in range(50_000)])
+
+    def seconds(are_contained_early):
+        gate = submit(time.sleep, 1.5)
+        results = [submit(pass_on, [table], gate) for _ in range(5000)]
+        _container = tenure.put(results if are_contained_early else [])
+        get(gate)
+        began = time.process_time()
+        tenure.wait(results, num_returns=len(results))
+        return time.process_time() - began
+
+    usual, contained = seconds(False), seconds(True)
+    require(contained < 3 * usual + 1.5, f"it took {contained:.1f} s of CPU, and otherwise {usual:.1f} s")
+
+
+def test_the_search_for_cycles_is_not_repeated_for_each_result(sandboxed):
+    """S10. Each result that was put inside a value before it had finished walked all that it led to."""
+    sandboxed(many_results_lead_to_one_large_container)
+
+
 def the_last_holder_of_nested_containers_dies():
     stage = Stage(seed=0)
     first, second, holder = stage.add_nodes(3)

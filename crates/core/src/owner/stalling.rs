@@ -79,7 +79,10 @@ pub(super) fn stall(
 }
 
 fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services: &mut Services) {
-    let has_had_verdict = failure.cause == Cause::OwnerLost && is_away(failure.node, &services.cx);
+    // A node forgets its verdict on a driver that has lent it nothing, though its tasks may wait for that one through others.
+    let is_forgotten = services.cx.roster.get(failure.node).is_none();
+    let has_had_verdict =
+        failure.cause == Cause::OwnerLost && (is_forgotten || is_away(failure.node, &services.cx));
     if has_had_verdict && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
         suspension::put_to_sleep(books, seq, services);
         // Its own inputs may be let go now, and would then not wake it.

@@ -123,7 +123,8 @@ impl Oracle {
                 );
                 grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin))
             }
-            Cause::Freed if self.may_be_stale(origin, env.now()) => true,
+            Cause::Freed if origin == result && self.may_be_stale(origin, reader.node, env.now()) => true,
+            Cause::Freed if origin != result && self.may_need_a_stale_name(result, origin) => true,
             Cause::Freed => {
                 return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
             }
@@ -461,7 +462,7 @@ impl Oracle {
             (Exemption::Cancelled, is_maker(&|call| self.may_be_cancelled(call))),
             (
                 Exemption::InputFailed,
-                is_maker(&has_failed) || self.unconfirmed.keys().any(|it| it.1 == result),
+                is_maker(&has_failed) || self.may_need_a_stale_name(task.id.first_output(), result),
             ),
             (Exemption::OnlyCopyDamaged, hosts.iter().any(|&host| self.has_rotted_with(result, host))),
             (Exemption::RecipesDamaged, self.has_lost_its_history(result)),

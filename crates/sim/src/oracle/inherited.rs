@@ -1,6 +1,7 @@
 //! Tables that outlive their workers. Every promise holds for one as for a living owner, until it is closed.
 
 use tenure_core::timing::DORMANCY;
+use tenure_core::timing::HICCUP;
 use tenure_core::{OwnerId, ResultId, Time};
 
 use super::Oracle;
@@ -14,7 +15,8 @@ impl Oracle {
         env.coverage.count("table: inherited");
         let life = self.history.life_mut(worker);
         // The node decided this before it heard of the worker's exit, even if that came ahead of its effects.
-        (life.is_inherited, life.mourned) = (true, None);
+        life.is_inherited = true;
+        life.mourned.take_if(|at| env.now() - *at < HICCUP);
     }
 
     /// Whether the result went with a worker that was killed for a freed handle, because it was made with that handle.

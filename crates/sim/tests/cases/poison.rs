@@ -110,17 +110,17 @@ fn failed_alone(report: &Report, depth: usize) {
 }
 
 #[track_caller]
-fn failed_alone_after(report: &Report, depth: usize, most: u64) {
-    failed_after(report, 4..=most);
+fn failed_alone_after(report: &Report, depth: usize, nodes: u64) {
+    failed_after(report, nodes..=nodes);
     saw(report, "error: raised", depth as u64..);
 }
 
 #[test]
 fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
     for (harm, depth) in HARMS.into_iter().flat_map(|harm| [(harm, 1), (harm, 3), (harm, 6)]) {
-        for (seconds, most) in [(0.0, 4), (2.0, 8)] {
+        for (seconds, nodes) in [(0.0, 4), (2.0, 8)] {
             let script = Script::new(16, run_all([nested(poison(seconds, harm), depth)]));
-            script.check(|report| failed_alone_after(report, depth, most));
+            script.check(|report| failed_alone_after(report, depth, nodes));
         }
     }
 }

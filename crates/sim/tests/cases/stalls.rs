@@ -131,3 +131,18 @@ fn a_task_runs_once_the_rebuild_of_its_input_stops_failing() {
         [sicken(9.0, 2), sicken(11.0, 1)].into_iter().fold(maker_is_down(0), |it, (at, f)| it.at(at, f));
     script.check(|report| saw(report, "error", ..=1));
 }
+
+/// The driver in slot 0 has no loan from the silent one, so with odd seeds it forgets that verdict. The oracle checks that the task's other
+/// input leaves memory, and that the task runs if the lender returns.
+#[test]
+fn a_task_that_is_dropped_after_its_lenders_verdict_is_forgotten_sleeps() {
+    let between =
+        [sleep(1.0), Step::Load(0), sleep(2.0), submit(anywhere(), &[0], &[]), publish(1), sleep(110.0)];
+    let stall = [sleep(4.0), Step::Load(0), put(LARGE, &[]), submit(anywhere(), &[0, 1], &[])];
+    let let_go = [sleep(40.0), release(0), release(1), release(2), sleep(70.0)];
+    for fault in [Fault::Pause(Place::Node(3), Duration::from_secs(100)), crash(3, Manner::Silent)] {
+        let script = Script::new(2, [&stall[..], &let_go].concat());
+        let script = script.driver([put(LARGE, &[]), publish(0), sleep(110.0)]).driver(between.clone());
+        script.at(2.0, fault).check(|report| saw(report, "disk: spilled", 1..));
+    }
+}

@@ -1,7 +1,7 @@
 //! Values that contain each other, which counting alone would never free.
 //!
 //! A value is made after the finished ones inside it. So a cycle can be closed only by a result that was put inside
-//! another before it was finished. Those that do close one are looked at again and again, by trial deletion: if all the
+//! another before it was finished. Those that are in one are looked at again and again, by trial deletion: if all the
 //! holds on some values come from those same values, they stop holding. The same then goes for retaining.
 //!
 //! Another owner's hold always counts, so a cycle through two owners is not found.
@@ -23,9 +23,10 @@ pub(super) struct Cycles {
 }
 
 impl Results {
-    /// The value has just been given the handles inside it.
+    /// The value has just been given the handles inside it. The search waits for the next review, since many values may
+    /// lead to the same large one.
     pub(super) fn look_for_cycle(&mut self, seq: Seq) {
-        if self.entry(seq).was_contained_early && self.count_edges(&[seq], |_| true)[&seq] > 0 {
+        if self.entry(seq).was_contained_early {
             self.cycles.closers.push(seq);
         }
     }
@@ -42,6 +43,7 @@ impl Results {
         self.cycles.review_at = services.cx.now + REVIEW_EVERY;
         let entries = &self.entries;
         self.cycles.closers.retain(|&seq| entries.get(seq).is_some_and(|entry| entry.inner.is_some()));
+        self.forget_acyclic();
 
         let unheld = self.garbage(|inner| inner.is_holding, |entry, edges| entry.holds > edges);
         for &seq in &unheld {
@@ -50,6 +52,20 @@ impl Results {
         unheld.into_iter().for_each(|seq| self.release_inner(seq, services));
         let unwanted = self.garbage(|_| true, |entry, edges| entry.holds > 0 || entry.retains > edges);
         unwanted.into_iter().for_each(|seq| self.drop_inner(seq, services));
+    }
+
+    /// Keeps only the closers that some cycle leads to, by a topological sort.
+    fn forget_acyclic(&mut self) {
+        let mut edges = self.count_edges(&self.cycles.closers, |_| true);
+        let mut sorted: Vec<_> = edges.iter().filter(|(_, count)| **count == 0).map(|it| *it.0).collect();
+        while let Some(seq) = sorted.pop() {
+            for own in self.entry(seq).inner.iter().flat_map(|inner| &inner.own) {
+                let count = edges.get_mut(own).expect("it has been counted");
+                *count -= 1;
+                sorted.extend((*count == 0).then_some(*own));
+            }
+        }
+        self.cycles.closers.retain(|seq| edges[seq] > 0);
     }
 
     /// The containers that the closers lead to, and that no value leads to which `is_wanted` from outside them.

@@ -139,10 +139,11 @@ impl Thread {
         !self.questions.is_empty()
     }
 
-    /// The first of the results that it waits for.
+    /// Results of which any one can hold it up. A `wait` that needs only some of its results has just its first.
     pub fn awaited(&self) -> Vec<ResultId> {
         match self.questions.first().map(|(_, question)| question) {
             Some(Question::Get(handles, _)) => handles.iter().map(|it| it.result).collect(),
+            Some(Question::Wait { results, enough }) if *enough < results.len() => vec![results[0]],
             Some(Question::Wait { results, .. } | Question::Hold(results, ..)) => results.to_vec(),
             _ => Vec::new(),
         }
