@@ -201,38 +201,6 @@ def test_an_attempt_that_a_cut_held_up_does_not_empty_the_file_of_a_finished_tas
     sandboxed(attempts_are_held_up_by_a_cut)
 
 
-def leaves_a_reader(handles):
-    def read():
-        wait_until(flag("begun").exists, 60, "the next task")
-        with contextlib.suppress(tenure.exceptions.OwnerLostError):
-            tenure.get(handles[0])
-        flag("told").touch()
-
-    threading.Thread(target=read, daemon=True).start()
-
-
-def needs_nothing():
-    flag("begun").touch()
-    wait_until(flag("told").exists, 30, "the thread's error")
-    return "right"
-
-
-def thread_of_an_earlier_task_reads_from_a_paused_lender():
-    stage = Stage(0)
-    stage.add_node(1)
-    lender = stage.add_driver()
-    tenure.get(submit(leaves_a_reader, [pickle.loads(lender.call(lend))]))
-    time.sleep(1)
-    lender.machine.pause()
-    assert tenure.get(submit(needs_nothing), timeout=15) == "right"
-
-
-@pytest.mark.xfail(reason="K6")
-def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
-    """It needs nothing of the silent driver's. But its attempt is void, and its reader is shown the thread's error."""
-    sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
-
-
 def write_unless_held(path, held_on, _=None):
     flag("begun").touch()
     while os.environ["ACCEPTANCE_NODE"] == held_on and not flag("go on").exists():
@@ -293,3 +261,70 @@ def an_attempt_opens_its_file_behind_a_cut():
 def test_an_attempt_that_was_running_when_its_node_was_cut_off_leaves_its_file_whole(sandboxed):
     """It opens the file after its task has succeeded elsewhere. Its node then hears its own verdict, and kills it."""
     sandboxed(an_attempt_opens_its_file_behind_a_cut)
+
+
+def leaves_a_reader(handles):
+    def read():
+        wait_until(flag("begun").exists, 60, "the next task")
+        with contextlib.suppress(tenure.exceptions.OwnerLostError):
+            tenure.get(handles[0])
+        flag("told").touch()
+
+    threading.Thread(target=read, daemon=True).start()
+
+
+def needs_nothing():
+    flag("begun").touch()
+    wait_until(flag("told").exists, 30, "the thread's error")
+    return "right"
+
+
+def thread_of_an_earlier_task_reads_from_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    tenure.get(submit(leaves_a_reader, [pickle.loads(lender.call(lend))]))
+    time.sleep(1)
+    lender.machine.pause()
+    assert tenure.get(submit(needs_nothing), timeout=15) == "right"
+
+
+@pytest.mark.xfail(reason="K6")
+def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
+    """It needs nothing of the silent driver's. But its attempt is void, and its reader is shown the thread's error."""
+    sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
+
+
+def task_returns_handles_while_its_driver_is_muted():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, *others = (network.add_host() for _ in range(4))
+        for host in others:
+            cluster.add_node(cpus=2, store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        start_driver(cluster, home, "driver", """
+            @tenure.remote
+            def carry(number, handles):
+                with open(folder / "runs", "a") as runs:
+                    print(number, file=runs)
+                tell(f"begun-{number}")
+                hear("cut")
+                return bytes(1600), handles
+
+            tenure.get([carry.remote(number, [tenure.put(bytes(1600))]) for number in range(4)])
+            tell("done")
+        """)  # fmt: skip
+        for number in range(4):
+            hear(f"begun-{number}")
+        listeners = [network.hub, *others]
+        for host in listeners:
+            host.nft(f"add element ip cuts blocked {{ {home.address} }}")
+        (scratch() / "cut").touch()
+        time.sleep(14)
+        for host in listeners:
+            host.nft("flush set ip cuts blocked")
+        hear("done")
+        assert len(runs := (scratch() / "runs").read_text().split()) == 4, f"the runs were {runs}"
+
+
+@pytest.mark.xfail(reason="K7", strict=False)
+def test_a_task_that_returns_handles_runs_once_though_its_driver_is_muted(sandboxed):
+    sandboxed(task_returns_handles_while_its_driver_is_muted)
