@@ -18,7 +18,9 @@ use super::holders::Departure;
 use super::tasks::Phase;
 use super::{failing, suspension, unread};
 use crate::context::{Context, Services};
-use crate::timing::{DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, UNWANTED_STALL_LASTS};
+use crate::timing::{
+    DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, SUSPECT_AFTER, UNWANTED_STALL_LASTS,
+};
 use crate::{Cause, Failure, NodeId, OwnerId, ProcessId, Seq, TaskSeq, Time};
 
 /// A borrowed input is asked for again after this share of the stall so far, but no sooner than [`LEAST_PAUSE`].
@@ -64,7 +66,7 @@ pub(super) fn stall(
         }
         None => {
             let is_own = failure.result == books.results.owner.task(seq).first_output();
-            Some(now + pause(now - since, failure, is_own))
+            Some(now + pause(now - since, failure, is_own, &services.cx))
         }
     };
     if let Some(due) = next_look {
@@ -196,8 +198,12 @@ fn failed_own_input(books: &Books, seq: TaskSeq, failure: &Failure) -> Option<Se
     inputs.find(|&&input| books.results.own(input).is_some_and(|it| has_it(&it.value))).map(|it| it.seq)
 }
 
-fn pause(stalled_for: Duration, failure: &Failure, is_own: bool) -> Duration {
+fn pause(stalled_for: Duration, failure: &Failure, is_own: bool, cx: &Context) -> Duration {
+    let is_back =
+        |node| cx.roster.peer(node).is_some() && cx.suspicion.unproven(node, cx.now) < SUSPECT_AFTER;
     match failure.cause {
+        // The input's owner may only have been a moment later to hear of the return, and no other news will follow.
+        Cause::OwnerLost if is_back(failure.node) => LEAST_PAUSE,
         // Each look starts several processes, or runs the task again. A look at another's failure only asks its owner.
         Cause::NoWorker(_) | Cause::Raised { .. } if is_own => {
             (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS)
