@@ -64,7 +64,7 @@ pub(super) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) 
     let Some(strikes) = &mut run.strikes else { return true };
     if strikes.is_supervised() {
         let policy = &services.placement.policy;
-        strikes.set_fit(needs, policy.runners_that_fit(needs), policy.runners());
+        strikes.set_fit(needs, policy.runners_that_fit(needs), policy.runners(), now);
     }
     match strikes.rule(&mut services.placement.outages, now) {
         None => {

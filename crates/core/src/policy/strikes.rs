@@ -71,6 +71,8 @@ struct Fit {
     answering: usize,
     /// The most that have been live at once.
     most_nodes: usize,
+    /// When none of them was last seen to be answering.
+    all_down_at: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -174,13 +176,20 @@ impl Strikes {
     }
 
     /// Of `live` nodes, `fitting` could run a task with these needs, and `answering` of those are no suspects.
-    pub fn set_fit(&mut self, needs: &Resources, (fitting, answering): (usize, usize), live: usize) {
+    pub fn set_fit(
+        &mut self,
+        needs: &Resources,
+        (fitting, answering): (usize, usize),
+        live: usize,
+        now: Time,
+    ) {
         let unfit_share = (live - fitting) as f64 / live.max(1) as f64;
         self.fit = Fit {
             needs: needs.clone(),
             unfit_share,
             answering,
             most_nodes: self.fit.most_nodes.max(fitting),
+            all_down_at: if answering == 0 { now } else { self.fit.all_down_at },
         };
     }
 
@@ -217,7 +226,9 @@ impl Strikes {
             let may_become_decisive = (other_outages == 0.0 || is_sudden)
                 && now - last < LONGEST_HOLD
                 && is_decisive(last + LONGEST_HOLD);
-            if now - last < self.shortest_hold() || may_become_decisive {
+            // A hold shows whether nodes fail without the task only while some node is up.
+            let held_since = if now - last < LONGEST_HOLD { last.max(self.fit.all_down_at) } else { last };
+            if now - held_since < self.shortest_hold() || may_become_decisive {
                 return Some(Ruling::HoldBack);
             }
         }

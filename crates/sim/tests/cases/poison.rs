@@ -382,3 +382,12 @@ fn a_task_outlasts_four_crashes_that_each_come_just_as_it_starts() {
     let crashes = [3.5, 4.9, 6.3, 10.0].into_iter();
     passes(&crashes.fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
+
+#[test]
+fn a_task_outlasts_a_machine_that_crashes_four_times_just_after_it_has_booted() {
+    let slow_crash =
+        Fault::CrashNode { slot: 1, manner: Manner::Plain, restart_after: Duration::from_secs(9) };
+    let script = Script::new(1, run_all([innocent(10.0)]));
+    let script = [3.5, 12.9, 22.3, 31.7].into_iter().fold(script, |it, at| it.at(at, slow_crash.clone()));
+    script.check(|report| saw(report, "error", 0..=0));
+}
