@@ -189,4 +189,4 @@ Seed 1913 is [H46](bugs/H46-slow-look-at-a-borrowed-input.md).
 
 In seed 1858 a task that does bring its node down fails with `NodeCrashedError`, and the oracle refuses that since the task had downed only one node. Random
 faults took the other three: 1 ms after it was sent, and 20 ms and 10 ms after it began. The owner cannot tell those from the task's own doing, as in
-[L8](bugs/L8-innocent-tasks.md). It is not fixed.
+[L8](bugs/L8-innocent-tasks.md). But the hold before its last attempt had passed with no node up, which is fixed as [S12](bugs/S12-hold-with-no-node-up.md).

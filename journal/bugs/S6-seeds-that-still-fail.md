@@ -1,10 +1,29 @@
-# S6: two simulator seeds that still fail (open)
+# S6: a task that was stalled on a forgotten driver kept its inputs in memory
 
-**Open.** Both came at the end of a sweep of 60,000 seeds, and neither has been cut down to a script. So neither has a test: any change to the core may change what a seed does.
+## How it showed
 
-| Seed | What happens | Probable cause |
-|---|---|---|
-| 51797 | A chain of tasks stalls on a driver that has been declared gone, and still shows a provisional `OwnerLostError` 110 s later. So what it holds stays in memory for over 30 s. | The first task of the chain is never failed for good, and `stalling::patience` has no limit for a node that is not away. Why was not found. The oracle's check that a guess is withdrawn skips dead owners. |
-| 57639 | A child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. | It keeps away from its parent's node as it should, and the oracle has not seen the strike. |
+Simulator seed 51797, at 0fa1d6a5. A task waited for another driver's task, which needed a value of a third driver that was gone. After its own handle was dropped, it still held its inputs.
 
-No value is wrong in either. Seed 53049, another wait of 5 s, stopped failing after a merge, and was not looked into.
+## Cause
+
+A stalled task that nothing holds sleeps once the driver that it waits for has had a verdict. But a node forgets a verdict after 10 to 20 minutes, unless it has a loan from that driver,
+and this one had none. So the task stayed awake for the rest of the hour for which the other owner waits.
+
+## Fix
+
+It also sleeps if its node does not know that driver (`owner/stalling.rs`). It wakes when the driver is a member again. The script also found [S11](S11-slow-look-after-a-return.md).
+
+## Tests
+
+`a_task_that_is_dropped_after_its_lenders_verdict…` in the simulator's `cases/stalls.rs`. The seed passes at 0fa1d6a5 with this change alone. None was replaced.
+
+## Cost
+
+Reasoned: such a task may also sleep on a silent driver that its node has yet to be told of, until a head does tell it.
+
+## Two other seeds
+
+These are **open**, and have no test, since any change to the core may change what a seed does. No value is wrong in either.
+
+In seed 57639, a child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. Probably it keeps away from that node as it should, and the oracle has not
+seen the strike. Seed 53049, another wait of 5 s, stopped failing after a merge, and was not looked into.

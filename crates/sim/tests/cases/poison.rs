@@ -379,7 +379,7 @@ fn a_suspects_last_try_does_not_wait_for_a_node_that_it_is_barred_from() {
 #[should_panic(expected = "ErrorsHaveCause")]
 fn a_task_outlasts_four_crashes_that_each_come_just_as_it_starts() {
     let script = Script::new(1, run_all([innocent(10.0)]));
-    let crashes = [3.5, 4.9, 6.3, 10.0].into_iter();
+    let crashes = [3.5, 4.9, 6.3, 11.0].into_iter();
     passes(&crashes.fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
 
