@@ -20,7 +20,7 @@ The hold begins again while no node that fits the task is answering, within its 
 `a_task_outlasts_a_machine_that_crashes…` in the simulator's `cases/poison.rs`, and seed 1858.
 
 What is left of L8 is still open. Its case, `a_task_outlasts_four_crashes_that_each_come_just_as_it_starts`, began to pass, since its last crash no longer came as the task started. That
-crash is now a second later, so the case still shows the bug.
+crash is now a second later, so the case still shows the bug. So is that of `…that_are_not_alike`, which still fails without its own fix.
 
 ## Cost
 
