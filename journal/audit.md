@@ -680,7 +680,7 @@ This was written by somebody who had written none of the earlier changes.
 
 ### Changed after a seed had failed
 
-In each the system did as it is meant to. **Nobody else has read these.**
+In each the system did as it is meant to. Somebody else's verdicts follow the table.
 
 | Seed | What the oracle got wrong | Now |
 |---|---|---|
@@ -694,11 +694,33 @@ In each the system did as it is meant to. **Nobody else has read these.**
 | 35801 | A task that woke with its driver started 20 ms before its node was listed again, which counted as an early free. | That passes for one second, and only while the owner would grant the hold. |
 | 2168 | A worker gave up on an owner while its own node, whose welcome was lost with the head, could not yet speak. | That time counts as silence, as it does for an owner that has yet to be admitted. |
 
+### The independent check of those
+
+It was made from the diffs, by somebody who wrote none of them. The seeds were not replayed. With the narrowings, seeds 0 to 40,000 show no failure that the wider oracle did not.
+
+| Change | Verdict |
+|---|---|
+| 12408 | As strict. Only the moment of the look moves, and the same judge follows. |
+| 14219 | Right, but **broad**. It does not ask whether a sleeping task needs that very replica, and a later commit also allowed a silent driver's own. Nothing may be in memory, and it ends with the hour. |
+| 19756 | Right, but it excused a table that was kept any time after its worker's exit was known. **Narrowed** to one second. |
+| 15894 | Right. It does not check that the rival is fetching rather than queued, but it excuses only the kill of an attempt that asked for races. |
+| 14607, 22674 | As strict. Each looked at the wrong attempt, and the first lasts half a second. |
+| 39172 | Right for a `get`, which needs every result. It also excused a `wait` that another result could have ended. **Narrowed:** such a `wait` is judged as before. |
+| 35801 | As strict. The result is still there, and each later audit looks again. |
+| 2168 | Right. Such a node is as silent as one that is cut off, and the error is provisional. |
+| `one_that_takes_its_time_fails_after_eight` | As exact, but it **pins a dearer rule**: eight nodes, where it was four. The contract names no number, and L8 records the cost. |
+| `one_that_a_task_submits_fails…` | **Looser:** it took four to eight. It now requires exactly eight of a slow child, and four of a sudden one. |
+| `a_dead_nodes_last_message…` | As strict. A withdrawn strike gives a third ruling, which the case beside it pins. |
+| `an_attempt_that_dies_unlisted…` | As strict. It still fails if a dead attempt gets no slack. |
+| `what_only_an_attempt_covered…` | The lease changed nothing, but the case **had stopped finding its planted bug**, since a killed worker's table now covers the borrower. It is also run with that table lost, and finds it again. |
+
+The leases came with no change to the oracle.
+
 ### Still looser than at d808c23
 
 | Where | What now passes |
 |---|---|
-| `names.rs` | Once any node has loaded a name whose owner seemed dead, and until that is confirmed, every later hold on the result is excused, by any process. So are `Freed`, and a dependent that never runs. None of this is counted. It is the widest. |
+| `names.rs` | Once a node has loaded a name whose owner seemed dead, and until that is confirmed, later holds are excused on that node, and on those to which it may have passed the handle in a task or a value. So are `Freed` there, and a task that was given such a handle and never runs. At first any process was excused. A sweep now counts the audits that meet one. |
 | `errors.rs` | A provisional loss may come down from a task that only read the handle, or be shown to a worker of the silent driver itself. The contract says so. |
 | `errors.rs` | A task that has ever met a passing failure may raise with retries left, and its dependents need not run. |
 | `errors.rs`, `inherited.rs` | A result of a live table may be lost if it was made with a refused handle. Another job's task may fail for a table that was ever suspended, with no limit in time. |

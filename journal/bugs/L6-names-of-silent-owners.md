@@ -38,7 +38,7 @@ when its owner heard of it.
 
 Somebody who did not write it found the replaced tests as strict, and loaded names late and inside tasks on real processes, with no failure. One thing
 is left: the oracle takes a name for unconfirmed until its owner gets a later `Hold` from that node. If none follows, it does not check that
-result's later holders.
+result's later holders. That is now so only on the nodes that the name may have reached.
 
 ## Cost
 

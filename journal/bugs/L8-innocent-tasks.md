@@ -50,3 +50,7 @@ twelve more (reasoned). The protocol has one more message, `WasOnlyCutOff`.
 ## Independent review
 
 The diff was read, and 12,000 seeds were run. Nothing was found. The last two rules came later, and nobody else has read them.
+
+## Review
+
+The rule for unlike deaths was read by somebody else. It only puts off a failure, and twelve strikes still end it. [S12](S12-hold-with-no-node-up.md) is another cause of seed 1858.

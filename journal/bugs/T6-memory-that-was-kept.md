@@ -49,3 +49,7 @@ its silent holder has come back. An owner that has a cycle walks what that leads
 ## Independent review
 
 A developer who had not written the fix read it, and found no way for a live view to lose its bytes. No new program was run.
+
+## Review
+
+Somebody else read `cycles.rs`, and found no way for it to free a held value. It could take quadratic time, which is [S10](S10-search-for-cycles.md).

@@ -238,7 +238,9 @@ fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_tha
             .at(0.4, cut(2, 60.0 + later))
             .at(1.5, Fault::Pause(Place::Node(3), Duration::from_secs_f32(8.0 + later)))
     };
-    for script in with_either_driver(3, script) {
+    // A node that lives keeps the killed worker's table, which then covers the borrower by itself.
+    let loses_the_table = |later| script(later).at(9.0 + later, crash(1, Plain));
+    for script in with_either_driver(3, script).into_iter().chain(with_either_driver(3, loses_the_table)) {
         script.check(|report| {
             saw(report, "verdict: live driver", 1..=1);
             saw(report, "get: values", 2..=2);

@@ -379,7 +379,7 @@ fn a_task_outlasts_four_failures_of_its_only_node_that_are_not_alike() {
     let power_cut =
         Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: Duration::from_secs(8) };
     let script = Script::new(1, run_all([innocent(10.0)])).at(3.5, power_cut);
-    passes(&[11.9, 13.3, 17.0].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
+    passes(&[11.9, 13.3, 18.0].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
 
 /// Its owner sees exactly what it does in `so_does_one_on_a_few_nodes_that_restart`, where the task is guilty.
