@@ -110,17 +110,17 @@ fn failed_alone(report: &Report, depth: usize) {
 }
 
 #[track_caller]
-fn failed_alone_after(report: &Report, depth: usize, most: u64) {
-    failed_after(report, 4..=most);
+fn failed_alone_after(report: &Report, depth: usize, nodes: u64) {
+    failed_after(report, nodes..=nodes);
     saw(report, "error: raised", depth as u64..);
 }
 
 #[test]
 fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
     for (harm, depth) in HARMS.into_iter().flat_map(|harm| [(harm, 1), (harm, 3), (harm, 6)]) {
-        for (seconds, most) in [(0.0, 4), (2.0, 8)] {
+        for (seconds, nodes) in [(0.0, 4), (2.0, 8)] {
             let script = Script::new(16, run_all([nested(poison(seconds, harm), depth)]));
-            script.check(|report| failed_alone_after(report, depth, most));
+            script.check(|report| failed_alone_after(report, depth, nodes));
         }
     }
 }
@@ -379,7 +379,7 @@ fn a_task_outlasts_four_failures_of_its_only_node_that_are_not_alike() {
     let power_cut =
         Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: Duration::from_secs(8) };
     let script = Script::new(1, run_all([innocent(10.0)])).at(3.5, power_cut);
-    passes(&[11.9, 13.3, 17.0].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
+    passes(&[11.9, 13.3, 18.0].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
 
 /// Its owner sees exactly what it does in `so_does_one_on_a_few_nodes_that_restart`, where the task is guilty.
@@ -387,6 +387,15 @@ fn a_task_outlasts_four_failures_of_its_only_node_that_are_not_alike() {
 #[should_panic(expected = "ErrorsHaveCause")]
 fn a_task_outlasts_four_crashes_that_each_come_just_as_it_starts() {
     let script = Script::new(1, run_all([innocent(10.0)]));
-    let crashes = [3.5, 4.9, 6.3, 10.0].into_iter();
+    let crashes = [3.5, 4.9, 6.3, 11.0].into_iter();
     passes(&crashes.fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
+}
+
+#[test]
+fn a_task_outlasts_a_machine_that_crashes_four_times_just_after_it_has_booted() {
+    let slow_crash =
+        Fault::CrashNode { slot: 1, manner: Manner::Plain, restart_after: Duration::from_secs(9) };
+    let script = Script::new(1, run_all([innocent(10.0)]));
+    let script = [3.5, 12.9, 22.3, 31.7].into_iter().fold(script, |it, at| it.at(at, slow_crash));
+    script.check(|report| saw(report, "error", 0..=0));
 }
