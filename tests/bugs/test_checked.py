@@ -349,3 +349,47 @@ def test_a_worker_does_not_skip_a_set_up_that_only_its_driver_has_done(site):
         report([feeds.start_once("rates"), run(feeds.start_once, "rates")])
         """)
     assert driver.read() == [True, True]
+
+
+def node_is_cut_off_just_after_a_partition():
+    stage = Stage(0, networked=True)
+    nodes = stage.add_nodes(6, cpus=1)
+    nap = tenure.remote(lambda: time.sleep(0.2)).options(scheduling_strategy="SPREAD")
+    heal = stage.unplug(*nodes[1:])
+    time.sleep(4)
+    heal()
+    tenure.get([submit(os.getpid, **node.pin) for node in nodes], timeout=30)
+    tenure.get([nap.remote() for _ in range(12)], timeout=30)
+    stage.unplug(nodes[0])
+    began = time.monotonic()
+    tenure.get([nap.remote() for _ in range(12)], timeout=60)
+    assert (seconds := time.monotonic() - began) < 5, f"tasks waited {seconds:.1f} s beside five idle nodes"
+
+
+@pytest.mark.xfail(reason="K11", strict=False)
+def test_a_task_does_not_wait_on_a_silent_node_because_a_partition_has_just_healed(sandboxed):
+    sandboxed(node_is_cut_off_just_after_a_partition)
+
+
+def driver_loses_power_with_most_nodes():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, spared, *others = (network.add_host() for _ in range(4))
+        cluster.add_node(cpus=1, host=spared.address, prefix=spared.prefix)
+        driver = start_driver(cluster, home, "driver", """
+            import os
+            tell("worker", str(tenure.get(tenure.remote(lambda: os.getpid()).remote())))
+            napping = tenure.remote(time.sleep).remote(1000)
+            time.sleep(1000)
+        """)  # fmt: skip
+        worker = hear("worker")
+        nodes = [cluster.add_node(cpus=1, host=host.address, prefix=host.prefix) for host in others]
+        cluster.wait_for_nodes()
+        network.unplug(home, *others)
+        for machine in (driver, *nodes):
+            machine.kill()
+        wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 30, "the end of the dead driver's worker")
+
+
+@pytest.mark.xfail(reason="K12", strict=False)
+def test_a_driver_that_loses_power_with_most_nodes_leaves_no_worker(sandboxed):
+    sandboxed(driver_loses_power_with_most_nodes)
