@@ -393,3 +393,41 @@ def driver_loses_power_with_most_nodes():
 @pytest.mark.xfail(reason="K12", strict=False)
 def test_a_driver_that_loses_power_with_most_nodes_leaves_no_worker(sandboxed):
     sandboxed(driver_loses_power_with_most_nodes)
+
+
+def name_is_loaded_behind_a_cut_and_then_dropped():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            hear("loaded")
+            del curve
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            name = bytes.fromhex(hear("name"))
+            tell("ready")
+            hear("cut")
+            curve = pickle.loads(name)
+            tell("loaded")
+            hear("healed")
+            try:
+                tell("outcome", str(len(tenure.get(curve, timeout=30))))
+            except Exception as error:
+                tell("outcome", type(error).__name__)
+        """)  # fmt: skip
+        hear("ready")
+        heal = network.unplug(second)
+        (scratch() / "cut").touch()
+        time.sleep(11)
+        heal()
+        time.sleep(5)
+        (scratch() / "healed").touch()
+        assert hear("outcome") == "1000000", f"a loaded name gave {hear('outcome')}"
+
+
+@pytest.mark.xfail(reason="K13", strict=False)
+def test_a_value_that_is_kept_until_its_name_is_loaded_outlasts_a_cut(sandboxed):
+    sandboxed(name_is_loaded_behind_a_cut_and_then_dropped)
