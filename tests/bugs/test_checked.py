@@ -431,3 +431,42 @@ def name_is_loaded_behind_a_cut_and_then_dropped():
 @pytest.mark.xfail(reason="K13", strict=False)
 def test_a_value_that_is_kept_until_its_name_is_loaded_outlasts_a_cut(sandboxed):
     sandboxed(name_is_loaded_behind_a_cut_and_then_dropped)
+
+
+def head_is_cut_off_just_before_a_verdict():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, away, *others = (network.add_host() for _ in range(4))
+        cluster.add_node(cpus=1, host=away.address, prefix=away.prefix)
+        for host in others:
+            cluster.add_node(cpus=0, host=host.address, prefix=host.prefix)
+        start_driver(cluster, home, "driver", """
+            lend = tenure.remote(lambda: [tenure.put(bytes(1000))])
+            tenure.get(lend.remote())
+            tell("ready")
+            hear("node is back")
+            (handle,) = tenure.get(lend.remote())
+            tell("made")
+            hear("head is back")
+            try:
+                tell("outcome", str(len(tenure.get(handle, timeout=10))))
+            except Exception as error:
+                tell("outcome", type(error).__name__)
+        """)  # fmt: skip
+        hear("ready")
+        heal_node = network.unplug(away)
+        time.sleep(4.5)
+        heal_head = network.unplug(network.hub)
+        time.sleep(3)
+        heal_node()
+        time.sleep(6)
+        (scratch() / "node is back").touch()
+        hear("made", 20)
+        heal_head()
+        time.sleep(5)
+        (scratch() / "head is back").touch()
+        assert hear("outcome") == "1000", f"a value that was made after the cut gave {hear('outcome')}"
+
+
+@pytest.mark.xfail(reason="K14", strict=False)
+def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
+    sandboxed(head_is_cut_off_just_before_a_verdict)
