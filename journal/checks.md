@@ -1,6 +1,6 @@
 # Runs of the independent check
 
-Runs 2 to 6 were made by somebody who wrote none of the fixes. No run was repeated, and no judgement was loosened. `check.py` is judged against
+Runs 2 to 9 were made by somebody who wrote none of the fixes. No run was repeated, and no judgement was loosened. `check.py` is judged against
 [check/PROMISES.md](../check/PROMISES.md), which also has the runs at d808c23. These had 9 cores of a machine of 32 that was shared with builds and
 other tests, and a build without link-time optimisation. The load is the whole machine's.
 
@@ -14,26 +14,28 @@ other tests, and a build without link-time optimisation. The load is the whole m
 | 4 | 059d5603 | `--seed 27013 --jobs 3` | up to 128 | 10 of 15 |
 | 5 | 28155e9e | `--seed 27014 --jobs 3` | up to 132 | 8 of 15 |
 | 6 | 2a85c3dc | `--seed 27015 --jobs 3`, after the fixes for P2, L8 and K1 to K4 | | 13 of 15 |
+| 7 | 0b10be32 | `--seed 27021 --jobs 3` | 20 to 74 | 9 of 15 |
+| 8 | 0b10be32 with the Python of 5b5249e4 | `--seed 27021 --theme stalls absences partitions --jobs 3`, the cases that showed K10, after its fix | 20 to 35 | 1 of 3 |
 
 The promises that each theme broke:
 
-| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 |
-|---|---|---|---|---|---|
-| `nodes` | clean |  | clean | clean | clean |
-| `head` | clean |  | clean | clean | clean |
-| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 |
-| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean |
-| `owners` | clean |  | clean | clean | clean |
-| `sick` | clean |  | clean | clean | clean |
-| `partitions` | clean |  | clean | clean | clean |
-| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean |
-| `majority` | clean |  | clean | C7 | clean |
-| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 |
-| `drains` | D8 |  | clean | clean | clean |
-| `everything` | clean |  | clean | D4 | clean |
-| `programs` |  | clean | clean | clean | clean |
-| `stalled_programs` |  | B10, D1 | clean | clean | clean |
-| `sizes` |  | B8 | B8 | B8 | clean |
+| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 |
+|---|---|---|---|---|---|---|---|
+| `nodes` | clean |  | clean | clean | clean | clean |  |
+| `head` | clean |  | clean | clean | clean | clean |  |
+| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean |
+| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 |
+| `owners` | clean |  | clean | clean | clean | clean |  |
+| `sick` | clean |  | clean | clean | clean | clean |  |
+| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 |
+| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  |
+| `majority` | clean |  | clean | C7 | clean | C7 |  |
+| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  |
+| `drains` | D8 |  | clean | clean | clean | clean |  |
+| `everything` | clean |  | clean | D4 | clean | clean |  |
+| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |
+| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |
+| `sizes` |  | B8 | B8 | B8 | clean | clean |  |
 
 **No read gave a wrong value in runs 2 to 6.** Each break of B1 and U1 was an error without a cause that the contract accepts.
 
@@ -48,6 +50,12 @@ The promises that each theme broke:
 | D8, run 2 | A node exited with -15. SIGTERM came about 0.1 s after its process was started, before it had a handler or had joined. The schedule's 5 s of rest is skipped if a fault begins and ends between two of its turns. Nothing was lost, and the check is unchanged. |
 | C7, run 5 | Two workers outlived their driver by 54 s. Most members had lost power with it, so the head gave no verdict until they were back. C30 forbids killing a worker before then, so the check's 30 s cannot be met there. |
 | D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. |
+| C4 and C30, run 7 | [K10](bugs/K10-marks-of-one-process.md). With its fix, and the same load, both held in run 8. |
+| B10 and D2, runs 7 and 8 | One task in each ran again. It had returned another driver's handle while that driver was muted, and its own driver was then muted for 25 s. It is like [K7](bugs/K7-repeat-of-a-task-that-returns-handles.md), and was not cut down. |
+| D4, runs 7 and 8 | [K11](bugs/K11-partition-taken-for-overload.md). |
+| `flapping`, run 7 | One read raised `ObjectFreedError`. Its `pickle.loads` had given up while first the owner and then the reader were silent. See [K13](bugs/K13-load-that-gives-up.md). |
+| C7, run 7 | As in run 5. It is now [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). |
+| `programs`, run 7 | One `get` of two handles has no answer in the record. It did not hang: its task was interrupted 20 s later, when its owner's node was declared dead, and `load.read` does not record a `KeyboardInterrupt`. The check is unchanged. |
 
 ### Each promise in run 6
 
@@ -107,9 +115,11 @@ The other promises of the list are not judged by this check.
 They are kept outside this repository. With seed 27012, at 5d608fb0 and a load of 18 to 62, 39 of 40 passed. `link_drops_large_packets` failed, with two
 reads of 48 timed out (H17). After its fix, at 2a85c3dc and with seed 27015, it passed in 5.8 s. The other 39 were not run again.
 
+With seed 27021, at 0b10be32 and a load of 27 to 74, all 40 passed.
+
 ## `acceptance/audit_all.py --seed 2701200`
 
-At 5d608fb0, with a load of 16 to 62, 5 runs of 12 passed. It was not run again after the fixes.
+At 5d608fb0, with a load of 16 to 62, 5 runs of 12 passed. The next section has the run after the fixes.
 
 | Run | Result |
 |---|---|
@@ -118,3 +128,16 @@ At 5d608fb0, with a load of 16 to 62, 5 runs of 12 passed. It was not run again 
 | `audit_jobs.py` with `churn` and `cut` | Failed: three finished tasks ran again, on a node whose cut had just healed. That is [K5](bugs/K5-attempts-that-a-cut-held-up.md), which can leave a file short. |
 | `audit_jobs.py` with `sickness` | Failed: a task took 32 s, against a limit of 30. It had hung, and was started again after 30 s. Most others took 25 to 28 s. That is a cost of [W1](bugs/W1-racing-backups.md). |
 | `audit_jobs.py` with `everything` | Failed: three jobs finished nothing for up to 18 s, and 16 tasks took over 30 s. The head was cut off for 40 s. For most of the standstill, the only node in reach was sick, since those that had restarted could not join. The judge has no excuse for that. |
+
+## `acceptance/audit_all.py --seed 2702100 --at-once 2`
+
+At 0b10be32, with a load of 14 to 74, 7 runs of 12 passed. No read gave a wrong value.
+
+| Run | Result |
+|---|---|
+| `chaos.py`, twice; `audit.py --crowd`; `audit_jobs.py` with `blocks`, `poison`, `cut` and `stalls` | Passed. |
+| `audit.py --standbys` | Failed: two names that a muted driver had loaded were freed. That is [K13](bugs/K13-load-that-gives-up.md). |
+| `audit.py` | Failed: K13 again, once. Also, a worker whose node had been muted for 8 s got a provisional error for another driver's handle. C30 allows that, but the judge excuses it only in a driver. The judge is unchanged. |
+| `audit_jobs.py` with `everything` | Failed: six reads raised `OwnerLostError`, and 15 finished tasks ran again. Those that were traced are [K14](bugs/K14-verdict-that-nobody-heard.md). A hung task was started again after 33 s, against a limit of 30. |
+| `audit_jobs.py` with `churn` | Failed: a task began on a node whose cut had just healed, 4 s after it had returned elsewhere. Its worker had been started as the cut began, so it is probably [W70](bugs/W70-running-attempt-behind-a-cut.md). That was not confirmed. A hung task was started again after 31 s. |
+| `audit_jobs.py` with `sickness` | Failed: a hung task was started again after 34 s, and its job finished nothing for 10 s. These three late restarts, at a load of 20 to 35, are a cost of [W1](bugs/W1-racing-backups.md), and have no test. |
