@@ -468,3 +468,124 @@ def test_a_worker_does_not_skip_a_set_up_that_only_its_driver_has_done(site):
         report([feeds.start_once("rates"), run(feeds.start_once, "rates")])
         """)
     assert driver.read() == [True, True]
+
+
+def node_is_cut_off_just_after_a_partition():
+    stage = Stage(0, networked=True)
+    nodes = stage.add_nodes(6, cpus=1)
+    nap = tenure.remote(lambda: time.sleep(0.2)).options(scheduling_strategy="SPREAD")
+    heal = stage.unplug(*nodes[1:])
+    time.sleep(4)
+    heal()
+    tenure.get([submit(os.getpid, **node.pin) for node in nodes], timeout=30)
+    tenure.get([nap.remote() for _ in range(12)], timeout=30)
+    stage.unplug(nodes[0])
+    began = time.monotonic()
+    tenure.get([nap.remote() for _ in range(12)], timeout=60)
+    assert (seconds := time.monotonic() - began) < 5, f"tasks waited {seconds:.1f} s beside five idle nodes"
+
+
+@pytest.mark.xfail(reason="K11", strict=False)
+def test_a_task_does_not_wait_on_a_silent_node_because_a_partition_has_just_healed(sandboxed):
+    sandboxed(node_is_cut_off_just_after_a_partition)
+
+
+def driver_loses_power_with_most_nodes():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, spared, *others = (network.add_host() for _ in range(4))
+        cluster.add_node(cpus=1, host=spared.address, prefix=spared.prefix)
+        driver = start_driver(cluster, home, "driver", """
+            import os
+            tell("worker", str(tenure.get(tenure.remote(lambda: os.getpid()).remote())))
+            napping = tenure.remote(time.sleep).remote(1000)
+            time.sleep(1000)
+        """)  # fmt: skip
+        worker = hear("worker")
+        nodes = [cluster.add_node(cpus=1, host=host.address, prefix=host.prefix) for host in others]
+        cluster.wait_for_nodes()
+        network.unplug(home, *others)
+        for machine in (driver, *nodes):
+            machine.kill()
+        wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 30, "the end of the dead driver's worker")
+
+
+@pytest.mark.xfail(reason="K12", strict=False)
+def test_a_driver_that_loses_power_with_most_nodes_leaves_no_worker(sandboxed):
+    sandboxed(driver_loses_power_with_most_nodes)
+
+
+def name_is_loaded_behind_a_cut_and_then_dropped():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            hear("loaded")
+            del curve
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            name = bytes.fromhex(hear("name"))
+            tell("ready")
+            hear("cut")
+            curve = pickle.loads(name)
+            tell("loaded")
+            hear("healed")
+            try:
+                tell("outcome", str(len(tenure.get(curve, timeout=30))))
+            except Exception as error:
+                tell("outcome", type(error).__name__)
+        """)  # fmt: skip
+        hear("ready")
+        heal = network.unplug(second)
+        (scratch() / "cut").touch()
+        time.sleep(11)
+        heal()
+        time.sleep(5)
+        (scratch() / "healed").touch()
+        assert hear("outcome") == "1000000", f"a loaded name gave {hear('outcome')}"
+
+
+@pytest.mark.xfail(reason="K13", strict=False)
+def test_a_value_that_is_kept_until_its_name_is_loaded_outlasts_a_cut(sandboxed):
+    sandboxed(name_is_loaded_behind_a_cut_and_then_dropped)
+
+
+def head_is_cut_off_just_before_a_verdict():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, away, *others = (network.add_host() for _ in range(4))
+        cluster.add_node(cpus=1, host=away.address, prefix=away.prefix)
+        for host in others:
+            cluster.add_node(cpus=0, host=host.address, prefix=host.prefix)
+        start_driver(cluster, home, "driver", """
+            lend = tenure.remote(lambda: [tenure.put(bytes(1000))])
+            tenure.get(lend.remote())
+            tell("ready")
+            hear("node is back")
+            (handle,) = tenure.get(lend.remote())
+            tell("made")
+            hear("head is back")
+            try:
+                tell("outcome", str(len(tenure.get(handle, timeout=10))))
+            except Exception as error:
+                tell("outcome", type(error).__name__)
+        """)  # fmt: skip
+        hear("ready")
+        heal_node = network.unplug(away)
+        time.sleep(4.5)
+        heal_head = network.unplug(network.hub)
+        time.sleep(3)
+        heal_node()
+        time.sleep(6)
+        (scratch() / "node is back").touch()
+        hear("made", 20)
+        heal_head()
+        time.sleep(5)
+        (scratch() / "head is back").touch()
+        assert hear("outcome") == "1000", f"a value that was made after the cut gave {hear('outcome')}"
+
+
+@pytest.mark.xfail(reason="K14", strict=False)
+def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
+    sandboxed(head_is_cut_off_just_before_a_verdict)
