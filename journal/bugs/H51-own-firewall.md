@@ -1,4 +1,4 @@
-# H51: a node whose own firewall drops its large packets cannot send values
+# H51: a node whose own firewall drops its large packets cannot send values (open)
 
 **Open.** [H17](H17-only-small-packets.md) had left this case.
 

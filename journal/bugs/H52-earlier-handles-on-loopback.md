@@ -1,4 +1,4 @@
-# H52: other machines cannot read what a node on loopback owned before they joined
+# H52: other machines cannot read what a node on loopback owned before they joined (open)
 
 **Open.** It is what is left of [H15](H15-nodes-on-loopback.md).
 

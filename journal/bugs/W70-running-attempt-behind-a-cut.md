@@ -1,4 +1,4 @@
-# W70: an attempt that was running when its node was cut off may leave its file short (partly fixed, open)
+# W70: an attempt that was running when its node was cut off may leave its file short (open)
 
 It is what remained of [W9](W9-repeat-cut-short.md) after K5. **A file that is opened once and written within 30 s now ends whole. Others may not.**
 

@@ -1,4 +1,6 @@
-# W9: a job that succeeded left a truncated file
+# W9: a job that succeeded left a truncated file (open)
+
+It is fixed, but for the cases under "What is left".
 
 ## How it showed
 
