@@ -33,3 +33,8 @@ about 6 million hostile inputs, but only a part of them after the last two fixes
 ## Cost
 
 Reasoned: a few hash lookups for each request of a worker, and a short hash for each attempt that is sent. No message changed.
+
+## Review
+
+Somebody else read the checks against the client, and ran workers with five threads that submit, put, pickle, load, cancel and await, under signals and cancellation. None was killed.
+Seeds 3000 to 3700 and 5000 to 5700 gave 3.7 million hostile inputs, and no panic.

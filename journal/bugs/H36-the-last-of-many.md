@@ -21,3 +21,7 @@ Another 256 are hurried too, and every 2 s the next 256 (`HurriedPage` in `runne
 
 Up to twice as many `Hurry` messages for a task that is blocked on more than 256 results. Reasoned: the last of 10,000 may
 wait 80 s for its loan.
+
+## Review
+
+Somebody else read the change, and found nothing. No new program was run.

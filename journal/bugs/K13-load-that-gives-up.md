@@ -1,6 +1,6 @@
-# K13: a value was freed after `pickle.loads` of its name had returned (open)
+# K13: a value was freed after `pickle.loads` of its name had returned
 
-**Open.** The test passes at d808c23.
+The test passes at d808c23.
 
 ## How it showed
 
@@ -12,11 +12,17 @@ its owner still held the result. `loads` returned, the owner then let go, and th
 `loads` stops waiting when its owner seems dead, and returns a handle whose hold the owner has not heard of ([L6](L6-names-of-silent-owners.md)). Since
 [T4](T4-driver-that-hears-nobody.md), every owner seems dead after 8 s to a driver that is itself cut off.
 
-## What a user sees, and how to avoid it
+## Fix
 
-A program keeps the original until another driver says, outside the runtime, that it has loaded the name. After a cut of over 8 s the value is gone, with an `ObjectFreedError`.
-Keep the original until the other driver has read it.
+A driver's load gives up on an owner only while that driver is in touch (`node/presumption.rs`).
+
+**What is left:** a load still returns early if the loader hears others but not the owner, or is a task on a node that is cut off. Promise 4 needs that, since the owner may be dead.
+Through such a cut of over 8 s, keep the original until the other process has read it.
 
 ## Tests
 
-`kept_until_its_name_is_loaded` in `tests/bugs/test_checked.py`, which is expected to fail.
+`kept_until_its_name_is_loaded` in `tests/bugs/test_checked.py`. None was replaced.
+
+## Cost
+
+`pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.

@@ -23,3 +23,7 @@ The budget is also at most half of the largest store.
 ## Cost
 
 Reasoned: on more than two nodes, a rebuild of large values runs less far ahead. It still runs at once whatever its first run did.
+
+## Review
+
+Somebody else read the change, and found nothing. No new program was run.

@@ -20,3 +20,7 @@ A hold stays unconfirmed if the owner's refusal shows that it does not know (`bo
 ## Cost
 
 One small message for each attempt that carries such a handle.
+
+## Review
+
+Somebody else read the change, and found nothing. No new program was run.

@@ -49,3 +49,7 @@ partition's tests, and `keeps_its_cpu_and_its_credit` in the queue's.
 - Where tasks that take a whole node alternate with narrow ones, about an eighth of the CPU time is idle, as the table shows.
 - Reasoned: on a shared node a freed CPU may idle for 10 ms. A submitter that is further away than that gains nothing from it.
 - Reasoned: a job may have tasks queued behind another's long ones. They are recalled when a CPU is free elsewhere.
+
+## Review
+
+Somebody else read the changes to the node's queue, and found nothing. No new program was run.

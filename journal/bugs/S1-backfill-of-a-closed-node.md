@@ -19,3 +19,7 @@ It offers no backfill then (`runner/demand.rs`).
 ## Cost
 
 None is known.
+
+## Review
+
+Somebody else read the change, and found nothing. No new program was run.

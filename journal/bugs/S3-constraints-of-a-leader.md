@@ -19,3 +19,7 @@ A lane has the constraints of its first attempt that has not returned (`lanes.rs
 ## Cost
 
 8 bytes for each outstanding attempt.
+
+## Review
+
+Somebody else read the change, and found nothing. No new program was run.

@@ -20,3 +20,7 @@ expected the isolation. Neither could come about if the strike were withdrawn.
 ## Cost
 
 An isolated attempt may begin 250 ms later.
+
+## Review
+
+Somebody else read the change, and found nothing. No new program was run.

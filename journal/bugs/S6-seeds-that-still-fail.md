@@ -11,7 +11,7 @@ and this one had none. So the task stayed awake for the rest of the hour for whi
 
 ## Fix
 
-It also sleeps if its node does not know that driver (`owner/stalling.rs`). It wakes when the driver is a member again. The script also found [S11](S11-slow-look-after-a-return.md).
+It also sleeps if its node does not know that driver (`owner/stalling.rs`). It wakes when the driver is a member again, or is known to be gone for good, which seed 62244 needed. The script also found [S11](S11-slow-look-after-a-return.md).
 
 ## Tests
 

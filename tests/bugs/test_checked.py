@@ -428,7 +428,6 @@ def name_is_loaded_behind_a_cut_and_then_dropped():
         assert hear("outcome") == "1000000", f"a loaded name gave {hear('outcome')}"
 
 
-@pytest.mark.xfail(reason="K13", strict=False)
 def test_a_value_that_is_kept_until_its_name_is_loaded_outlasts_a_cut(sandboxed):
     sandboxed(name_is_loaded_behind_a_cut_and_then_dropped)
 

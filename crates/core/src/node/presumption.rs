@@ -44,7 +44,8 @@ impl Node {
         };
         for &node in &lost {
             runner.on_presumed(locator.give_up(node, is_told, cx), cx);
-            borrows.on_silent_lender(node, |_| true, cx);
+            // A load is no read. If a driver that is itself cut off ended one, a live owner could free the result under it.
+            borrows.on_silent_lender(node, |process| process != ProcessId::DRIVER || is_driver_in_touch, cx);
         }
         let Self { services, runner, bearings, .. } = self;
         let is_lost = |node| lost.contains(&node) || silent_drivers.contains(&node);

@@ -102,7 +102,9 @@ fn look_later(books: &mut Books, seq: TaskSeq, now: Time) {
 pub(super) fn look(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let Some(Stall { since, next_look, failure }) = current(books, seq).cloned() else { return };
     let now = services.cx.now;
-    if !books.tasks.task(seq).is_asleep() || services.cx.roster.peer(failure.node).is_some() {
+    let is_back_or_gone =
+        services.cx.roster.get(failure.node).is_some() && !is_away(failure.node, &services.cx);
+    if !books.tasks.task(seq).is_asleep() || is_back_or_gone {
         books.tasks.wake(seq, &mut books.results, services);
         resume(books, seq);
     } else if now - since >= patience(books, seq, &failure, &services.cx).min(DORMANCY) {
