@@ -21,7 +21,10 @@ Through such a cut of over 8 s, keep the original until the other process has re
 
 ## Tests
 
-`kept_until_its_name_is_loaded` in `tests/bugs/test_checked.py`. None was replaced.
+`kept_until_its_name_is_loaded` in `tests/bugs/test_checked.py`. Two of the simulator's cases relied on the early return. Nobody else has read these changes:
+
+- `a_name_that_is_freed_while_the_driver_that_loads_it_is_cut_off…` has the same script, and now requires that the load waits and is refused.
+- `a_task_that_carries_a_stale_name…` now pauses the owner first, so that the load gives up while its driver is in touch. It still fails without the fix for L26.
 
 ## Cost
 

@@ -88,14 +88,15 @@ fn a_loan_stands_if_its_driver_is_back_within_the_slack() {
 }
 
 #[test]
-fn a_name_that_is_freed_while_the_driver_that_loads_it_is_cut_off_reads_as_freed() {
+fn a_name_that_is_freed_while_the_driver_that_loads_it_is_cut_off_is_refused() {
     let span = Duration::from_secs(25);
     Script::new(1, [sleep(2.0), Step::Load(0), sleep(40.0), get(0)])
         .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
         .at(1.0, Fault::Cut { from: Some(Place::Node(0)), to: None, span })
         .check(|report| {
-            saw(report, "error: freed", 1..);
-            saw(report, "error: owner lost", ..1);
+            saw(report, "hold: name refused", 1..=1);
+            saw(report, "hold: name's owner lost", ..1);
+            saw(report, "error", ..1);
             saw(report, "get: values", ..1);
         });
 }

@@ -382,9 +382,12 @@ fn a_task_that_carries_a_stale_name_runs_though_its_refusal_crossed_a_verdict() 
     let (here, there) = (Some(Place::Node(0)), Some(Place::Node(2)));
     Script::new(1, loader)
         .driver([put(SMALL, &[]), publish(0), release(0), sleep(60.0)])
-        .at(4.9, cut(there, here, 2))
-        .at(5.5, cut(None, here, 30))
-        .at(5.5, cut(here, None, 30))
+        .at(4.9, cut(there, here, 11))
+        .at(5.1, cut(here, there, 11))
+        // The load gives up while its driver is still in touch.
+        .at(5.1, Fault::Pause(Place::Node(2), Duration::from_secs(12)))
+        .at(14.5, cut(None, here, 25))
+        .at(14.5, cut(here, None, 25))
         // That is the driver's last read of the name itself.
         .check(|report| saw(report, "error", 1..=1));
 }
