@@ -50,7 +50,6 @@ The promises that each theme broke:
 | D8, run 2 | A node exited with -15. SIGTERM came about 0.1 s after its process was started, before it had a handler or had joined. The schedule's 5 s of rest is skipped if a fault begins and ends between two of its turns. Nothing was lost, and the check is unchanged. |
 | C7, run 5 | Two workers outlived their driver by 54 s. Most members had lost power with it, so the head gave no verdict until they were back. C30 forbids killing a worker before then, so the check's 30 s cannot be met there. |
 | D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. The record fits `NodeNotAllocated` in the guarantees: the idle node ran nothing from the head's death until its return, and the tasks ran on one that their job already had. |
-| D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. |
 | C4 and C30, run 7 | [K10](bugs/K10-marks-of-one-process.md). With its fix, and the same load, both held in run 8. |
 | B10 and D2, runs 7 and 8 | One task in each ran again. It had returned another driver's handle while that driver was muted, and its own driver was then muted for 25 s. It is like [K7](bugs/K7-repeat-of-a-task-that-returns-handles.md), and was not cut down. |
 | D4, runs 7 and 8 | [K11](bugs/K11-partition-taken-for-overload.md). |

@@ -23,3 +23,6 @@ Each `compute` reads the globals of the local modules, and starts new workers if
 ## Review
 
 It held for changes between graphs, and leaked no setting.
+
+It made `a_result_is_freed_once_its_readers_are_done` fail now and then. What the workers inherit was kept in the store for the whole run, and
+whether it was large enough to count there depended on which tests had run before. Up to 8 KiB of it now travels with each call.

@@ -33,6 +33,7 @@ from tenure.exceptions import ClusterConnectionError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
+_INLINE_START_BYTES = 8 << 10
 _PROCESS_POOLS = (
     "concurrent.futures.process",
     "joblib.externals.loky.process_executor",
@@ -135,7 +136,9 @@ class Pool:
         elif start.changes != Changes() or inheritance is not None:
             identity = repr((start.changes, inheritance and inheritance.checksum()))
             self.group = int(_native.checksum(identity.encode())[:16], 16), False
-        self.start = start if initializer is None and not steps else put(start)
+        # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
+        is_small = inheritance is None or not steps or inheritance.detach_if_small(_INLINE_START_BYTES)
+        self.start = start if initializer is None and is_small else put(start)
 
 
 def _end_group(group: int) -> None:

@@ -74,10 +74,10 @@ class Writable:
     def __init__(self, value: object, pickler: _pickling.MakePickler = WritablePickler) -> None:
         self._parts = _pickling.dump_value(value, pickler)
 
-    def detach_if_small(self) -> bool:
+    def detach_if_small(self, most_bytes: int = SMALL_BYTES) -> bool:
         """Copies its buffers, which until then are those of the value's own arrays."""
         data, buffers, handles = self._parts
-        if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
+        if len(data) + sum(map(len, buffers)) > most_bytes:
             return False
         self._parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
         return True

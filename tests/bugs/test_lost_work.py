@@ -421,7 +421,7 @@ def task_catches_the_loss_after_the_verdict():
     expect(length, MIB)
 
 
-@pytest.mark.xfail(reason="L4")
+@pytest.mark.xfail(reason="L25")
 def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_verdict(sandboxed):
     """The error is then confirmed, as it must be for a driver that is dead. So the task's fallback stands."""
     sandboxed(task_catches_the_loss_after_the_verdict)

@@ -10,6 +10,8 @@ import time
 
 from cluster import MIB, Cluster, Machine, kill_all, program, wait_until
 
+from support.clusters import own_loopback
+
 UNSHARE = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"])]
 
 # Every driver script starts with this.
@@ -132,7 +134,7 @@ class Site:
 
 @contextlib.contextmanager
 def running_site(root):
-    with Cluster("tenure") as cluster:
+    with Cluster("tenure", own_loopback()) as cluster:
         site = Site(cluster, root)
         try:
             yield site
