@@ -80,5 +80,6 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. The title of an open one ends in "(open)". |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |
 | [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |
 | [review](review.md) | The code, read as by its next maintainer: the core, and then all round it. |

@@ -728,3 +728,14 @@ The leases came with no change to the oracle.
 | `reclaim.rs` | `LoansOfSilentDriver` covers the driver's workers, all that descends from their results, and replicas. At rest, a held task's handles count as referenced, whether or not it has stalled. |
 | `starvation.rs` | These are not ready: a task for 30 s after it raised for want of a value, one of a suspended table, one whose input exists only as a rebuild that differs, and a rebuild in line. |
 | `starvation.rs` | A refused `put` counts as one of the task's values. `TaskAwaitsDisk` covers a full disk on its owner's node, and `NodeFailedTasks` one on the idle node. `NodeRunsAncestor` lasts 5 minutes after two strikes. A task's lenders include those that it gave up on. |
+
+### Later changes to tests
+
+These were read by somebody who did not make them.
+
+| Test | Verdict |
+|---|---|
+| `a_name_that_is_freed_while_the_driver_that_loads_it_is_cut_off_is_refused` | Stricter: the load is refused, and no read may fail. |
+| `a_task_that_carries_a_stale_name…` | The same check. Its faults moved so that the load still gives up, now while its driver is in touch. |
+| `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |
+| `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |

@@ -44,3 +44,9 @@ All reasoned, not measured.
 No hang, rerun or false timeout was found under resets, one-way cuts, pauses and verdicts of either end, a drain, or a driver that holds the GIL
 (`cases/leases.rs` in the simulator, and real processes). Measured in the simulator: a round trip of 0.1 s costs up to 4%. One of 0.8 to 2 s makes a job up to
 2.2 times as long, and a task may then wait over 9 s beside an idle CPU. A submitter that is always 2 to 4 s behind makes it up to 2.9 times as long.
+
+## Seen once more
+
+At 0b10be32, in `audit_jobs.py --theme churn --seed 2702107`, a task's code began on a node as that node's cut of 5 s healed, 4 s after the task had returned elsewhere.
+The cause was not found, and it has no test. Either a late answer gave a lease, or a worker had taken the attempt before the cut and was waiting for its
+driver's code, which would be a case of [W70](W70-running-attempt-behind-a-cut.md).

@@ -1,0 +1,43 @@
+# What the fixes cost
+
+The fixes in [bugs](bugs) were timed against d808c23, the commit before them. Each page there gives its own fix's cost. No speed work was done.
+
+```sh
+python acceptance/bench.py nightly tasks latency --seed SEED
+python acceptance/nights.py --jobs 30 --nodes 64 --cpus 1 --seed SEED
+```
+
+The two commits ran in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else. Every run is given, in order.
+Every answer was right.
+
+## At 059d5603, with most of the first 67 fixed (seed 5)
+
+| | d808c23 | 059d5603 |
+|---|---|---|
+| `nightly`: million tasks an hour | 29.4, 32.0, 36.7 | 28.4, 33.4, 36.2 |
+| the same, as a share of the limit | 0.88, 0.89, 0.86 | 0.86, 0.85, 0.83 |
+| `tasks`: thousand a second | 245, 284, 324 | 242, 222, 245 |
+| `latency` p50, ms | 0.31, 0.27, 0.25 | 0.29, 0.30, 0.31 |
+| `latency` p99, ms | 0.54, 0.55, 0.47 | 0.54, 0.50, 0.53 |
+| `nights.py`: seconds | 105, 94, 79 | 100, 81, 86 |
+| the same, as a share of the limit | 0.87, 0.83, 0.85 | 0.81, 0.82, 0.79 |
+
+## At 0b10be32 (seed 6)
+
+This commit also has leases ([K5](bugs/K5-attempts-that-a-cut-held-up.md)), checks of workers' requests ([H35](bugs/H35-requests-that-stop-a-node.md)),
+and a look at a function's variables on each call ([W30](bugs/W30-variables-of-the-first-call.md), [W17](bugs/W17-changes-to-modules.md)).
+
+**The host kept the machine waiting during the second run of each**: for 2,099 and 548 CPU seconds, against 2 to 42 in the others.
+
+| | d808c23 | 0b10be32 |
+|---|---|---|
+| `nightly`: million tasks an hour | 29.2, 15.4, 36.8 | 28.3, 17.3, 30.7 |
+| the same, as a share of the limit | 0.90, 0.48, 0.97 | 0.88, 0.54, 0.78 |
+| `tasks`: thousand a second | 252, 172, 311 | 139, 151, 194 |
+| `latency` p50, ms | 0.30, 0.33, 0.25 | 0.30, 0.36, 0.34 |
+| `latency` p99, ms | 0.52, 0.72, 0.46 | 0.57, 0.80, 0.56 |
+| `nights.py`: seconds | 107, 152, 91 | 98, 89, 95 |
+| the same, as a share of the limit | 0.78, 0.73, 0.79 | 0.98, 0.75, 0.82 |
+
+Empty tasks are about 40% slower. Which of the later fixes costs what was not measured. The main job was slower in both undisturbed runs, by 3% and 17%,
+which is within what d808c23 itself varies. `nights.py` shows no difference. The fixes after 0b10be32 have not been timed.
