@@ -1,6 +1,6 @@
 # Runs of the independent check
 
-Runs 2 to 9 were made by somebody who wrote none of the fixes. No run was repeated, and no judgement was loosened. `check.py` is judged against
+Runs 2 to 9 were made by somebody who wrote none of the fixes. No run was repeated on the same code, and no judgement was loosened. `check.py` is judged against
 [check/PROMISES.md](../check/PROMISES.md), which also has the runs at d808c23. These had 9 cores of a machine of 32 that was shared with builds and
 other tests, and a build without link-time optimisation. The load is the whole machine's.
 
@@ -16,28 +16,29 @@ other tests, and a build without link-time optimisation. The load is the whole m
 | 6 | 2a85c3dc | `--seed 27015 --jobs 3`, after the fixes for P2, L8 and K1 to K4 | | 13 of 15 |
 | 7 | 0b10be32 | `--seed 27021 --jobs 3` | 20 to 74 | 9 of 15 |
 | 8 | 0b10be32 with the Python of 5b5249e4 | `--seed 27021 --theme stalls absences partitions --jobs 3`, the cases that showed K10, after its fix | 20 to 35 | 1 of 3 |
+| 9 | a5a2cfdb merged with 9143da3d, the fix for K13 | `--seed 27022 --jobs 3`, with the check as it was saved, before it was extended | 9 to 26 | 11 of 12 |
 
 The promises that each theme broke:
 
-| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 |
-|---|---|---|---|---|---|---|---|
-| `nodes` | clean |  | clean | clean | clean | clean |  |
-| `head` | clean |  | clean | clean | clean | clean |  |
-| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean |
-| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 |
-| `owners` | clean |  | clean | clean | clean | clean |  |
-| `sick` | clean |  | clean | clean | clean | clean |  |
-| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 |
-| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  |
-| `majority` | clean |  | clean | C7 | clean | C7 |  |
-| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  |
-| `drains` | D8 |  | clean | clean | clean | clean |  |
-| `everything` | clean |  | clean | D4 | clean | clean |  |
-| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |
-| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |
-| `sizes` |  | B8 | B8 | B8 | clean | clean |  |
+| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 9 |
+|---|---|---|---|---|---|---|---|---|
+| `nodes` | clean |  | clean | clean | clean | clean |  | clean |
+| `head` | clean |  | clean | clean | clean | clean |  | clean |
+| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean | clean |
+| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 | clean |
+| `owners` | clean |  | clean | clean | clean | clean |  | clean |
+| `sick` | clean |  | clean | clean | clean | clean |  | clean |
+| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 | D4 |
+| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  | clean |
+| `majority` | clean |  | clean | C7 | clean | C7 |  | clean |
+| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  | clean |
+| `drains` | D8 |  | clean | clean | clean | clean |  | clean |
+| `everything` | clean |  | clean | D4 | clean | clean |  | clean |
+| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |  |
+| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |  |
+| `sizes` |  | B8 | B8 | B8 | clean | clean |  |  |
 
-**No read gave a wrong value in runs 2 to 6.** Each break of B1 and U1 was an error without a cause that the contract accepts.
+**No read gave a wrong value in runs 2 to 9.** Each break of B1 and U1 was an error without a cause that the contract accepts, but for one gap in the record of run 7.
 
 | Where | Cause |
 |---|---|
@@ -52,63 +53,63 @@ The promises that each theme broke:
 | D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. The record fits `NodeNotAllocated` in the guarantees: the idle node ran nothing from the head's death until its return, and the tasks ran on one that their job already had. |
 | C4 and C30, run 7 | [K10](bugs/K10-marks-of-one-process.md). With its fix, and the same load, both held in run 8. |
 | B10 and D2, runs 7 and 8 | One task in each ran again. It had returned another driver's handle while that driver was muted, and its own driver was then muted for 25 s. It is like [K7](bugs/K7-repeat-of-a-task-that-returns-handles.md), and was not cut down. |
-| D4, runs 7 and 8 | [K11](bugs/K11-partition-taken-for-overload.md). |
+| D4, runs 7 to 9 | [K11](bugs/K11-partition-taken-for-overload.md). In run 9 three tasks waited for about 10 s, on a node that was cut off 2 s after a partition had healed. |
 | `flapping`, run 7 | One read raised `ObjectFreedError`. Its `pickle.loads` had given up while first the owner and then the reader were silent. See [K13](bugs/K13-load-that-gives-up.md). |
 | C7, run 7 | As in run 5. It is now [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). |
 | `programs`, run 7 | One `get` of two handles has no answer in the record. It did not hang: its task was interrupted 20 s later, when its owner's node was declared dead, and `load.read` does not record a `KeyboardInterrupt`. The check is unchanged. |
 
-### Each promise in run 6
+### Each promise in the last runs
 
-The other promises of the list are not judged by this check.
+Run 9 is the last. Run 7 is the last with all 15 themes. The other promises of the list are not judged by this check.
 
-| Promise | Result |
-|---|---|
-| B1 | **broken** in `singles` |
-| B2 | held in 44,648 cases |
-| B3 | held in 3,315 cases |
-| B4 | held in 1,184 cases |
-| B5 | held in 1,029,595 cases |
-| B6 | held in 2 cases |
-| B7 | held in 121 cases |
-| B8 | held in 2 cases |
-| B9 | held in 135 cases |
-| B10 | **broken** in `stalls` |
-| B11 | held in 139 cases |
-| U1 | **broken** in `singles` |
-| U2 | held in 261 cases |
-| U3 | held in 98,214 cases |
-| C1 | held in 411 cases |
-| C2 | held in 7,242 cases |
-| C4 | held in 651 cases |
-| C5 | held in 13,930 cases |
-| C6 | held in 638 cases |
-| C7 | held in 38 cases |
-| C8 | held in 1,493 cases |
-| C9 | **broken** in `singles` |
-| C11 | held in 7,473 cases |
-| C12 | held in 3 cases |
-| C13 | held in 7,636 cases |
-| C14 | held in 564 cases |
-| C15 | held in 3,512 cases |
-| C16 | held in 762 cases |
-| C17 | held in 184 cases |
-| C18 | held in 90 cases |
-| C20 | held in 11,264 cases |
-| C21 | held in 22,590 cases |
-| C28 | held in 3,180 cases |
-| C30 | held in 489 cases |
-| D1 | **broken** in `stalls` |
-| D2 | held in 4,126 cases |
-| D3 | held in 101 cases |
-| D4 | held in 147,811 cases |
-| D5 | held in 40 cases |
-| D6 | held in 184 cases |
-| D8 | held in 42,564 cases |
-| D9 | held in 555 cases |
-| D10 | held in 27,787 cases |
-| D29 | held in 354,997 cases |
-| F1 | held in 933 cases |
-| F2 | held in 3,346 cases |
+| Promise | Run 9 | Run 7 |
+|---|---|---|
+| B1 | held in 895,334 cases | **broken** in `flapping`, `programs` |
+| B2 | held in 43,141 cases | **broken** in `flapping` |
+| B3 | held in 2,676 cases | held in 2,712 cases |
+| B4 | held in 1,443 cases | held in 832 cases |
+| B5 | held in 942,034 cases | held in 1,030,980 cases |
+| B6 | not judged | held in 2 cases |
+| B7 | held in 40 cases | held in 121 cases |
+| B8 | held in 1 case | held in 2 cases |
+| B9 | held in 108 cases | held in 135 cases |
+| B10 | held in 149,907 cases | **broken** in `absences` |
+| B11 | not judged | held in 143 cases |
+| U1 | held in 895,375 cases | **broken** in `flapping`, `programs` |
+| U2 | held in 394 cases | held in 638 cases |
+| U3 | held in 93,836 cases | **broken** in `flapping` |
+| C1 | held in 527 cases | held in 358 cases |
+| C2 | held in 6,978 cases | held in 7,311 cases |
+| C4 | held in 514 cases | **broken** in `stalls`, `absences`, `partitions` |
+| C5 | held in 11,619 cases | held in 11,601 cases |
+| C6 | held in 374 cases | held in 381 cases |
+| C7 | held in 44 cases | **broken** in `majority` |
+| C8 | held in 1,492 cases | held in 1,391 cases |
+| C9 | held in 1 case | held in 1 case |
+| C11 | held in 7,091 cases | **broken** in `flapping` |
+| C12 | held in 27 cases | held in 32 cases |
+| C13 | held in 6,032 cases | held in 8,071 cases |
+| C14 | held in 536 cases | held in 623 cases |
+| C15 | held in 3,485 cases | held in 4,063 cases |
+| C16 | held in 819 cases | held in 808 cases |
+| C17 | held in 206 cases | held in 198 cases |
+| C18 | held in 72 cases | held in 90 cases |
+| C20 | not judged | **broken** in `programs` |
+| C21 | not judged | held in 25,366 cases |
+| C28 | held in 2,568 cases | held in 2,577 cases |
+| C30 | held in 389 cases | **broken** in `stalls`, `absences`, `partitions` |
+| D1 | held in 25,676 cases | held in 29,015 cases |
+| D2 | held in 3,665 cases | **broken** in `absences` |
+| D3 | held in 72 cases | held in 92 cases |
+| D4 | **broken** in `partitions` | **broken** in `partitions` |
+| D5 | held in 39 cases | held in 47 cases |
+| D6 | held in 236 cases | held in 209 cases |
+| D8 | held in 37,146 cases | held in 31,504 cases |
+| D9 | held in 643 cases | held in 364 cases |
+| D10 | held in 21,251 cases | held in 26,098 cases |
+| D29 | not judged | held in 357,149 cases |
+| F1 | not judged | held in 898 cases |
+| F2 | not judged | held in 2,856 cases |
 
 ## The fault scenarios
 
