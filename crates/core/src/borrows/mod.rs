@@ -6,11 +6,13 @@
 //! one waits too. If its owner seems dead the wait ends, and the hold is *unconfirmed* until the owner answers.
 
 mod gates;
+mod loaded_names;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gates::{Claim, Gates};
 pub(crate) use gates::{Gate, Promise};
+use loaded_names::LoadedNames;
 
 use crate::context::{Context, Signal};
 use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
@@ -26,6 +28,7 @@ pub(crate) struct Borrows {
     due: BTreeSet<NodeId>,
     /// The loans whose handles were made from names, and whose owners have yet to say whether they are still held.
     unconfirmed: BTreeSet<ResultId>,
+    loaded_names: LoadedNames,
 }
 
 /// The loans from the owners on one node.
@@ -149,7 +152,17 @@ impl Borrows {
     /// Tells the owner, so that it takes no handle that comes of this one for a gap, which would cost a worker.
     pub fn note_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
         self.unconfirmed.insert(result);
-        cx.send(result.owner.node, Message::Unconfirmed(result));
+        self.loaded_names.report(result, cx);
+    }
+
+    /// Another node has made a handle from this name, and may not reach its owner.
+    pub fn relay_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
+        self.loaded_names.report(result, cx);
+    }
+
+    /// A node has a new incarnation. Call it before asking that for anything.
+    pub fn on_joined(&mut self, node: NodeId, cx: &mut Context) {
+        self.loaded_names.report_again(node, cx);
     }
 
     pub fn unconfirmed(&self) -> &BTreeSet<ResultId> {
@@ -227,6 +240,7 @@ impl Borrows {
             self.lenders.get(&it.owner.node).is_some_and(|lender| lender.loans.contains_key(it))
         };
         self.unconfirmed.retain(has_loan);
+        self.loaded_names.expire(cx.now);
     }
 
     /// A dead owner delays nothing: whatever waited for it goes ahead.

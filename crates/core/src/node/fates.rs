@@ -222,6 +222,9 @@ impl Node {
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
+        if change.joined {
+            borrows.on_joined(of.node, cx);
+        }
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
         }

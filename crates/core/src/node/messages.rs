@@ -58,7 +58,7 @@ impl Node {
             Message::Listed { refused } => services.borrows.on_listed(from, refused, &mut services.cx),
             Message::Release(results) => self.on_release(from, results),
             Message::Unconfirmed(result) if result.owner.node != services.cx.me.node => {
-                services.cx.send(result.owner.node, Message::Unconfirmed(result))
+                services.borrows.relay_unconfirmed(result, &mut services.cx)
             }
             Message::Unconfirmed(result) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {

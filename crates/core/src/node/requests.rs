@@ -200,9 +200,13 @@ impl Node {
             borrows.note_unconfirmed(result, cx);
         }
         refused.retain(|&(_, why)| by_name || why == Refusal::Freed);
-        for &(result, _) in &refused {
-            if processes.account(process).holds.remove(result) {
-                borrows.release(result, cx);
+        for (result, why) in &mut refused {
+            // A name keeps nothing alive, so no loan of it has lapsed. Its owner has just answered, and must not read as lost.
+            if *why == Refusal::Lapsed {
+                *why = Refusal::Freed;
+            }
+            if processes.account(process).holds.remove(*result) {
+                borrows.release(*result, cx);
             }
         }
         cx.reply(process, Reply::Held { request, refused });

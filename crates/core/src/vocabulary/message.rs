@@ -22,7 +22,7 @@ pub enum Message {
     },
     Release(Vec<ResultId>),
     /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
-    /// way of each runner that is given the handle.
+    /// way of each runner that is given the handle, and each submitter to which it is returned.
     Unconfirmed(ResultId),
     /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
     Retain {

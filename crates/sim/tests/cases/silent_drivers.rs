@@ -404,6 +404,42 @@ fn a_task_that_carries_a_freed_name_runs_though_the_name_was_loaded_during_a_sil
     }
 }
 
+/// The driver in slot 3 frees a result whose name it has published, and is then silent from 2 s to 32 s.
+fn with_a_freed_name(how: Silence, steps: impl Into<Vec<Step>>) -> Script {
+    let owner = [put(LARGE, &[]), publish(0), release(0), sleep(80.0)];
+    Script::new(2, steps).driver(owner).silence(how, 3, 2.0, 30.0)
+}
+
+#[test]
+fn a_freed_name_that_a_task_returned_during_its_owners_silence_reads_as_freed() {
+    // The task loads the name before the verdict or after it. Its node may be gone by the time the owner is back.
+    for (how, wait) in SILENCES.into_iter().flat_map(|how| [(how, 4.0), (how, 24.0)]) {
+        let loader = submit(task_on(1, [Step::Load(0)], value(SMALL, &[0])), &[], &[]);
+        let steps = [sleep(wait), loader, get(0), sleep(30.0), get(1), release(0), release(1)];
+        let script = || with_a_freed_name(how, steps.clone());
+        for script in [script(), script().at(28.0, crash(1, Plain))] {
+            script.check(|report| saw(report, "error: freed", 1..=1));
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_was_taken_out_of_a_value_which_has_gone() {
+    let wrap = [sleep(24.0), Step::Load(0), put(SMALL, &[0]), publish(1), sleep(3.0), release(0), release(1)];
+    let unwrap = [sleep(25.0), Step::Load(0), get(0), release(0), sleep(30.0), get(1), release(1)];
+    for how in SILENCES {
+        let script = with_a_freed_name(how, unwrap.clone()).driver([&wrap[..], &[sleep(40.0)]].concat());
+        script.check(|report| saw(report, "error: freed", 1..=1));
+    }
+}
+
+/// The simulated client checks the reason that it is given.
+#[test]
+fn a_freed_name_is_refused_as_freed_once_its_owner_is_back() {
+    with_a_freed_name(Silence::Stall, [sleep(50.0), Step::Load(0)])
+        .check(|report| saw(report, "hold: name refused", 1..=1));
+}
+
 /// The oracle checks that the value has left memory within 30 s.
 #[test]
 fn what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes_during_the_grace_period() {

@@ -174,6 +174,7 @@ impl Thread {
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
                 for &(result, why) in &refused {
                     ensure!(why != Refusal::OwnerLost, ShellContract, result, "a name has lost its hold");
+                    ensure!(why != Refusal::Lapsed, ErrorsHaveCause, result, "its owner reads as lost");
                     scene.oracle.refused(result, client.id, cover, asked, scene.env)?;
                 }
                 if cover == Cover::Name && refused.is_empty() {
