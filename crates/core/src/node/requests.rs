@@ -44,7 +44,7 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                if !self.runner.allows_submit(process, template.backup, &mut services.cx) {
+                if !self.runner.allows_submit(process, caller, template.backup, &mut services.cx) {
                     return;
                 }
                 let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);

@@ -155,7 +155,7 @@ impl Runner {
 /// Most tasks have nothing to pass on, and then nothing is allocated.
 fn ancestry_of_child(parent: &Attempt, caller: Caller, me: NodeId) -> Option<Arc<Ancestry>> {
     // A thread that an earlier task left running has nothing to do with this one's ancestors, or the nodes that it has lost.
-    if caller == Caller::Other {
+    if caller != Caller::Task {
         let is_rebuild = parent.rank.rebuild || parent.ancestry.as_ref().is_some_and(|it| it.is_rebuild);
         return is_rebuild.then(|| Arc::new(Ancestry { is_rebuild, ..Ancestry::default() }));
     }

@@ -145,8 +145,10 @@ pub struct Call {
 pub enum Caller {
     /// The running task, or a thread that descends from it. A recursive cancel of that task takes the call.
     Task,
-    /// A driver, or a thread that has outlived its task.
+    /// Another thread, such as one that has outlived its task. The running task may be using it, as with a thread pool.
     Other,
+    /// Any thread, while the process is running no task. The node may have assigned one that has yet to begin.
+    Idle,
 }
 
 /// What kept a handle alive on its way into a process.

@@ -67,13 +67,16 @@ impl Activity {
 
     /// Who this thread is. It stays true until the GIL is let go.
     pub fn caller(&self) -> Caller {
-        let is_running = |turn| self.running.lock().as_ref().is_some_and(|running| running.turn == turn);
-        if TURN.get().is_some_and(is_running) { Caller::Task } else { Caller::Other }
+        match &*self.running.lock() {
+            Some(running) if TURN.get() == Some(running.turn) => Caller::Task,
+            Some(_) => Caller::Other,
+            None => Caller::Idle,
+        }
     }
 
     /// Whether this thread descends from a task that has ended.
     pub fn is_stray_thread(&self) -> bool {
-        TURN.get().is_some() && self.caller() == Caller::Other
+        TURN.get().is_some() && self.caller() != Caller::Task
     }
 
     pub fn note_loaded_name(&self) {

@@ -36,6 +36,7 @@ pub struct Client {
     pub replies: VecDeque<Reply>,
     /// The latest stretch for which a task does nothing at all.
     pub stall: Range<Time>,
+    pub is_in_task: bool,
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
@@ -52,6 +53,7 @@ impl Client {
             events: VecDeque::new(),
             replies: VecDeque::new(),
             stall: Range::default(),
+            is_in_task: false,
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),
@@ -71,6 +73,7 @@ impl Client {
 
     pub fn done(&mut self, ending: Ending, scene: &mut Scene) {
         scene.oracle.history.life_mut(self.id).said_done();
+        self.is_in_task = false;
         self.send(Request::Done(ending), scene.env);
     }
 
@@ -97,7 +100,11 @@ impl Client {
         let task = TaskId::of_first_output(self.name(returns));
         let template = self.define(&submission, scene.env);
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
-        let caller = if submission.parent.is_some() { Caller::Task } else { Caller::Other };
+        let caller = match submission.parent {
+            Some(_) => Caller::Task,
+            None if self.is_in_task => Caller::Other,
+            None => Caller::Idle,
+        };
         scene.oracle.submitted(task, submission, scene.env);
         self.send(
             Request::Submit(

@@ -111,6 +111,7 @@ impl Worker {
         scene: &mut Scene,
     ) -> Checked<Thread> {
         let task = assignment.task;
+        client.is_in_task = true;
         let call = scene.oracle.started(task, client.id, scene.env);
         let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");

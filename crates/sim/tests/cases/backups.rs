@@ -223,3 +223,18 @@ fn a_repeat_that_hangs_delays_its_result_only_for_a_while() {
         saw(report, "get: expired", ..1);
     });
 }
+
+/// One worker of the node has a thread left from an earlier task, which submits all the time. It is given the backup.
+#[test]
+fn a_stray_threads_call_does_not_kill_a_worker_that_has_yet_to_begin_its_backup() {
+    let call = [sleep(0.02), submit(task_on(2, [], value(SMALL, &[])), &[], &[]), release(0)];
+    let stray = fork(&[], call.iter().cycle().take(3 * 300).cloned().collect::<Vec<_>>());
+    let on_node =
+        |steps: Vec<Step>| Task { backup: BackupRule::IfLate, ..task_on(1, steps, value(SMALL, &[])) };
+    let quick = vec![submit(on_node(vec![sleep(0.05)]), &[], &[]); 10];
+    let straggler = submit(on_node(vec![stall(0..1, 60.0)]), &[], &[]);
+    let leave_thread = submit(task_on(1, [stray], value(SMALL, &[])), &[], &[]);
+    let mut script = job(2, &[&quick, &[sleep(1.0), straggler, sleep(0.3), leave_thread]]);
+    script.0.pace.channel = Duration::from_millis(10);
+    script.check(|report| saw(report, "error", ..1));
+}
