@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use tenure_core::UNIT;
-use tenure_sim::Report;
+use tenure_core::{Resources, UNIT};
 use tenure_sim::plan::{Fault, Manner, Step, Task};
+use tenure_sim::{Exemption, Report};
 
 use crate::script::*;
 
@@ -72,4 +72,16 @@ fn a_driver_is_warned_while_its_task_waits_for_the_larger_store_of_a_node_that_h
         saw(report, "driver: warned of a wait for a larger store", 1..=1);
         saw(report, "error", 0..=0);
     });
+}
+
+/// The node saves up from 11 s on, and cannot know at once that the large task's driver has died.
+#[test]
+fn a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died() {
+    let small = |seconds| submit(Task::new([sleep(seconds)], vec![value(SMALL, &[])]), &[], &[]);
+    let large = Task { needs: Resources::cpus(2), ..Task::new([], vec![value(SMALL, &[])]) };
+    let steps = [sleep(1.0), small(10.0), sleep(2.0), small(30.0), sleep(2.0), small(1.0), get(1), get(2)];
+    Script::new(1, steps)
+        .driver([sleep(1.5), submit(large, &[], &[]), get(0)])
+        .at(18.0, crash(2, Manner::Silent))
+        .check(|report| assert!(report.exemptions.contains_key(&Exemption::NodeSavesUp)));
 }

@@ -146,3 +146,23 @@ fn a_task_that_is_dropped_after_its_lenders_verdict_is_forgotten_sleeps() {
         script.at(2.0, fault).check(|report| saw(report, "disk: spilled", 1..));
     }
 }
+
+/// The driver in slot 3 has the sleeping task. The oracle checks that it is given up within the hour.
+#[test]
+fn a_task_sleeps_whose_input_waits_for_a_dead_driver_in_a_read() {
+    let reader = submit(task_on(1, [get(0)], value(SMALL, &[])), &[], &[0]);
+    let steps =
+        [sleep(1.0), Step::Load(0), sleep(2.0), reader, publish(1), sleep(40.0), release(0), release(1)];
+    let stall =
+        [sleep(4.0), Step::Load(0), submit(anywhere(), &[0], &[]), release(0), release(1), sleep(50.0)];
+    Script::new(1, steps)
+        .driver([put(LARGE, &[]), publish(0), sleep(110.0)])
+        .driver(stall)
+        // The reader's node hears the verdict late, so the reader still shows the driver as lost.
+        .at(
+            18.0,
+            Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(1)), span: Duration::from_secs(8) },
+        )
+        .at(2.0, crash(2, Manner::Silent))
+        .check(|_| {});
+}

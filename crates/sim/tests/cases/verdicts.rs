@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Folder, Manner, Place, Step};
+use tenure_sim::plan::{Fault, Folder, Manner, Place, Step, Task};
 
 use crate::script::*;
 
@@ -161,4 +161,30 @@ fn a_drivers_grace_period_is_spent_on_disk_if_it_follows_a_holders_slack() {
         .at(3.0, dies(1))
         .at(18.0, dies(0))
         .check(|report| saw(report, "disk: spilled", 1..));
+}
+
+/// The old folder may lack the driver, and no member can tell the head of it. Its verdict is then only in the horizon.
+#[test]
+fn a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon() {
+    let no_head =
+        Fault::CrashHead { manner: Manner::Plain, restart_after: seconds(3.0), folder: Folder::Old };
+    let long = submit(Task::new([sleep(60.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let mut script = Script::new(1, [long.clone(), long.clone(), long, get(0)]).without_grace_period(0);
+    script.0.nodes[0].starts_after = seconds(1.0);
+    partition(script, &[Place::Head], &[Place::Node(0)], 40.0)
+        .at(3.0, no_head)
+        .at(3.5, crash(1, Manner::Plain))
+        .check(|_| {});
+}
+
+/// With odd seeds the first of the late members is forgotten by the time that the fourth answers.
+#[test]
+fn a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload() {
+    let pause = |slot| Fault::Pause(Place::Node(slot), seconds(2.0));
+    for start in [2.0, 2.5, 3.0, 3.5] {
+        let pauses = [(0.0, 1), (2.0, 2), (3.0, 3), (5.0, 5), (6.0, 2)].into_iter();
+        let script =
+            pauses.fold(Script::new(6, [sleep(20.0)]), |it, (at, slot)| it.at(start + at, pause(slot)));
+        script.at(start + 2.3, crash(1, Manner::Plain)).check(|_| {});
+    }
 }
