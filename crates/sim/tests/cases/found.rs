@@ -200,6 +200,21 @@ fn a_stray_threads_call_is_not_cancelled_with_a_task_that_was_skipped() {
 }
 
 #[test]
+fn a_stray_threads_call_is_not_cancelled_with_the_task_that_its_worker_is_running() {
+    let stray =
+        fork(&[], [sleep(1.0), submit(task_on(2, [sleep(3.0)], value(SMALL, &[])), &[], &[]), get(0)]);
+    let [first, next] =
+        [stray, sleep(5.0)].map(|step| submit(task_on(1, [step], value(SMALL, &[])), &[], &[]));
+    let cancel = Step::Cancel { pick: Pick::At(1), force: false, recursive: true };
+    Script::new(2, [first, finish(0), next, sleep(2.0), cancel, sleep(5.0), release(0), release(1)]).check(
+        |report| {
+            saw(report, "get: values", 1..);
+            saw(report, "error", ..1);
+        },
+    );
+}
+
+#[test]
 fn an_answer_that_a_cut_held_up_does_not_delay_word_of_a_lost_owner() {
     let (from, to) = (Some(Place::Node(2)), Some(Place::Node(0)));
     let (manner, folder, restart_after) = (Plain, Folder::Current, Duration::from_secs(20));
@@ -222,6 +237,19 @@ fn a_late_denial_of_one_copy_does_not_remove_its_successor() {
     Script::new(2, [&make[..], &[sleep(2.0), get(1), release(1)]].concat())
         .at(1.0, Fault::Cut { from, to, span: Duration::from_secs(20) })
         .at(8.0, crash(2, Plain))
+        .check(|report| saw(report, "task: rebuilt", 2..));
+}
+
+/// The same within node 1's lease, without which it would make nothing until the cut has healed.
+#[test]
+fn a_late_denial_does_not_remove_a_copy_that_was_made_again_during_the_cut() {
+    let make = [submit(leaf(1), &[], &[]), submit(leaf(2), &[0], &[]), sleep(5.2)];
+    let renew_lease = submit(task_on(1, [], value(SMALL, &[])), &[], &[]);
+    let remake = [renew_lease, sleep(0.4), release(0), sleep(0.6), get(1), release(1), release(2)];
+    let (from, to) = (Some(Place::Node(1)), Some(Place::Node(0)));
+    Script::new(2, [&make[..], &remake].concat())
+        .at(5.4, Fault::Cut { from, to, span: Duration::from_secs(20) })
+        .at(6.0, crash(2, Plain))
         .check(|report| saw(report, "task: rebuilt", 2..));
 }
 

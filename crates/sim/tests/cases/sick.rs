@@ -63,6 +63,25 @@ fn a_task_that_fails_on_two_sick_nodes_is_refunded() {
     }
 }
 
+/// The last task uses up its retry on the two sick nodes. Only later does a third join, and the others succeed there.
+#[test]
+fn a_task_with_no_retry_left_waits_for_its_refund() {
+    let tasks = [many(task([sleep(0.05)], 10, SMALL), 16), many(task([sleep(0.05)], 1, SMALL), 1)];
+    let sick = |slot| sicken(slot, Sickness::Crashes, 30);
+    let mut script = job(3, tasks.concat()).at(0.5, sick(1)).at(0.5, sick(2));
+    script.0.nodes[3].starts_after = Duration::from_secs(3);
+    script.check(nothing_failed);
+}
+
+#[test]
+fn a_retry_avoids_the_node_on_which_it_failed_though_it_has_more_tries() {
+    for slot in 1..=3 {
+        job(3, many(task([sleep(0.005)], 3, SMALL), 1))
+            .at(0.5, sicken(slot, Sickness::Crashes, 30))
+            .check(|report| saw(report, "task: failed on a sick node", ..=1));
+    }
+}
+
 #[test]
 fn a_job_whose_only_node_is_sick_moves_to_another() {
     for (sickness, slot) in SICKNESSES.into_iter().flat_map(|it| [1, 2, 3].map(|slot| (it, slot))) {
