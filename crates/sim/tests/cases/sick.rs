@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_core::UNIT;
 use tenure_sim::Report;
 use tenure_sim::plan::{Fault, Folder, Manner, Pick, Place, Sickness, Step, Task};
 
@@ -63,13 +64,20 @@ fn a_task_that_fails_on_two_sick_nodes_is_refunded() {
     }
 }
 
-/// The last task uses up its retry on the two sick nodes. Only later does a third join, and the others succeed there.
+/// The last task fits only the two sick nodes, and a fourth that joins once it has failed on both. The other tasks take
+/// seconds to show that those are at fault.
 #[test]
 fn a_task_with_no_retry_left_waits_for_its_refund() {
-    let tasks = [many(task([sleep(0.05)], 10, SMALL), 16), many(task([sleep(0.05)], 1, SMALL), 1)];
+    let mut last = task([sleep(1.0)], 1, SMALL);
+    last.needs.named.insert("licence".into(), UNIT);
+    let others = many(task([sleep(1.0)], 10, SMALL), 40);
+    let steps = [vec![sleep(1.0)], others, vec![sleep(0.2)], many(last, 1), get_all(0..41)];
     let sick = |slot| sicken(slot, Sickness::Crashes, 30);
-    let mut script = job(3, tasks.concat()).at(0.5, sick(1)).at(0.5, sick(2));
-    script.0.nodes[3].starts_after = Duration::from_secs(3);
+    let mut script = Script::new(4, steps.concat()).at(0.5, sick(1)).at(0.5, sick(2));
+    for slot in [1, 2, 4] {
+        script.0.nodes[slot].resources.named.insert("licence".into(), UNIT);
+    }
+    script.0.nodes[4].starts_after = Duration::from_secs(3);
     script.check(nothing_failed);
 }
 

@@ -85,12 +85,9 @@ fn a_short_cut_repeats_nothing_though_another_node_is_silent() {
 fn a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once() {
     let task = |seconds| submit(Task::new([sleep(seconds)], vec![value(SMALL, &[])]), &[], &[]);
     let dies = |slot| Fault::CrashNode { slot, manner: Silent, restart_after: seconds(30.0) };
-    for (count, first) in (1..=3).flat_map(|count| (1..=6).map(move |first| (count, first))) {
-        let survivors = [first, first + 1, first + 2];
-        let steps = [vec![sleep(1.0)], vec![task(1.0); 16], vec![task(10.0); count], vec![get(16)]].concat();
-        (1..=8)
-            .filter(|slot| !survivors.contains(slot))
-            .fold(Script::new(8, steps), |it, slot| it.at(2.3, dies(slot)))
-            .check(|_| {});
+    let steps = [vec![sleep(1.0)], vec![task(1.0); 16], vec![task(10.0); 3], vec![get(16)]].concat();
+    for first in 1..=7 {
+        let dead = (1..=8).filter(|slot| ![first, first + 1].contains(slot));
+        dead.fold(Script::new(8, steps.clone()), |it, slot| it.at(2.6, dies(slot))).check(|_| {});
     }
 }
