@@ -1,21 +1,52 @@
-# S13: simulator seeds that still fail (open)
+# S13: simulator seeds that failed (two waits are open)
 
-Of seeds 4,000 to 64,000, 14 failed, and one of those has been mended. No value is wrong in any. None has a test, since any change to the core may change what a seed does.
+## How it showed
 
-| Seeds | What happens | What is known |
-|---|---|---|
-| 26259, 51663 | A handle of a driver that is back from a verdict reads as `OwnerLostError`. | In the first, it came of a name that was loaded after its result had been freed, and was returned by a task. So the error should be `ObjectFreedError`. The second has the same refusal, and was not traced. |
-| 56758 | An innocent task gets `NodeCrashedError`. | Four of its nodes crashed under it by chance, as in [L8](L8-innocent-tasks.md). |
-| 42370, 45671, 47673 | A worker is killed for no reason that the oracle knows. | Not looked into. |
-| 20277, 42153, 53049, 62238 | A ready task waits beside an idle CPU, for 5 s, or 22 s in the last. | Not traced. |
-| 20849, 57438 | A few entries, or 3 KB on disk, are left at the end. | In the first, they are retained for a sleeping task. |
-| 4759 | The head withholds verdicts while it misses only three paused nodes. | Not traced. |
+Of seeds 4,000 to 64,000, 14 failed. No value is wrong in any. One was mended at once, and 20277 stopped failing after a merge and was not traced.
+The rest were traced, and each has a scripted case, since any change to the core may change what a seed does.
+
+## Cause
+
+| Seeds | What happened | Cause | Now |
+|---|---|---|---|
+| 26259, 51663 | A live driver's handle read as `OwnerLostError`. | [S14](S14-freed-name-of-a-driver-that-is-back.md) | Fixed |
+| 45671, 47673 | A worker was killed. | [S15](S15-killed-before-its-backup-began.md) | Fixed |
+| 56758 | An innocent task got `NodeCrashedError`. | Four of its nodes crashed under it by chance. | Open, as [L8](L8-innocent-tasks.md) |
+| 53049 | A ready task waited beside its parent's idle node. | A connection was reset. The parent was sent again at once, with a strike that its owner withdrew a moment later. Its children still inherit that, and keep away from its node for up to 10 s each. | **Open** |
+| 42153 | A ready task waited 5 s beside an idle node. | Four nodes lost power at once. The task went from one of them to the next, and suspicion is slower when so many are silent. The verdicts end the wait after 6 s. | **Open** |
+| 42370 | A worker was killed. | Its node had been cut off from the head for 35 s. A head with an old folder did not know the node, so its verdict was only in the horizon, which the oracle did not read. | Oracle corrected |
+| 4759 | The head withheld verdicts. | Four machines had answered late. The oracle counted three, since the head had forgotten one that had died since. | Oracle corrected |
+| 62238 | A task waited beside an idle CPU. | The node was saving up for a larger task, whose submitter had died 40 ms before the check. | Oracle corrected |
+| 20849, 57438 | Entries were left at the end. | They were a sleeping task's, and go within the hour that `LoansOfSilentDriver` allows. Its input had waited for the dead driver in a read, and the oracle followed only inputs. | Oracle corrected |
+
+## Fix
+
+No fix was built for the two waits. To pass on a strike only once it is certain, every retry after a real crash would have to wait, or else a task that brings nodes down through its children would go uncounted.
+A quicker suspicion of many nodes at once is what makes an overload worse.
+
+The oracle has no new exemption. It now checks a verdict that is only in a horizon as it does any other, so the node must have been silent for long enough.
+`NodeSavesUp` needs the reservation and the larger task to be seen together, at some time within the last 5 s.
+
+## Tests
+
+All are in the simulator's `cases`. These two are expected to fail:
+
+- `children_use_their_parents_node_after_its_submitters_connections_were_only_reset`
+- `a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once`
+
+These fail without the corrections to the oracle: `…declared_dead_by_its_horizon`, `…still_counts_toward_an_overload`, `a_node_saves_up_for_a_moment…` and `a_task_sleeps_whose_input_waits…`.
+
+## Cost
+
+None.
 
 ## Planted bugs
 
-Of the 91 that name a case, 44 were planted again, and 34 were found. Six were run against the wrong tests or gave no result. These four were **missed** by their cases, and it is not known since when:
+Of the 91 that name a case, 44 were planted again, and 34 were found. Six were run against the wrong tests or gave no result. Four were missed. Each of those now has a further case, which has been seen to find it:
 
-- A stray thread's call is the child of whatever task its worker has.
-- An audit's late denial removes a newer copy.
-- Sick nodes: a retry may go back to the node on which it failed.
-- Sick nodes: a task with no retry left does not wait for a refund.
+| Planted bug | Why its case missed it |
+|---|---|
+| A stray thread's call is the child of whatever task its worker has. | Not traced. The new case does not depend on a race. |
+| An audit's late denial removes a newer copy. | With no lease, the node did not make the copy again until the cut had healed. |
+| Sick nodes: a retry may go back to the node on which it failed. | The only retry was also the last try, which another rule keeps away from that node. |
+| Sick nodes: a task with no retry left does not wait for a refund. | Probably the nodes were excluded before any task had used up its retries. |

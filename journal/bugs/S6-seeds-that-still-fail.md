@@ -23,7 +23,5 @@ Reasoned: such a task may also sleep on a silent driver that its node has yet to
 
 ## Two other seeds
 
-These are **open**, and have no test, since any change to the core may change what a seed does. No value is wrong in either.
-
-In seed 57639, a child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. Probably it keeps away from that node as it should, and the oracle has not
-seen the strike. Seed 53049, another wait of 5 s, stopped failing after a merge, and was not looked into.
+In seeds 57639 and 53049, a child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. The second was traced, and is **open** as
+[S13](S13-more-seeds-that-fail.md), with a test. The first no longer fails, so it is not known whether its cause was the same.
