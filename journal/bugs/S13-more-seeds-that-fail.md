@@ -3,7 +3,7 @@
 ## How it showed
 
 Of seeds 4,000 to 64,000, 14 failed. No value is wrong in any. One was mended at once, and 20277 stopped failing after a merge and was not traced.
-The rest were traced, and each has a scripted case, since any change to the core may change what a seed does.
+The rest were traced, and each has a scripted case, since any change to the core may change what a seed does. Three of the 60,000 fail now: the open ones below.
 
 ## Cause
 
