@@ -588,3 +588,73 @@ def head_is_cut_off_just_before_a_verdict():
 @pytest.mark.xfail(reason="K14", strict=False)
 def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
     sandboxed(head_is_cut_off_just_before_a_verdict)
+
+
+def task_returns_a_silent_lenders_handle(is_lender_paused):
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put("curve")
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        reader = start_driver(cluster, second, "reader", """
+            @tenure.remote
+            def carry(handles):
+                with open(folder / "runs", "a") as runs:
+                    print(os.getpid(), file=runs)
+                return handles
+
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("call")
+            result = carry.remote([curve])
+            hear("back")
+            tell("outcome", tenure.get(tenure.get(result)[0]))
+        """)  # fmt: skip
+        hear("loaded")
+        if is_lender_paused:
+            lender.pause()
+        (scratch() / "call").touch()
+        hear("runs")
+        time.sleep(3)
+        reader.pause()
+        time.sleep(22)  # for its verdict
+        lender.resume()
+        time.sleep(3)
+        reader.resume()
+        time.sleep(3)
+        (scratch() / "back").touch()
+        assert hear("outcome") == "curve"
+        assert len(runs := hear("runs").split()) == 1, f"it ran in the workers {runs}"
+
+
+@pytest.mark.xfail(reason="K20", strict=False)
+def test_a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_absence(sandboxed):
+    sandboxed(task_returns_a_silent_lenders_handle, True)
+
+
+def driver_dies_while_the_head_is_cut_off():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(cpus=1, host=host.address, prefix=host.prefix)
+        driver = start_driver(cluster, home, "driver", """
+            napping = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000))).remote()
+            time.sleep(1000)
+        """)  # fmt: skip
+        worker = hear("worker")
+        time.sleep(5)  # A head that has only just started does not take itself for cut off.
+        heal = network.unplug(network.hub)
+        time.sleep(3)
+        driver.kill()
+        time.sleep(15)
+        heal()
+        wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
+
+
+@pytest.mark.xfail(reason="K21", strict=False)
+def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
+    sandboxed(driver_dies_while_the_head_is_cut_off)
