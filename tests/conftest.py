@@ -99,6 +99,13 @@ def site(tmp_path):
 
 
 @pytest.fixture
+def site_on_localhost(tmp_path):
+    """A `site` whose head is on 127.0.0.1, for tests that reach it by a name."""
+    with running_site(tmp_path / "site", "127.0.0.1") as site:
+        yield site
+
+
+@pytest.fixture
 def script(tmp_path):
     """Starts a driver script in a process of its own. Its output is shown if the test fails."""
     numbers, programs = itertools.count(), []

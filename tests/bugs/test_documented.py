@@ -260,9 +260,10 @@ def test_an_empty_folder_of_the_working_dir_is_in_its_copy(site):
 # Starting: "They may start in any order" (operating.md)
 
 
-def test_a_node_waits_for_a_head_whose_name_does_not_resolve_yet(site):
+def test_a_node_waits_for_a_head_whose_name_does_not_resolve_yet(site_on_localhost):
     """Under Compose or Kubernetes, a head's name exists only once it is up. A node that starts first exits
     with 1."""
+    site = site_on_localhost
     hosts = site.write("hosts", "127.0.0.1 localhost\n")
     sources = site.write("nsswitch.conf", "hosts: files\n")
     mount = f'mount --bind {hosts} /etc/hosts && mount --bind {sources} /etc/nsswitch.conf && exec "$@"'

@@ -24,9 +24,10 @@ def limit_threads(node, most):
 
 
 @needs_root
-def test_node_rejoins_after_it_could_start_no_thread_while_the_head_restarted(site):
+def test_node_rejoins_after_it_could_start_no_thread_while_the_head_restarted(site_on_localhost):
     """At d808c23 looking up the head's name needs a new thread, and the task that dials the head panics
     without one. The node neither rejoins nor exits, long after the shortage is over."""
+    site = site_on_localhost
     cluster = site.cluster
     cluster.address = cluster.address.replace("127.0.0.1", "localhost")
     node = cluster.add_node(prefix=UNPRIVILEGED)

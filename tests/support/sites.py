@@ -133,8 +133,8 @@ class Site:
 
 
 @contextlib.contextmanager
-def running_site(root):
-    with Cluster("tenure", own_loopback()) as cluster:
+def running_site(root, host=None):
+    with Cluster("tenure", host or own_loopback()) as cluster:
         site = Site(cluster, root)
         try:
             yield site
