@@ -1,6 +1,6 @@
 # Runs of the independent check
 
-Runs 2 to 9 were made by somebody who wrote none of the fixes. No run was repeated on the same code, and no judgement was loosened. `check.py` is judged against
+Runs 2 to 10 were made by somebody who wrote none of the fixes. No run was repeated on the same code, and no judgement was loosened. `check.py` is judged against
 [check/PROMISES.md](../check/PROMISES.md), which also has the runs at d808c23. These had 9 cores of a machine of 32 that was shared with builds and
 other tests, and a build without link-time optimisation. The load is the whole machine's.
 
@@ -17,28 +17,29 @@ other tests, and a build without link-time optimisation. The load is the whole m
 | 7 | 0b10be32 | `--seed 27021 --jobs 3` | 20 to 74 | 9 of 15 |
 | 8 | 0b10be32 with the Python of 5b5249e4 | `--seed 27021 --theme stalls absences partitions --jobs 3`, the cases that showed K10, after its fix | 20 to 35 | 1 of 3 |
 | 9 | a5a2cfdb merged with 9143da3d, the fix for K13 | `--seed 27022 --jobs 3`, with the check as it was saved, before it was extended | 9 to 26 | 11 of 12 |
+| 10 | fb991783, which is 0ba92a8c with interrupted reads recorded | `--seed 27031 --jobs 3` | up to 82 | 12 of 15 |
 
 The promises that each theme broke:
 
-| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 9 |
-|---|---|---|---|---|---|---|---|---|
-| `nodes` | clean |  | clean | clean | clean | clean |  | clean |
-| `head` | clean |  | clean | clean | clean | clean |  | clean |
-| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean | clean |
-| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 | clean |
-| `owners` | clean |  | clean | clean | clean | clean |  | clean |
-| `sick` | clean |  | clean | clean | clean | clean |  | clean |
-| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 | D4 |
-| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  | clean |
-| `majority` | clean |  | clean | C7 | clean | C7 |  | clean |
-| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  | clean |
-| `drains` | D8 |  | clean | clean | clean | clean |  | clean |
-| `everything` | clean |  | clean | D4 | clean | clean |  | clean |
-| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |  |
-| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |  |
-| `sizes` |  | B8 | B8 | B8 | clean | clean |  |  |
+| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 9 | Run 10 |
+|---|---|---|---|---|---|---|---|---|---|
+| `nodes` | clean |  | clean | clean | clean | clean |  | clean | clean |
+| `head` | clean |  | clean | clean | clean | clean |  | clean | clean |
+| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean | clean | clean |
+| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 | clean | B10, D2 |
+| `owners` | clean |  | clean | clean | clean | clean |  | clean | clean |
+| `sick` | clean |  | clean | clean | clean | clean |  | clean | clean |
+| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 | D4 | clean |
+| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  | clean | clean |
+| `majority` | clean |  | clean | C7 | clean | C7 |  | clean | C7 |
+| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  | clean | clean |
+| `drains` | D8 |  | clean | clean | clean | clean |  | clean | clean |
+| `everything` | clean |  | clean | D4 | clean | clean |  | clean | C7 |
+| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |  | clean |
+| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |  | clean |
+| `sizes` |  | B8 | B8 | B8 | clean | clean |  |  | clean |
 
-**No read gave a wrong value in runs 2 to 9.** Each break of B1 and U1 was an error without a cause that the contract accepts, but for one gap in the record of run 7.
+**No read gave a wrong value in runs 2 to 10.** Each break of B1 and U1 was an error without a cause that the contract accepts, but for one gap in the record of run 7.
 
 | Where | Cause |
 |---|---|
@@ -52,64 +53,73 @@ The promises that each theme broke:
 | C7, run 5 | Two workers outlived their driver by 54 s. Most members had lost power with it, so the head gave no verdict until they were back. C30 forbids killing a worker before then, so the check's 30 s cannot be met there. |
 | D4, run 5 | Eleven tasks waited 5.8 to 6.7 s beside an idle node, while the head was dead, another node had lost power and another job's driver was muted. **The cause was not found.** An attempt to cut it down did not show it, so it has no test. The record fits `NodeNotAllocated` in the guarantees: the idle node ran nothing from the head's death until its return, and the tasks ran on one that their job already had. |
 | C4 and C30, run 7 | [K10](bugs/K10-marks-of-one-process.md). With its fix, and the same load, both held in run 8. |
-| B10 and D2, runs 7 and 8 | One task in each ran again. It had returned another driver's handle while that driver was muted, and its own driver was then muted for 25 s. It is like [K7](bugs/K7-repeat-of-a-task-that-returns-handles.md), and was not cut down. |
+| B10 and D2, runs 7 and 8 | One task in each ran again. It had returned another driver's handle while that driver was muted, and its own driver was then muted for 25 s. It fits [K20](bugs/K20-repeat-behind-two-silent-drivers.md). |
 | D4, runs 7 to 9 | [K11](bugs/K11-partition-taken-for-overload.md). In run 9 three tasks waited for about 10 s, on a node that was cut off 2 s after a partition had healed. |
 | `flapping`, run 7 | One read raised `ObjectFreedError`. Its `pickle.loads` had given up while first the owner and then the reader were silent. See [K13](bugs/K13-load-that-gives-up.md). |
 | C7, run 7 | As in run 5. It is now [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). |
-| `programs`, run 7 | One `get` of two handles has no answer in the record. It did not hang: its task was interrupted 20 s later, when its owner's node was declared dead, and `load.read` does not record a `KeyboardInterrupt`. The check is unchanged. |
+| `programs`, run 7 | One `get` of two handles has no answer in the record. It did not hang: its task was interrupted 20 s later, when its owner's node was declared dead, and `load.read` did not record a `KeyboardInterrupt`. It now does: see below. |
+| B10 and D2, run 10 | One task ran again. It is [K20](bugs/K20-repeat-behind-two-silent-drivers.md). |
+| C7 in `majority`, run 10 | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). One worker outlived its driver by 69 s, the last 19 of them after most members were back. |
+| C7 in `everything`, run 10 | One worker outlived its driver by 34 s. It is [K21](bugs/K21-driver-that-dies-with-no-head.md). |
+
+### Interrupted reads
+
+Since fb991783, `load.read` records an interrupted `get`. The judge used to skip that outcome, so recording it alone would have excused any interrupt. It now requires
+a cause: the reader's task or an ancestor was cancelled, or had lost its owner. B4's 10 s and the 60 s for a hang apply until the interrupt. Six forged records and three true ones show that.
+No read was interrupted in run 10, so the new rule excused nothing there. Only its author has read this change.
 
 ### Each promise in the last runs
 
-Run 9 is the last. Run 7 is the last with all 15 themes. The other promises of the list are not judged by this check.
+Run 10 is the last. It and run 7 had all 15 themes. The other promises of the list are not judged by this check.
 
-| Promise | Run 9 | Run 7 |
-|---|---|---|
-| B1 | held in 895,334 cases | **broken** in `flapping`, `programs` |
-| B2 | held in 43,141 cases | **broken** in `flapping` |
-| B3 | held in 2,676 cases | held in 2,712 cases |
-| B4 | held in 1,443 cases | held in 832 cases |
-| B5 | held in 942,034 cases | held in 1,030,980 cases |
-| B6 | not judged | held in 2 cases |
-| B7 | held in 40 cases | held in 121 cases |
-| B8 | held in 1 case | held in 2 cases |
-| B9 | held in 108 cases | held in 135 cases |
-| B10 | held in 149,907 cases | **broken** in `absences` |
-| B11 | not judged | held in 143 cases |
-| U1 | held in 895,375 cases | **broken** in `flapping`, `programs` |
-| U2 | held in 394 cases | held in 638 cases |
-| U3 | held in 93,836 cases | **broken** in `flapping` |
-| C1 | held in 527 cases | held in 358 cases |
-| C2 | held in 6,978 cases | held in 7,311 cases |
-| C4 | held in 514 cases | **broken** in `stalls`, `absences`, `partitions` |
-| C5 | held in 11,619 cases | held in 11,601 cases |
-| C6 | held in 374 cases | held in 381 cases |
-| C7 | held in 44 cases | **broken** in `majority` |
-| C8 | held in 1,492 cases | held in 1,391 cases |
-| C9 | held in 1 case | held in 1 case |
-| C11 | held in 7,091 cases | **broken** in `flapping` |
-| C12 | held in 27 cases | held in 32 cases |
-| C13 | held in 6,032 cases | held in 8,071 cases |
-| C14 | held in 536 cases | held in 623 cases |
-| C15 | held in 3,485 cases | held in 4,063 cases |
-| C16 | held in 819 cases | held in 808 cases |
-| C17 | held in 206 cases | held in 198 cases |
-| C18 | held in 72 cases | held in 90 cases |
-| C20 | not judged | **broken** in `programs` |
-| C21 | not judged | held in 25,366 cases |
-| C28 | held in 2,568 cases | held in 2,577 cases |
-| C30 | held in 389 cases | **broken** in `stalls`, `absences`, `partitions` |
-| D1 | held in 25,676 cases | held in 29,015 cases |
-| D2 | held in 3,665 cases | **broken** in `absences` |
-| D3 | held in 72 cases | held in 92 cases |
-| D4 | **broken** in `partitions` | **broken** in `partitions` |
-| D5 | held in 39 cases | held in 47 cases |
-| D6 | held in 236 cases | held in 209 cases |
-| D8 | held in 37,146 cases | held in 31,504 cases |
-| D9 | held in 643 cases | held in 364 cases |
-| D10 | held in 21,251 cases | held in 26,098 cases |
-| D29 | not judged | held in 357,149 cases |
-| F1 | not judged | held in 898 cases |
-| F2 | not judged | held in 2,856 cases |
+| Promise | Run 10 | Run 9 | Run 7 |
+|---|---|---|---|
+| B1 | held in 1,084,771 cases | held in 895,334 cases | **broken** in `flapping`, `programs` |
+| B2 | held in 48,659 cases | held in 43,141 cases | **broken** in `flapping` |
+| B3 | held in 3,041 cases | held in 2,676 cases | held in 2,712 cases |
+| B4 | held in 997 cases | held in 1,443 cases | held in 832 cases |
+| B5 | held in 1,139,543 cases | held in 942,034 cases | held in 1,030,980 cases |
+| B6 | held in 2 cases | not judged | held in 2 cases |
+| B7 | held in 121 cases | held in 40 cases | held in 121 cases |
+| B8 | held in 2 cases | held in 1 case | held in 2 cases |
+| B9 | held in 135 cases | held in 108 cases | held in 135 cases |
+| B10 | **broken** in `absences` | held in 149,907 cases | **broken** in `absences` |
+| B11 | held in 143 cases | not judged | held in 143 cases |
+| U1 | held in 1,084,818 cases | held in 895,375 cases | **broken** in `flapping`, `programs` |
+| U2 | held in 498 cases | held in 394 cases | held in 638 cases |
+| U3 | held in 105,009 cases | held in 93,836 cases | **broken** in `flapping` |
+| C1 | held in 375 cases | held in 527 cases | held in 358 cases |
+| C2 | held in 7,714 cases | held in 6,978 cases | held in 7,311 cases |
+| C4 | held in 929 cases | held in 514 cases | **broken** in `stalls`, `absences`, `partitions` |
+| C5 | held in 17,608 cases | held in 11,619 cases | held in 11,601 cases |
+| C6 | held in 541 cases | held in 374 cases | held in 381 cases |
+| C7 | **broken** in `majority`, `everything` | held in 44 cases | **broken** in `majority` |
+| C8 | held in 1,786 cases | held in 1,492 cases | held in 1,391 cases |
+| C9 | held in 1 case | held in 1 case | held in 1 case |
+| C11 | held in 7,650 cases | held in 7,091 cases | **broken** in `flapping` |
+| C12 | held in 30 cases | held in 27 cases | held in 32 cases |
+| C13 | held in 8,532 cases | held in 6,032 cases | held in 8,071 cases |
+| C14 | held in 552 cases | held in 536 cases | held in 623 cases |
+| C15 | held in 4,299 cases | held in 3,485 cases | held in 4,063 cases |
+| C16 | held in 1,102 cases | held in 819 cases | held in 808 cases |
+| C17 | held in 210 cases | held in 206 cases | held in 198 cases |
+| C18 | held in 90 cases | held in 72 cases | held in 90 cases |
+| C20 | held in 12,980 cases | not judged | **broken** in `programs` |
+| C21 | held in 26,052 cases | not judged | held in 25,366 cases |
+| C28 | held in 2,906 cases | held in 2,568 cases | held in 2,577 cases |
+| C30 | held in 597 cases | held in 389 cases | **broken** in `stalls`, `absences`, `partitions` |
+| D1 | held in 35,962 cases | held in 25,676 cases | held in 29,015 cases |
+| D2 | **broken** in `absences` | held in 3,665 cases | **broken** in `absences` |
+| D3 | held in 100 cases | held in 72 cases | held in 92 cases |
+| D4 | held in 167,449 cases | **broken** in `partitions` | **broken** in `partitions` |
+| D5 | held in 36 cases | held in 39 cases | held in 47 cases |
+| D6 | held in 270 cases | held in 236 cases | held in 209 cases |
+| D8 | held in 37,918 cases | held in 37,146 cases | held in 31,504 cases |
+| D9 | held in 532 cases | held in 643 cases | held in 364 cases |
+| D10 | held in 29,776 cases | held in 21,251 cases | held in 26,098 cases |
+| D29 | held in 395,192 cases | not judged | held in 357,149 cases |
+| F1 | held in 897 cases | not judged | held in 898 cases |
+| F2 | held in 2,855 cases | not judged | held in 2,856 cases |
 
 ## The fault scenarios
 
@@ -117,6 +127,8 @@ They are kept outside this repository. With seed 27012, at 5d608fb0 and a load o
 reads of 48 timed out (H17). After its fix, at 2a85c3dc and with seed 27015, it passed in 5.8 s. The other 39 were not run again.
 
 With seed 27021, at 0b10be32 and a load of 27 to 74, all 40 passed.
+
+With seed 27031 and `--jobs 3`, at fb991783 and a load of 32 to 55, all 40 passed.
 
 ## `acceptance/audit_all.py --seed 2701200`
 
@@ -142,3 +154,13 @@ At 0b10be32, with a load of 14 to 74, 7 runs of 12 passed. No read gave a wrong 
 | `audit_jobs.py` with `everything` | Failed: six reads raised `OwnerLostError`, and 15 finished tasks ran again. Those that were traced are [K14](bugs/K14-verdict-that-nobody-heard.md). A hung task was started again after 33 s, against a limit of 30. |
 | `audit_jobs.py` with `churn` | Failed: a task began on a node whose cut had just healed, 4 s after it had returned elsewhere. Its worker had been started as the cut began, so it is probably [W70](bugs/W70-running-attempt-behind-a-cut.md). That was not confirmed. A hung task was started again after 31 s. |
 | `audit_jobs.py` with `sickness` | Failed: a hung task was started again after 34 s, and its job finished nothing for 10 s. These three late restarts, at a load of 20 to 35, are a cost of [W1](bugs/W1-racing-backups.md), and have no test. |
+
+## `acceptance/audit_all.py --seed 2703100 --at-once 2`
+
+At fb991783, with a load of 31 to 69, 10 runs of 12 passed. No read gave a wrong value. No judge was changed.
+
+| Run | Result |
+|---|---|
+| `chaos.py`, twice; `audit.py` with `--crowd` and `--standbys`; `audit_jobs.py` with `blocks`, `churn`, `poison`, `sickness`, `cut` and `stalls` | Passed. |
+| `audit.py` | Failed: four reads of pending tasks raised a provisional `OwnerLostError`. Each task needed a value of another driver, which had been cut off for 8 s or more with no head. C30 and `check.py` allow that, but this judge excuses such a cut only for a read of that driver's own handle. The run did not read the four again. In a cut-down case, both kinds of task read right after the cut, still with no head. |
+| `audit_jobs.py` with `everything` | Failed, with four findings, all while the head was cut off. One job finished nothing for 13 s: poison tasks had killed the last node in reach, and those that had restarted could not join. Another finished nothing for 11 s: its driver came back from a cut just as the head's next one began, and every node that it knew had been replaced. Two tasks with large inputs took 38 and 39 s, against a limit of 30. Their job ran almost nothing for the first 14 s of that, while three healthy nodes worked for other jobs, and had no node for the last 10 s. **Why it got so small a share was not traced**, and it has no test. |
