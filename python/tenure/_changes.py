@@ -32,6 +32,7 @@ _LARGEST_LOADED_BYTES = 16 << 20
 _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
+_COLLECTIONS = list, set, deque
 
 
 class Changes(NamedTuple):
@@ -65,7 +66,16 @@ class _Entries(NamedTuple):
     is_needed: bool = False
     """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
     length: int | None = None
-    """If it stands for a list."""
+    """If it stands for a list, a set or a deque."""
+
+
+class _Incomplete(_inheritance._Unusable):
+    """Stands for a collection that lacks some of the caller's objects. A task's own may enter and leave it."""
+
+    def _ignore(self, item: object) -> None:
+        pass
+
+    add = append = discard = remove = _ignore
 
 
 class _Deleted:
@@ -186,7 +196,11 @@ class Caller:
         if type(variable.read()) in (int, float):
             return True
         self._forget_soon()
-        return type(variable.read()) in (list, dict, deque, Counter, defaultdict) and _is_original(variable)
+        if type(log := variable.read()) not in (list, dict, deque, Counter, defaultdict):
+            return False
+        # In `TABLES[key].append(x)`, the method of any other class may return something that depends on it.
+        kinds = set(map(type, log.values() if isinstance(log, dict) else log)) - {list, deque}
+        return _is_original(variable) and not any(hasattr(it, "append") for it in kinds)
 
     def _pack_all(self, changed: set[Variable]) -> dict[Variable, _Packed]:
         if not changed:
@@ -208,6 +222,7 @@ class Caller:
         left.update(it for it in caches if self._is_task or _may_have_handles(it.read()))
         order = {name: index for index, name in enumerate(sys.modules.copy())}
         in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
+        in_order = [it for it in in_order if not _is_for_one_process(it)]
         packer = _Packer(self.reach, self._is_task, attributes if self._is_task else set())
         return {it: packed for it in in_order if (packed := packer.pack(it)) is not None}
 
@@ -271,6 +286,14 @@ def _is_original(variable: Variable) -> bool:
         return False
     mark, change = (record.marks or {}).get(variable.path), record.changes.get(variable.path)
     return mark is not None and mark.id == id(variable.read()) and (change is None or change.is_in_place)
+
+
+def _is_for_one_process(variable: Variable) -> bool:
+    """Such as `PID = os.getpid()`, which stays behind even if the rest of its module travels."""
+    record = _modules.records.get(variable.module)
+    if record is None or not record.follows_a_change or _is_changed(variable, is_thorough=False):
+        return False
+    return variable.path[0] in _loaders.made_for_one_process(record)
 
 
 def _is_by_imports(variable: Variable) -> bool:
@@ -340,7 +363,7 @@ class _Packer:
         entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
         left_out = self._caches & entries.keys() if entries and entries is not value else set()
         whole = None if left_out else _pack_value(value)
-        if whole is None and type(value) is list and not is_cache and any(map(_is_jobs_data, value)):
+        if whole is None and type(value) in _COLLECTIONS and not is_cache and any(map(_is_jobs_data, value)):
             return _Packed(_Entries({}, True, len(value)), 0, len(value))
         if whole is not None or not depth or not entries or _is_machinery(value):
             return whole
@@ -357,8 +380,12 @@ class _Packer:
 
 
 def _is_jobs_data(value: object) -> bool:
+    """An object of the job's own, a model such as a distribution, or a pair that has one."""
+    if type(value) is tuple:
+        return any(map(_is_jobs_data, value))
     module = str(type(value).__module__)
-    return (module == "__main__" or _classes.is_of_the_job(module)) and not callable(value)
+    is_jobs = module == "__main__" or _classes.is_of_the_job(module)
+    return (is_jobs or module.startswith(("scipy.", "sklearn."))) and not callable(value)
 
 
 def _is_machinery(value: object) -> bool:
@@ -467,8 +494,10 @@ def _refill_slots(own: object, value: object) -> bool:
 
 def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
     """Returns what is to take the place of `own`, if that lacks objects which the caller has added."""
-    if sent.is_needed and (own is _Deleted or (type(own) is list and sent.length not in (None, len(own)))):
-        return _inheritance._Unusable(name, "it has a part such as a lock or a random generator", "the task")
+    is_incomplete = type(own) in _COLLECTIONS and sent.length not in (None, len(own))
+    if sent.is_needed and (own is _Deleted or is_incomplete):
+        kind = _Incomplete if is_incomplete else _inheritance._Unusable
+        return kind(name, "it has a part such as a lock or a random generator", "the task")
     if own is not _Deleted and (entries := _inheritance._entries_of(own)) is not None:
         for key, value in sent.entries.items():
             if type(value) is not _Entries:

@@ -59,7 +59,7 @@ def snapshot() -> Snapshot:
 def contexts_of(imports: dict[str, list[Snapshot]], *, is_fork: bool) -> dict[str, Context]:
     """The imports are in the order in which they began, each with its first and last snapshot."""
     now, found = snapshot().parts, dict[str, Context]()
-    for part in now if is_fork else now.keys() - {*_GENERATORS, *_SPAWNED_WITH}:
+    for part in now if is_fork else now.keys() - _SPAWNED_WITH:
         changing = [it for it in imports.values() if it[0].parts.get(part) != it[1].parts.get(part)]
         for name, (start, end) in imports.items():
             first, last = start.parts.get(part), end.parts.get(part)

@@ -4,16 +4,22 @@ What one has written travels all together or not at all. Otherwise a flag might 
 loaded, or a worker might fill the driver's table a second time.
 """
 
+import ast
+import contextlib
+import functools
 import io
 import logging
 import os
+import sys
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tenure._modules import Record
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
-_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
+_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp", "O_RDONLY", "O_RDWR", "O_WRONLY"}
+_UNIQUE = {"token_hex", "uuid1", "uuid4"}
 
 
 class Loader(NamedTuple):
@@ -50,10 +56,32 @@ def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
 
     The same goes for the set in `if name not in DONE: DONE.add(name)`.
     A counter is each process's own too, or every call would need a new worker. So is a temporary path.
+    And so is a unique prefix beside a counter, or all workers would make the same names from them.
     """
-    if _OF_THE_PROCESS.isdisjoint(function.__code__.co_names):
+    code = function.__code__
+    makes_names = uses_in(code).counted and not _UNIQUE.isdisjoint(code.co_names)
+    if _OF_THE_PROCESS.isdisjoint(code.co_names) and not makes_names:
         return all(type(it) is bool for it in values)
-    return all(issubclass(type(it), int | str | os.PathLike) for it in values)
+    return all(issubclass(type(it), int | str | os.PathLike) or _is_a(it, "uuid", "UUID") for it in values)
+
+
+@functools.lru_cache(maxsize=256)
+def made_for_one_process(module: Record) -> set[str]:
+    """The globals to which its own statements assign a process id, a descriptor or a temporary path."""
+    found = set[str]()
+    with contextlib.suppress(SyntaxError, ValueError):
+        for statement in ast.parse(module.source()).body:
+            if isinstance(statement, ast.Assign | ast.AnnAssign):
+                nodes = list(ast.walk(statement))
+                names = {getattr(it, "attr", None) or getattr(it, "id", "") for it in nodes}
+                if names & {*_OF_THE_PROCESS, *found, "TemporaryDirectory"}:
+                    found.update(it.id for it in nodes if type(it) is ast.Name and type(it.ctx) is ast.Store)
+    return found
+
+
+def _is_a(value: object, module: str, name: str) -> bool:
+    """It imports nothing."""
+    return issubclass(type(value), getattr(sys.modules.get(module), name, ()))
 
 
 def _globals_of(function: FunctionType, names: set[str]) -> set[Variable]:
@@ -116,6 +144,11 @@ def _may_be_filled(value: object) -> bool:
 
 
 def is_output_or_input(value: object) -> bool:
-    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text."""
+    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text.
+
+    A temporary directory is on the caller's machine.
+    """
+    if _is_a(value, "tempfile", "TemporaryDirectory"):
+        return True
     each = list(value.values()) if type(value) is dict and value else [value]
     return all(issubclass(type(it), logging.Logger | logging.LoggerAdapter | io.TextIOWrapper) for it in each)

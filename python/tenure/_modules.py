@@ -8,6 +8,7 @@ small data, and around an import looks only at the small values of the modules t
 
 import contextlib
 import copy
+import dis
 import functools
 import itertools
 import os
@@ -237,11 +238,25 @@ def _note_start(name: str) -> None:
     while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
         if (each := waiting.popleft()) not in used:
             used.add(each)
-            size = look([each])
+            size = look([each], inside=_large_values_read_by(name, each) if each in direct else ())
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
     records[_importing.outermost].earlier |= _since_last_import
     _since_last_import.clear()
+
+
+def _large_values_read_by(name: str, home: str) -> set[int]:
+    """By `id`, those of `home` that the module's own statements compute with. Its functions do not count."""
+    marks = (records[home].marks or {}).items()
+    large = {path[-1]: it.id for path, it in marks if not it.summary.is_small}
+    source = records[name].source() if large else b""
+    if not any(it.encode() in source for it in large):
+        return set()
+    with contextlib.suppress(Exception):
+        steps = dis.get_instructions(compile(source, "<import>", "exec", dont_inherit=True))
+        loaded = {it.argval for it in steps if it.opname in ("LOAD_ATTR", "LOAD_NAME")}
+        return {large[it] for it in loaded & large.keys()}
+    return set()
 
 
 def _note_end(name: str, before_reload: Record | None = None) -> None:

@@ -121,8 +121,18 @@ def is_generator(value: object) -> bool:
 
 
 class _PicklerWithoutGenerators(FunctionPickler):
+    """The generator that fitting has left in an estimator of scikit-learn's is only part of that model."""
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._of_models: set[int] = set()
+
     def reducer_override(self, obj: object) -> Any:
-        if is_generator(obj):
+        if str(type(obj).__module__).startswith("sklearn."):
+            for it in getattr(obj, "__dict__", {}).values():
+                if type(it).__name__ == "RandomState":
+                    self._of_models.update((id(it), id(it._bit_generator)))
+        if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")
         return super().reducer_override(obj)
 

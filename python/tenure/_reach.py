@@ -7,6 +7,7 @@ import dis
 import enum
 import functools
 import gc
+import re
 import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -21,6 +22,8 @@ from tenure._watch import Watch
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
 _ADD_IN_PLACE = bytes((dis.opmap["BINARY_OP"], 13))
+_EVALUATORS = {"eval", "query"}
+_IMPORTERS = {"__import__", "importlib", "lazy_loader", "modules", "pkgutil", "pydoc", "runpy"}
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
@@ -45,7 +48,10 @@ class Reach:
 
     def __init__(self) -> None:
         self.names: set[str] = set()
-        """Of modules and of variables. A global that some code only adds to has a `+` before its name."""
+        """Of modules and of variables. A global that some code only adds to has a `+` before its name, and a
+        module that a worker may need has `import ` before it."""
+        self._importable: set[str] | None = set()
+        """Those modules and all that they import. `None` if some code may import a module by any name."""
         self.variables: dict[Variable, None] = {}
         self.functions: dict[int, FunctionType] = {}
         """The modules' own."""
@@ -55,6 +61,10 @@ class Reach:
 
     def note(self, code: Any, is_by_value: bool) -> None:
         """A module, a class or a function has been pickled."""
+        is_module = issubclass(type(code), ModuleType)
+        home = object.__getattribute__(code, "__dict__").get("__name__") if is_module else code.__module__
+        if _is_users(home) or home in _IMPORTERS:
+            self.names.add(f"import {home}")
         if issubclass(type(code), type) and _is_users(code.__module__):
             self._classes[id(code)] = code
         if issubclass(type(code), ModuleType):
@@ -82,6 +92,9 @@ class Reach:
             self._whole_modules.update(
                 modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
             )
+        if not _EVALUATORS.isdisjoint(names):  # As in `frame.query("price > @LIMIT")`.
+            self.names.update(_words_in(function.__code__))
+        self.names.update(f"import {it}" for it in (namespace.get("__name__"), *_imports_in(function.__code__)))
 
     def explore(self) -> Watch:
         """Works out `variables` and `functions`. The watch says when to do that again."""
@@ -130,13 +143,25 @@ class Reach:
         self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}
 
     def is_reached(self, module: str) -> bool:
-        return module in self.names or module.rpartition(".")[2] in self.names
+        """A key or an attribute may share its name. A worker that imported it for that could empty a report."""
+        is_named = module in self.names or module.rpartition(".")[2] in self.names
+        return is_named and (self._importable is None or module in self._importable)
+
+    def _find_importable(self) -> set[str] | None:
+        found, waiting = set(), [it[7:] for it in self.names.copy() if it.startswith("import ")]
+        while waiting:
+            if (module := waiting.pop()) not in found:
+                found.add(module)
+                waiting.append(module.rpartition(".")[0])
+                waiting += record.imported_names() if (record := _modules.records.get(module)) else ()
+        return found if found.isdisjoint(_IMPORTERS) and self.names.isdisjoint(_IMPORTERS) else None
 
     def is_only_added_to(self, variable: Variable) -> bool:
         is_named = variable.path[0] in self.names or variable.module in self._whole_modules
         return not is_named and len(variable.path) == 1
 
     def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
+        self._importable = self._find_importable()
         for module in filter(self.is_reached, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
@@ -201,6 +226,26 @@ def _names_in(code: CodeType) -> frozenset[str]:
     strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
     logs = _logs_of(code)
     return frozenset(f"+{it}" if it in logs else it for it in code.co_names).union(strings, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def _words_in(code: CodeType) -> frozenset[str]:
+    """Those of its strings."""
+    inner = (_words_in(each) for each in code.co_consts if type(each) is CodeType)
+    words = (re.findall(r"\w+", each) for each in code.co_consts if type(each) is str)
+    return frozenset().union(*words, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def _imports_in(code: CodeType) -> frozenset[str]:
+    """What its import statements name. Some are no modules."""
+    found, module = set(), ""
+    for step in dis.get_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else ():
+        if step.opname == "IMPORT_NAME":
+            found.add(module := step.argval)
+        elif step.opname == "IMPORT_FROM":
+            found.add(f"{module}.{step.argval}")
+    return frozenset(found).union(*(_imports_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
 def _logs_of(code: CodeType) -> set[str]:

@@ -383,6 +383,62 @@ def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
 
 
+def leaves_a_waiter(handles):
+    def wait():
+        wait_until(flag("begun").exists, 60, "the next task")
+        tenure.wait(handles)
+        flag("told").touch()
+
+    threading.Thread(target=wait, daemon=True).start()
+
+
+def thread_of_an_earlier_task_waits_for_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    tenure.get(submit(leaves_a_waiter, [pickle.loads(lender.call(lend))]))
+    time.sleep(1)
+    lender.machine.pause()
+    assert tenure.get(submit(needs_nothing), timeout=15) == "right"
+
+
+def test_a_task_is_not_failed_by_the_wait_of_an_earlier_tasks_thread(sandboxed):
+    sandboxed(thread_of_an_earlier_task_waits_for_a_paused_lender)
+
+
+def task_polls_with_no_head():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            def poll(handles):
+                tell("begun")
+                hear("headless")
+                began = time.monotonic()
+                while not tenure.wait(handles, timeout=0)[0]:
+                    time.sleep(0.5)
+                tell("seconds", str(time.monotonic() - began))
+                time.sleep(1000)
+
+            polling = tenure.remote(poll).remote([pickle.loads(bytes.fromhex(hear("name")))])
+            time.sleep(1000)
+        """)  # fmt: skip
+        hear("begun")
+        lender.pause()
+        network.unplug(network.hub)
+        (scratch() / "headless").touch()
+        assert float(hear("seconds")) < 10, f"it was told after {hear('seconds')} s"
+
+
+def test_a_task_that_polls_with_no_head_is_told_of_an_owners_loss_within_10_s(sandboxed):
+    sandboxed(task_polls_with_no_head)
+
+
 def driver_polls_with_no_head(has_verdict):
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         first, second, third = (network.add_host() for _ in range(3))

@@ -230,7 +230,7 @@ impl Client {
         timeout: Option<f64>,
         fetch: bool,
     ) -> PyResult<(reads::Handles<'py>, reads::Handles<'py>)> {
-        reads::wait(self.open_session()?, refs, enough, timeout, fetch)
+        reads::wait(self.session_for_read()?, refs, enough, timeout, fetch)
     }
 
     fn cancel(&self, handle: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {

@@ -15,7 +15,7 @@ use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::reads::Item;
 use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
-use crate::{JobId, NodeId, ProcessId, Time};
+use crate::{JobId, NodeId, ProcessId, ResultId, Time};
 
 /// A busy driver answers late. It is enough that it does so twice as fast as an owner must.
 const BREAK: Duration = PRESUME_LOST_AFTER.checked_div(2).unwrap();
@@ -60,6 +60,18 @@ impl Node {
         let drivers =
             suspicion.unproven_for(PRESUME_LOST_AFTER, *now).filter(|node| silent_drivers.contains(node));
         suspicion.missing_for(PRESUME_LOST_AFTER, *now).chain(drivers).collect()
+    }
+
+    /// A poll ends before the next tick, which would not see that its worker waits for a silent owner.
+    pub(super) fn take_bearings_for_read(&mut self, process: ProcessId, results: &[ResultId]) {
+        let Context { suspicion, now, .. } = &self.services.cx;
+        let is_silent = |result: &ResultId| suspicion.unproven(result.owner.node, *now) >= SUSPECT_AFTER;
+        if process != ProcessId::DRIVER
+            && let Some(job) = self.owners.job_of(process)
+            && results.iter().any(is_silent)
+        {
+            self.bearings.0.entry(job).or_insert(*now);
+        }
     }
 
     fn take_bearings(&mut self) {

@@ -219,6 +219,7 @@ impl Node {
         if mode == ReadMode::Get || (mode == ReadMode::Wait { fetch: true } && enough >= results.len()) {
             self.runner.on_read(OwnerId { node: self.services.cx.me.node, process: id.process }, &results);
         }
+        self.take_bearings_for_read(id.process, &results);
         self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
         self.reads.is_open(id)
     }
