@@ -63,7 +63,7 @@ class Reach:
         """A module, a class or a function has been pickled."""
         is_module = issubclass(type(code), ModuleType)
         home = object.__getattribute__(code, "__dict__").get("__name__") if is_module else code.__module__
-        if _is_users(home) or home in _IMPORTERS:
+        if _is_users(home) or str(home) in _IMPORTERS:
             self.names.add(f"import {home}")
         if issubclass(type(code), type) and _is_users(code.__module__):
             self._classes[id(code)] = code
@@ -94,7 +94,9 @@ class Reach:
             )
         if not _EVALUATORS.isdisjoint(names):  # As in `frame.query("price > @LIMIT")`.
             self.names.update(_words_in(function.__code__))
-        self.names.update(f"import {it}" for it in (namespace.get("__name__"), *_imports_in(function.__code__)))
+        self.names.update(
+            f"import {it}" for it in (namespace.get("__name__"), *_imports_in(function.__code__))
+        )
 
     def explore(self) -> Watch:
         """Works out `variables` and `functions`. The watch says when to do that again."""

@@ -6,6 +6,7 @@ own code lists a folder that stands for one of the driver's, and raises if the d
 
 import contextlib
 import errno
+import fcntl
 import json
 import os
 import sys
@@ -100,9 +101,23 @@ def _check_opening(path: str, flags: int) -> None:
     if not is_placeholder(path):
         return
     if flags & os.O_TRUNC or (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
-        os.close(os.open(empty := f"{path}.{os.getpid()}", os.O_CREAT | os.O_WRONLY, 0o644))
-        return os.replace(empty, path)
+        return _replace_with_empty_file(path)
     raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+
+
+def _replace_with_empty_file(path: str) -> None:
+    """Under a lock, or a second writer would replace what the first has written."""
+    folder = os.open(os.path.dirname(path) or ".", os.O_DIRECTORY)
+    try:
+        with contextlib.suppress(OSError):  # Some network file systems cannot lock a folder.
+            fcntl.flock(folder, fcntl.LOCK_EX)
+        if is_placeholder(path):
+            os.close(os.open(empty := f"{path}.{os.urandom(8).hex()}", os.O_CREAT | os.O_WRONLY, 0o644))
+            os.replace(empty, path)
+    finally:
+        with contextlib.suppress(OSError):  # A child that was forked meanwhile would keep the lock.
+            fcntl.flock(folder, fcntl.LOCK_UN)
+        os.close(folder)
 
 
 def _is_called_by_the_job(frame: FrameType | None) -> bool:
