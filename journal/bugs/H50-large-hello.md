@@ -19,3 +19,8 @@ If a node gives up a connection on which the head has never spoken, while the ke
 ## Cost
 
 A cut that begins between the handshake and the `Hello` marks the head's host by mistake, for ten minutes, with a warning in the log.
+
+## Review
+
+An independent attack tried losses both ways with a `Hello` of 20 KB, a restart of the head, and a return after a verdict. The node joined
+each time, and a new driver was refused with a clear error.

@@ -24,3 +24,8 @@ function has also filled a table, in which case both travel. A set inside an obj
 ## Cost
 
 What the driver has put into such a set on purpose does not reach its tasks, as at d808c23 ([W42](W42-left-to-the-worker.md)).
+
+## Review
+
+An independent attack tried sets beside counters and logs, which held, and other forms of flag, which did not: see
+[W106](W106-set-ups-in-other-forms.md).

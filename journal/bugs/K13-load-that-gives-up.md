@@ -29,3 +29,8 @@ Through such a cut of over 8 s, keep the original until the other process has re
 ## Cost
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
+
+## Review
+
+An independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
+lost.

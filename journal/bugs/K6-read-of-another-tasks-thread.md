@@ -23,3 +23,8 @@ task has left open. In either case the attempt is void but not shelved. It runs 
 
 One more request to the node for each read by such a thread, and a new variant of `Request`. A task that really needs the silent owner's value, and reads it
 through a pool of threads that an earlier task made, runs again on each such worker that it meets before its own readers get the provisional error.
+
+## Review
+
+An independent attack tried stray threads that use futures, `loads` and child tasks, and a pool of threads that is used again. Those held,
+but `wait` did not: see [L30](L30-wait-of-another-tasks-thread.md).

@@ -21,3 +21,8 @@ They are only noted. Each review, every 2 s, walks from all of them at once, and
 ## Cost
 
 An owner that keeps making such results walks what they lead to every 2 s.
+
+## Review
+
+An independent attack tried a ring of five values with 1,000 handles behind it, held only through two containers, with a node killed and
+without. Nothing was freed early, and the memory came back.

@@ -20,3 +20,7 @@ The pause is one second if the node that the error names is a member that is not
 ## Cost
 
 Reasoned: while a driver is silent with no verdict, a task that knows so only from another owner asks that one every second.
+
+## Review
+
+An independent attack paused the third driver for 10 and 40 s, on real processes. The task ran within 1 s of its return.

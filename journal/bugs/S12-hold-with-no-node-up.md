@@ -25,3 +25,8 @@ crash is now a second later, so the case still shows the bug. So is that of `…
 ## Cost
 
 Reasoned: on a cluster with no other node, a poison task is failed later by as long as one restart takes.
+
+## Review
+
+An independent attack killed the only node six times, with 0, 3 and 9 s before each restart. The task returned each time, and a task that
+always killed its node still ended, after four deaths.

@@ -27,3 +27,8 @@ These are **open**, and have no test, since any change to the core may change wh
 
 In seed 57639, a child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. Probably it keeps away from that node as it should, and the oracle has not
 seen the strike. Seed 53049, another wait of 5 s, stopped failing after a merge, and was not looked into.
+
+## Review
+
+An independent attack dropped a stalled task's handle on real processes, through a third driver's pause of 40 s. The task ran 0.3 s after
+the return. A forgotten verdict was not tried.

@@ -20,3 +20,8 @@ Once a read has put off a loss, the driver goes on pinging until a head answers 
 ## Cost
 
 Such a driver sends up to three pings a second for as long as it has no head.
+
+## Review
+
+An independent attack polled 50 handles with `get(timeout=0)` and no head, and then let the lender return. The driver was told after 8.5 s,
+and read them 0.7 s after the return.

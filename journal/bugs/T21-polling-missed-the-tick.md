@@ -19,5 +19,9 @@ A read of an owner that was given up on at the last tick stays open until the ne
 
 ## Cost
 
-Such a read outlasts its timeout by up to 70 ms. With no head, a *worker* that only polls may be told up to 6 s later than one that blocks, since it first checks
-that its job's driver answers. That was reasoned, not measured.
+Such a read outlasts its timeout by up to 70 ms.
+
+## Review
+
+An independent attack polled from a driver and from a task, with a head and without. A task with no head was told after 14 s: see
+[H60](H60-polling-task-with-no-head.md).

@@ -45,3 +45,7 @@ In `tests/bugs/test_checked.py`: `was_running_when_its_node_was_cut_off`, which 
 
 A node that has rejoined may lack such a worker's CPU for up to 30 s, and the task's side effects go on for as long. Any file that it has open for
 writing has that effect, even an empty lock file or a log that was opened with `"w"`. No message has changed.
+
+## Review
+
+An independent attack wrote the file with `numpy.savez`, and with pandas in chunks, plain and compressed. Each ended whole.

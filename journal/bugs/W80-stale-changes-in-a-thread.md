@@ -19,3 +19,8 @@ The watch is renewed last.
 ## Cost
 
 None.
+
+## Review
+
+An independent attack submitted from six threads through four rates, while another thread changed a dict of that module. No task had an old
+rate.

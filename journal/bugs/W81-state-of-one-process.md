@@ -30,3 +30,8 @@ Loggers, open files, a library's machinery, and a name that a loader made with `
 
 A setting that the driver changes inside a lazily made object is missed if that object has a generator, as at d808c23
 ([W42](W42-left-to-the-worker.md)).
+
+## Review
+
+An independent attack tried descriptors, temporary directories, unique prefixes, caches by `id` and databases that are made on first use:
+see [W102](W102-more-values-of-one-process.md) and [W106](W106-set-ups-in-other-forms.md).

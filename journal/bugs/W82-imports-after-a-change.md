@@ -22,3 +22,8 @@ variables travel as before. Registries are assigned after those imports.
 ## Cost
 
 A task raises if its node preloads such a module, since that import came before the change.
+
+## Review
+
+An independent attack tried imports after a counter, a cache and a second change. Classes, enums and sentinels held, but see
+[W101](W101-modules-named-by-chance.md) and [W102](W102-more-values-of-one-process.md).

@@ -20,3 +20,8 @@ keys other than strings and integers are still passed over.
 ## Cost
 
 A task that goes through a module's list of listeners raises if the driver has added one with a lock that is not callable.
+
+## Review
+
+An independent attack tried sets, deques, pairs, fitted models and objects that register themselves: see
+[W100](W100-models-with-a-generator.md).

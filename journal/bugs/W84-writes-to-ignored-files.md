@@ -24,3 +24,7 @@ too.
 ## Cost
 
 A task that appends to such a file and then reads it finds only what tasks have added, as at d808c23. Copying one raises.
+
+## Review
+
+An independent attack tried twelve writers. NumPy, pandas, joblib and `shutil` held, but see [W108](W108-native-writes-to-ignored-files.md).

@@ -20,3 +20,8 @@ Every 5 s a timer looks at the watches of functions of over 32 KiB, and one that
 ## Cost
 
 One more thread in a driver that has such a function.
+
+## Review
+
+An independent attack changed a large function's variables before and after the timer's look, and changed one back. Every call had the right
+values.

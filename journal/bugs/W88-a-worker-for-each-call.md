@@ -24,3 +24,8 @@ driver warns at the 100th value.
 
 With such a cache in a module that imports SciPy, 40 calls take 11 s, and took 1.5 s at d808c23. And with 160 MB and a dict
 of 500,000 entries in reach, each new `remote(f)` takes about 70 ms to compare them, and took 6 ms in all.
+
+## Review
+
+An independent attack tried other classes' `append`, and `eval`: see [W103](W103-names-in-queries.md). Still as at d808c23: a task's `+=` on
+a key that the driver added raises `KeyError`, and a log that is read only through another object is not that object's list.

@@ -25,3 +25,8 @@ a program with one thread is summarized. Once 384 MiB of a module have been read
 
 That module imports in about 2 s on a loaded machine. A change in place beyond that first MiB is not seen (W5g). If such an object is changed
 both before and after an import, a worker's import sees its last state. With several threads, Python 3.11 can still crash on the chain.
+
+## Review
+
+An independent attack imported modules with iterators, mocks, readers of pandas and lazy objects. None was advanced. Copying a changed value
+still runs its class's own `__hash__`, `append` or `__setitem__`, or a named tuple's `__new__`.

@@ -25,3 +25,8 @@ between their imports, were also compared with the caller's own values.
 ## Cost
 
 A worker keeps the replaced values, and a copy of each array that was changed in place. It imports less.
+
+## Review
+
+An independent attack tried other orders, cycles in a package, frames and models, also with a node killed. Those held, but see
+[W101](W101-modules-named-by-chance.md) and [W104](W104-large-values-before-an-import.md).

@@ -22,3 +22,8 @@ A module's object that calls have changed stands for the script's name too, if t
 
 Such a worker loads two versions of the object for each new one. Workers that joined at different times may hold different entries of the caller's.
 A call still raises if both fill one array, or if the caller counts in an attribute that this worker has left alone.
+
+## Review
+
+An independent attack tried caches of frames, caches that are emptied or bounded, and one worker, with a node killed and without: see
+[W107](W107-settings-beside-a-count.md).

@@ -21,3 +21,8 @@ The worker stops such pools first. A task lends out its CPU while it waits. Each
 ## Cost
 
 After Ctrl-C, nothing waits for those threads. A finalizer cannot submit to a process pool.
+
+## Review
+
+An independent attack left open a `multiprocessing.Pool`, a manager, pools of threads and processes, loky and an inner Executor, also with a
+node killed. `shutdown` returned each time, and waited for threads that write.

@@ -23,3 +23,8 @@ and then puts its own back. Dask's workers do so only for the decimal context an
 
 About 0.2 ms for each local import. A module's `np.random.seed` now counts as the script's does: an Executor goes on from it only with `max_workers=1`.
 Other settings, such as pandas' options, are not taken back (W96).
+
+## Review
+
+An independent attack tried directories, variables, decimal contexts, error modes and seeds, in an Executor and in Dask: see
+[W105](W105-generators-and-variables-at-import.md).

@@ -1,0 +1,30 @@
+# W100: a task had half of a model that the driver had fitted
+
+## How it showed
+
+The driver fitted a module's `GradientBoostingRegressor` again, and a task predicted -10.98 where the driver did -7.02. Models that the
+driver added to a module's dict or list were missing, with no error. So were the job's own objects with a lock in a set, a deque or a list
+of pairs.
+
+And a task raised if it only made an object that adds itself to its class's list, once the driver had made one with a generator. That was
+right at d808c23.
+
+## Cause
+
+Fitting leaves a `RandomState` in many estimators. A value with a generator is sent part by part, so the trees stayed behind and the other
+attributes did not. [W83](W83-objects-that-were-passed-over.md) looked only at lists and dicts of the job's own objects, and refused every
+use of such a list.
+
+## Fix
+
+A generator inside an object of scikit-learn's travels with it (`_pickling.py`). W83's error now covers sets, deques, pairs, and objects of
+SciPy and scikit-learn. A task may still add to such a collection and remove from it.
+
+## Tests
+
+`models_that_the_driver_has_fitted` and `may_add_to_a_collection` in `tests/test_sent_state.py`.
+
+## Cost
+
+All workers start from the same state of such a generator. A task raises if it goes through a set or a deque to which the driver has added
+an object that cannot be sent.

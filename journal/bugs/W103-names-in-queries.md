@@ -1,0 +1,23 @@
+# W103: a task missed a variable that a query named, or a table that it seemed only to add to
+
+## How it showed
+
+After the driver set `tables.LIMIT`, a task's `frame.query("price > @LIMIT")` used the default. After it set `COLUMNS["base"]`,
+`COLUMNS["base"].append(other)` used the old `Index`.
+
+## Cause
+
+Only a whole string counted as a name. And [W88](W88-a-worker-for-each-call.md) took every `append` for that of a list.
+
+## Fix
+
+In a function that mentions `query` or `eval`, each word of its strings counts. A collection is no log if one of its parts has an `append`
+that is not a list's or a deque's.
+
+## Tests
+
+`variables_that_a_query_names` in `tests/test_sent_state.py`.
+
+## Cost
+
+None that was measured. A query that is kept outside the function that runs it is still missed.
