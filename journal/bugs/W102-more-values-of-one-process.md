@@ -14,7 +14,7 @@ W81 did not know those ways to make a value of one process. And all of a module'
 
 ## Fix
 
-`_loaders.py` knows them. A global that a module's own statements make in such a way, or from another such global, stays behind unless the
+`_loaders.py` knows them. A number or a path that a module's own statements make in such a way, or from another such global, stays behind unless the
 program has changed it.
 
 ## Tests

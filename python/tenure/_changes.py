@@ -70,7 +70,7 @@ class _Entries(NamedTuple):
 
 
 class _Incomplete(_inheritance._Unusable):
-    """Stands for a collection that lacks some of the caller's objects. A task's own may enter and leave it."""
+    """Stands for a collection that lacks the caller's objects. A task's own may enter and leave it."""
 
     def _ignore(self, item: object) -> None:
         pass
@@ -291,9 +291,9 @@ def _is_original(variable: Variable) -> bool:
 def _is_for_one_process(variable: Variable) -> bool:
     """Such as `PID = os.getpid()`, which stays behind even if the rest of its module travels."""
     record = _modules.records.get(variable.module)
-    if record is None or not record.follows_a_change or _is_changed(variable, is_thorough=False):
+    if record is None or not record.follows_a_change:
         return False
-    return variable.path[0] in _loaders.made_for_one_process(record)
+    return _loaders.is_made_for_one_process(variable, record) and not _is_changed(variable, is_thorough=False)
 
 
 def _is_by_imports(variable: Variable) -> bool:

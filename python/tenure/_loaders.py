@@ -65,18 +65,33 @@ def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
     return all(issubclass(type(it), int | str | os.PathLike) or _is_a(it, "uuid", "UUID") for it in values)
 
 
+def is_made_for_one_process(variable: Variable, module: Record) -> bool:
+    """As by `PID = os.getpid()`. A table that was merely loaded through a temporary path is not."""
+    value = variable.read()
+    is_name = issubclass(type(value), int | str | os.PathLike) or _is_a(
+        value, "tempfile", "TemporaryDirectory"
+    )
+    return is_name and variable.path[0] in _made_for_one_process(module)
+
+
 @functools.lru_cache(maxsize=256)
-def made_for_one_process(module: Record) -> set[str]:
-    """The globals to which its own statements assign a process id, a descriptor or a temporary path."""
+def _made_for_one_process(module: Record) -> set[str]:
     found = set[str]()
     with contextlib.suppress(SyntaxError, ValueError):
-        for statement in ast.parse(module.source()).body:
-            if isinstance(statement, ast.Assign | ast.AnnAssign):
-                nodes = list(ast.walk(statement))
-                names = {getattr(it, "attr", None) or getattr(it, "id", "") for it in nodes}
-                if names & {*_OF_THE_PROCESS, *found, "TemporaryDirectory"}:
-                    found.update(it.id for it in nodes if type(it) is ast.Name and type(it.ctx) is ast.Store)
+        for target, value in _assignments_in(ast.parse(module.source())):
+            names = {getattr(it, "attr", None) or getattr(it, "id", "") for it in ast.walk(value)}
+            if names & {*_OF_THE_PROCESS, *found, "TemporaryDirectory"}:
+                found.update(it.id for it in ast.walk(target) if type(it) is ast.Name)
     return found
+
+
+def _assignments_in(module: ast.Module) -> Iterator[tuple[ast.expr, ast.expr]]:
+    for statement in module.body:
+        match statement:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                yield from zip(targets, values, strict=False)
+            case ast.Assign([target], value) | ast.AnnAssign(target, _, ast.expr() as value):
+                yield target, value
 
 
 def _is_a(value: object, module: str, name: str) -> bool:

@@ -145,7 +145,7 @@ class Reach:
         self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}
 
     def is_reached(self, module: str) -> bool:
-        """A key or an attribute may share its name. A worker that imported it for that could empty a report."""
+        """A key may merely share its name. A worker that imported it for that could empty a report."""
         is_named = module in self.names or module.rpartition(".")[2] in self.names
         return is_named and (self._importable is None or module in self._importable)
 
