@@ -25,3 +25,8 @@ Reasoned: such a task may also sleep on a silent driver that its node has yet to
 
 In seeds 57639 and 53049, a child that has inherited a strike is queued on a busy node for 5 s, while its parent's node is idle. The second was traced, and is **open** as
 [S13](S13-more-seeds-that-fail.md), with a test. The first no longer fails, so it is not known whether its cause was the same.
+
+## Review
+
+An independent attack dropped a stalled task's handle on real processes, through a third driver's pause of 40 s. The task ran 0.3 s after
+the return. A forgotten verdict was not tried.
