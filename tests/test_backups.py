@@ -212,3 +212,33 @@ def test_a_frozen_task_with_backups_turned_off_is_waited_for(cluster, trace):
     assert tenure.wait([handle], timeout=4) == ([], [handle])
     os.kill(worker, signal.SIGCONT)
     assert (get(handle), trace.count("odd")) == (2, 1)
+
+
+def test_a_backup_may_not_submit_from_a_finalizer_after_its_function_has_returned(cluster, trace):
+    @tenure.remote(backup=False)
+    def child():
+        trace.note("child")
+
+    class Submits:
+        def __reduce__(self):
+            return int, ()
+
+        def __del__(self):
+            tenure.get(child.remote())
+            if os.getpid() == trace.notes("odd")[1].pid:
+                trace.wait_for("child", 2)  # or the backup would win before the straggler's call
+
+    @tenure.remote(backup=True)
+    def parent(is_odd=False):
+        if not is_odd:
+            return time.sleep(0.05)
+        if trace.note("odd") == 1:
+            trace.wait_for("odd", 2)
+            backup = trace.notes("odd")[1].pid
+            eventually(lambda: not psutil.pid_exists(backup) or trace.count("child"), "the backup's call")
+        return Submits()
+
+    cluster.start(2)
+    get([parent.remote() for _ in range(20)])
+    assert get(parent.remote(True)) == 0
+    assert trace.count("child") == 1

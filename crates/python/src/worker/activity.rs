@@ -19,6 +19,8 @@ thread_local! {
 #[derive(Default)]
 pub struct Activity {
     running: Mutex<Option<Running>>,
+    /// From a task's start until its `Done` is posted. That outlasts `running`, since finalizers are the task's code too.
+    is_in_attempt: AtomicBool,
     lines: Lines,
     /// Whether the driver is to show what is printed.
     pub is_shown: AtomicBool,
@@ -38,6 +40,7 @@ pub struct Running {
 impl Activity {
     pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>, lineage: u64) {
         TURN.set(Some(turn));
+        self.is_in_attempt.store(true, Ordering::Relaxed);
         *self.running.lock() = Some(Running {
             turn,
             task,
@@ -61,6 +64,10 @@ impl Activity {
         self.running.lock().take().expect("a task was begun")
     }
 
+    pub fn note_done(&self) {
+        self.is_in_attempt.store(false, Ordering::Relaxed);
+    }
+
     pub fn running(&self) -> Option<(TaskId, Arc<Template>)> {
         self.running.lock().as_ref().map(|running| (running.task, Arc::clone(&running.template)))
     }
@@ -69,8 +76,8 @@ impl Activity {
     pub fn caller(&self) -> Caller {
         match &*self.running.lock() {
             Some(running) if TURN.get() == Some(running.turn) => Caller::Task,
-            Some(_) => Caller::Other,
-            None => Caller::Idle,
+            _ if self.is_in_attempt.load(Ordering::Relaxed) => Caller::Other,
+            _ => Caller::Idle,
         }
     }
 

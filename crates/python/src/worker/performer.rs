@@ -124,6 +124,7 @@ impl<'a> Performer<'a> {
         drop((litter, scope));
         self.remember(turn, task, &ending);
         session.channel.post(Request::Done(ending));
+        activity.note_done();
         drop(inner);
         Ok(())
     }
