@@ -739,3 +739,15 @@ These were read by somebody who did not make them.
 | `a_task_that_carries_a_stale_name…` | The same check. Its faults moved so that the load still gives up, now while its driver is in touch. |
 | `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |
 | `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |
+
+### Four changes that were undone
+
+Commit 7c9720b9 changed the oracle after five seeds failed. Somebody who did not make it compared each change with the documents at d808c23.
+All four were undone, and their cases are expected failures under [S13](bugs/S13-more-seeds-that-fail.md).
+
+| Seeds | Verdict |
+|---|---|
+| 42370 | The oracle is wrong to miss a verdict that is only in a horizon, but the replacement was **looser**. It gave the member no profile, so a driver needed 3 s of silence and not 15, and any such node got a silent driver's hour. |
+| 4759 | The oracle is wrong to miss a late member that has since been forgotten, but the replacement was **looser**. It counted every member of every earlier folder, so a cut of the head made machines "late" that had died long before. |
+| 62238 | **A wider exemption.** `NodeSavesUp` needs the larger task to be waiting. The change excused 5 s more, and reworded the guarantee to match. |
+| 20849, 57438 | **A wider exemption.** `LoansOfSilentDriver` covered what the driver had borrowed or lent. The change added all that descends from any task that had ever given up on it. |

@@ -1,9 +1,9 @@
-# S13: simulator seeds that failed (two waits are open)
+# S13: simulator seeds that failed (open)
 
 ## How it showed
 
 Of seeds 4,000 to 64,000, 14 failed. No value is wrong in any. One was mended at once, and 20277 stopped failing after a merge and was not traced.
-The rest were traced, and each has a scripted case, since any change to the core may change what a seed does. Three of the 60,000 fail now: the open ones below.
+The rest were traced, and each has a scripted case, since any change to the core may change what a seed does. Eight of the 60,000 are known to fail now: the open ones below.
 
 ## Cause
 
@@ -14,27 +14,29 @@ The rest were traced, and each has a scripted case, since any change to the core
 | 56758 | An innocent task got `NodeCrashedError`. | Four of its nodes crashed under it by chance. | Open, as [L8](L8-innocent-tasks.md) |
 | 53049 | A ready task waited beside its parent's idle node. | A connection was reset. The parent was sent again at once, with a strike that its owner withdrew a moment later. Its children still inherit that, and keep away from its node for up to 10 s each. | **Open** |
 | 42153 | A ready task waited 5 s beside an idle node. | Four nodes lost power at once. The task went from one of them to the next, and suspicion is slower when so many are silent. The verdicts end the wait after 6 s. | **Open** |
-| 42370 | A worker was killed. | Its node had been cut off from the head for 35 s. A head with an old folder did not know the node, so its verdict was only in the horizon, which the oracle did not read. | Oracle corrected |
-| 4759 | The head withheld verdicts. | Four machines had answered late. The oracle counted three, since the head had forgotten one that had died since. | Oracle corrected |
-| 62238 | A task waited beside an idle CPU. | The node was saving up for a larger task, whose submitter had died 40 ms before the check. | Oracle corrected |
-| 20849, 57438 | Entries were left at the end. | They were a sleeping task's, and go within the hour that `LoansOfSilentDriver` allows. Its input had waited for the dead driver in a read, and the oracle followed only inputs. | Oracle corrected |
+| 42370 | A worker was killed. | Its node had been cut off from the head for 35 s. A head with an old folder did not know the node, so its verdict was only in the horizon, which the oracle does not read. | **Open** |
+| 4759 | The head withheld verdicts. | Four machines had answered late. The oracle counts three, since the head had forgotten one that had died since. | **Open** |
+| 62238 | A task waited beside an idle CPU. | The node was saving up for a larger task, whose submitter had died 40 ms before the check. | **Open** |
+| 20849, 57438 | Entries were left at the end. | They were a sleeping task's, and go within an hour. Its input had waited for the dead driver in a read, which `LoansOfSilentDriver` does not cover. | **Open** |
 
 ## Fix
 
 No fix was built for the two waits. To pass on a strike only once it is certain, every retry after a real crash would have to wait, or else a task that brings nodes down through its children would go uncounted.
 A quicker suspicion of many nodes at once is what makes an overload worse.
 
-The oracle has no new exemption. It now checks a verdict that is only in a horizon as it does any other, so the node must have been silent for long enough.
-`NodeSavesUp` needs the reservation and the larger task to be seen together, at some time within the last 5 s.
+For the last four rows, changes to the oracle were built, and were undone in [review](../audit.md#four-changes-that-were-undone), since each accepted too much.
+In 42370 and 4759 the system seems to do what is documented, and the oracle lacks a strict way to tell. No fix to the system was built for the other two.
 
 ## Tests
 
-All are in the simulator's `cases`. These two are expected to fail:
+All are in the simulator's `cases`. These are expected to fail:
 
 - `children_use_their_parents_node_after_its_submitters_connections_were_only_reset`
 - `a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once`
-
-These fail without the corrections to the oracle: `…declared_dead_by_its_horizon`, `…still_counts_toward_an_overload`, `a_node_saves_up_for_a_moment…` and `a_task_sleeps_whose_input_waits…`.
+- `a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon`
+- `a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload`
+- `a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died`
+- `a_task_sleeps_whose_input_waits_for_a_dead_driver_in_a_read`
 
 ## Cost
 

@@ -27,3 +27,13 @@ All three fail without the fix, and both seeds pass with it. The simulated clien
 ## Cost
 
 Reasoned: one small entry and up to three small messages for each name that is loaded while its driver is silent. No message has changed its encoding.
+
+## Review
+
+Somebody who did not write the fix tried to break it, and found no wrong error.
+
+- **A live value that reads as freed.** On real processes, a driver was stopped past its verdict, and a task loaded and returned 19,000 freed names and 10 live ones. More were loaded as the
+  driver came back, and afterwards, with one that only a borrower held. Every live name gave a value, and every freed one `ObjectFreedError`. The owner says `Lapsed` only of a result that it cannot list.
+- **Forged `Unconfirmed` messages.** The simulator's `hostile` tests, which forge messages at random, pass. By reading: a relay sends only to the owner, which never relays, so none can loop.
+- **Growth.** By reading: a name is kept once, and all of a driver's go an hour after the first, or when it joins. Their number has no cap, so a member that forges names can use memory,
+  as it can with other messages. The table is not among a node's leftovers, so **no test checks that it empties**.

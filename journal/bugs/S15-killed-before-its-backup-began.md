@@ -19,3 +19,11 @@ A call says whether its process was running any task (`Caller::Idle`). If not, i
 ## Cost
 
 None. The new value passes only between a node and its own workers.
+
+## Review
+
+Somebody who did not write the fix broke it on real processes. A worker counted as idle as soon as its function had returned, though it then drops the task's arguments and result.
+A finalizer that submitted a task was let through in the backup and in the straggler, so **the child ran twice**. The simulator has no such step.
+
+A worker is now idle only once it has posted the attempt's end. `test_a_backup_may_not_submit_from_a_finalizer…` in `tests/test_backups.py` fails without that.
+A thread that a backup leaves running can still submit after the attempt has ended, as it could before.

@@ -182,8 +182,7 @@ impl Oracle {
         let loaded =
             self.names_loaded.iter().filter(|(by, _)| silent.contains(by)).map(|&(_, result)| result);
         // So are the tasks that sleep until it is back, with what they were given.
-        let gave_up = |call: &Rc<Call>| call.gave_up_on.borrow().iter().any(|it| is_silent(it.owner));
-        let is_its = |it: ResultId| is_silent(it.owner) || self.call(it).is_some_and(gave_up);
+        let is_its = |it: ResultId| is_silent(it.owner);
         let needs_it =
             |call: &&Rc<Call>| call.inputs.iter().flat_map(|&input| self.lineage(input)).any(is_its);
         let asleep = self.calls.iter().filter(needs_it).flat_map(|call| call.handles().chain(call.outputs()));

@@ -66,7 +66,7 @@ pub(super) struct Waits {
     free: FxHashMap<NodeId, (Resources, Time)>,
     /// When each submitter was last seen to avoid each runner.
     avoided_at: FxHashMap<(NodeId, NodeId), Time>,
-    /// When each runner was last seen to hold a reservation, while a task that needs more than is free waited there.
+    /// When each runner was last seen to hold a reservation.
     saved_up_at: FxHashMap<NodeId, Time>,
     /// When each runner was last seen to isolate an attempt.
     isolated_at: FxHashMap<NodeId, Time>,
@@ -152,7 +152,7 @@ impl Oracle {
                 Some(free) => drop(self.waits.free.insert(machine.id, (free, now))),
                 None => drop(self.waits.free.remove(&machine.id)),
             }
-            if machine.core.is_saving_up() && self.has_task_that_lacks_room(machine.id) {
+            if machine.core.is_saving_up() {
                 self.waits.saved_up_at.insert(machine.id, now);
             }
             if machine.core.is_isolating()
@@ -168,13 +168,6 @@ impl Oracle {
                 self.waits.avoided_at.insert((avoider.id, machine.id), now);
             }
         }
-    }
-
-    fn has_task_that_lacks_room(&self, node: NodeId) -> bool {
-        let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call_of(task));
-        let mut there =
-            waiting.filter(|it| it.runners.borrow().last() == Some(&node) || it.id.owner.node == node);
-        self.waits.free.get(&node).is_some_and(|(free, _)| there.any(|it| !free.can_run(&it.task.needs)))
     }
 
     fn is_ready(&self, call: &Call, machines: &Machines) -> bool {
@@ -426,6 +419,9 @@ impl Oracle {
         env: &Env,
     ) -> Option<Exemption> {
         let (owner, (free, idle_since)) = (call.id.owner.node, &self.waits.free[&idle]);
+        let waiting = self.waits.ready_since.keys().filter_map(|&task| self.call_of(task));
+        let mut there =
+            waiting.filter(|it| it.runners.borrow().last() == Some(&idle) || it.id.owner.node == idle);
         let has_saved_up = self.waits.saved_up_at.get(&idle).is_some_and(|&at| at > env.ago(WAIT_LIMIT));
 
         // A node that has done nothing for this long has given no new cause to be avoided.
@@ -449,7 +445,7 @@ impl Oracle {
         Exemption::first_of([
             (Exemption::NodeIsolatesTask, self.waits.isolated_at.get(&idle) > Some(&env.ago(WAIT_LIMIT))),
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
-            (Exemption::NodeSavesUp, has_saved_up),
+            (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, was_outside && self.cannot_borrow(idle, call, env)),

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
-    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead, Verdict,
+    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead,
 };
 
 use super::Machines;
@@ -206,9 +206,6 @@ impl HeadServer {
                 HeadEffect::Replace(records) => {
                     env.coverage.count("head: raised its horizon");
                     self.backups.push(std::mem::replace(&mut self.folder, records));
-                    for member in self.condemned_by_horizon(machines, oracle) {
-                        oracle.history.review(&member, machines, env)?;
-                    }
                 }
                 HeadEffect::Send(id, message) => {
                     self.check_none_is_revived(&message)?;
@@ -271,29 +268,7 @@ impl HeadServer {
             };
             (env.troubles.end_of(delays_it) > since).then(|| peer.address.ip())
         };
-        self.backups
-            .iter()
-            .flatten()
-            .chain(&self.folder)
-            .filter_map(machine_if_late)
-            .collect::<BTreeSet<_>>()
-            .len()
-            >= 4
-    }
-
-    /// A horizon is a verdict on each admitted member below it that the head does not know, though none is saved.
-    fn condemned_by_horizon(&self, machines: &Machines, oracle: &Oracle) -> Vec<Member> {
-        let Some(RosterRecord::Horizon(horizon)) = self.folder.last() else { return Vec::new() };
-        let living = self.living();
-        let is_condemned =
-            |it: &Incarnation| horizon.covers(*it) && living.iter().all(|peer| peer.incarnation != *it);
-        let members = machines.running().filter(|it| oracle.history.has_joined(it.id));
-        let line = |incarnation| Member {
-            peer: Peer { incarnation, address: (HEAD_HOST, 0).into() },
-            profile: None,
-            verdict: Some(Verdict::Silent),
-        };
-        members.map(|it| it.core.incarnation()).filter(is_condemned).map(line).collect()
+        self.folder.iter().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
     }
 
     /// Those that the folder has alive.

@@ -74,8 +74,9 @@ fn a_driver_is_warned_while_its_task_waits_for_the_larger_store_of_a_node_that_h
     });
 }
 
-/// The node saves up from 11 s on, and cannot know at once that the large task's driver has died.
+/// Open: S13. The node saves up from 11 s on, and cannot know at once that the large task's driver has died.
 #[test]
+#[should_panic(expected = "NoStarvation")]
 fn a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died() {
     let small = |seconds| submit(Task::new([sleep(seconds)], vec![value(SMALL, &[])]), &[], &[]);
     let large = Task { needs: Resources::cpus(2), ..Task::new([], vec![value(SMALL, &[])]) };
