@@ -8,13 +8,13 @@ PRELUDE = """
 import concurrent.futures, multiprocessing, os, sys
 sys.path.insert(0, os.environ["FOLDER"])
 
-def in_a_pool(function):
+def in_a_pool(function, initializer=None):
     import tenure
     if os.environ["POOLS"] == "standard":
-        pool = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+        pool = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"), initializer)
     else:
         tenure.is_initialized() or tenure.init(num_cpus=1)
-        pool = tenure.Executor(2)
+        pool = tenure.Executor(2, initializer)
     with pool:
         return pool.submit(function).result()
 """
@@ -193,6 +193,111 @@ PROJECTS = {
             decimal.getcontext().prec = 3
             os.environ.update(DESK="rates", DAY="1"); os.chdir("/"); np.seterr(all="raise")
             print(in_a_pool(model.read))
+            """,
+    },
+    "a late import sees nothing that the initializer or the call has changed": {
+        "desk__in____init__": "",
+        "desk__in__config": """
+            import numpy as np
+            RATE, OLD, SHOCKS, DESKS, CURVE = 1, 1, {"rate": [1]}, {"rates"}, np.zeros(2)
+            class Model:
+                steps = 1
+            MODEL = Model()
+            def read():
+                names = [name for name in ("OLD", "NEW") if name in globals()]
+                return repr((RATE, names, SHOCKS, sorted(DESKS), CURVE, Model.steps, vars(MODEL)))
+            """,
+        **dict.fromkeys(["desk__in__early", "late"], "from desk.config import *\nVALUE = read()"),
+        "main": """
+            import tenure, desk.early
+            from desk import config
+            config.RATE = 2
+            import late
+            def set_up():
+                config.RATE = config.NEW = config.Model.steps = config.MODEL.size = config.CURVE[0] = 3
+                config.SHOCKS["rate"].append(3), config.DESKS.add("credit")
+                del config.OLD
+            def read():
+                import late
+                config.RATE = config.SHOCKS["fx"] = 4
+                from desk import early
+                return early.VALUE, late.VALUE, late.RATE, late.SHOCKS is config.SHOCKS, config.read()
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "late plugins that the caller imported before tenure add to what the initializer has added": {
+        "registry": "NAMES, BY_NAME = list(), dict()",
+        **dict.fromkeys(
+            ["swap", "bond"], "from registry import *\nNAMES.append(__name__); BY_NAME[__name__] = len(NAMES)"
+        ),
+        "main": """
+            import registry, swap, bond
+            def set_up(): registry.NAMES.append("own"), registry.BY_NAME.update(own=0)
+            def read():
+                import swap, bond
+                return registry.NAMES, sorted(registry.BY_NAME.items())
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "a loop over what the initializer has changed imports modules": {
+        "config": "MODELS = dict.fromkeys(['first', 'second', 'third'])",
+        **dict.fromkeys(["first", "second", "third"], "import config"),
+        "main": """
+            import tenure, config, first, second, third
+            def set_up(): del config.MODELS["first"]
+            def read(): return [__import__(name).__name__ for name in config.MODELS]
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "a module that the caller has not imported sees what the initializer has changed": {
+        "config": "RATE = 1",
+        "early": "from config import RATE",
+        "fresh": "import early\nfrom config import RATE",
+        "main": """
+            import tenure, config, early
+            def set_up(): config.RATE = 2
+            def read():
+                import fresh
+                return fresh.RATE, fresh.early.RATE
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "a module's options and warning filters overrule no later ones": {
+        "style": """
+            import numpy as np, pandas as pd, warnings
+            pd.set_option("display.precision", 2, "display.max_rows", 5), np.set_printoptions(precision=2)
+            warnings.simplefilter("ignore")
+            def read():
+                try: warnings.warn("stale")
+                except UserWarning: return pd.options.display.precision, pd.options.display.max_rows, str(np.ones(1) / 3)
+            """,
+        "main": """
+            import numpy as np, pandas as pd, tenure, warnings, style
+            pd.reset_option("display.precision"), np.set_printoptions(precision=4)
+            warnings.simplefilter("error", UserWarning)
+            print(in_a_pool(style.read))
+            """,
+    },
+    "a worker's import empties no file that the caller is writing": {
+        "registry": "REPORTS = []\ndef read(): return REPORTS",
+        "report": """
+            import os, registry
+            FILE = open(os.environ["FOLDER"] + "/report", "w")
+            registry.REPORTS.append("losses")
+            def write(row): print(row, file=FILE, flush=True)
+            write("heading")
+            """,
+        "log": """
+            import logging, os
+            logging.basicConfig(filename=os.environ["FOLDER"] + "/log", filemode="w")
+            def write(line): logging.warning(line)
+            """,
+        "main": """
+            import functools, pathlib, tenure, log, registry, report
+            report.write("first"), log.write("caller")
+            report.write(in_a_pool(registry.read))
+            in_a_pool(functools.partial(log.write, "worker"))
+            print([pathlib.Path(os.environ["FOLDER"], name).read_text() for name in ("report", "log")])
             """,
     },
     "a module's seed does not undo the call's": {

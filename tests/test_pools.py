@@ -85,6 +85,25 @@ PROGRAMS = {
                 print(pool.submit(read).result(), pool.submit(nested).result())
             config.shift(10)
         """,
+    "a module does not import what the initializer has set": """
+        import pathlib
+        pathlib.Path(FOLDER, "reader.py").write_text("from config import RATE\\ndef read(): return RATE")
+        import config, reader
+        start()
+        print(Pool(initializer=config.shift, initargs=[1]).submit(reader.read).result())
+        """,
+    "nor does it for Dask, unless only a function imports it": """
+        import pathlib
+        for name in ("eager", "lazy"):
+            if __name__ == "__main__": pathlib.Path(FOLDER, f"{name}.py").write_text("from config import RATE")
+        import config, dask, eager
+        def read():
+            import eager, lazy
+            return eager.RATE, lazy.RATE, config.RATE
+        if __name__ == "__main__":
+            start(), read()
+            print(dask.delayed(read)().compute(scheduler=SCHEDULER, initializer=functools.partial(config.shift, 1)))
+        """,
     "the script's settings of libraries hold in the workers": """
         import decimal, sklearn
         decimal.getcontext().prec = 4
@@ -272,6 +291,15 @@ PROGRAMS = {
         start()
         with Pool(initializer=set_up) as pool:
             print(pool.submit(read).result())
+        """,
+    "so is a slice inside another value, which is used before its array": """
+        GRID = np.zeros((2, 2))
+        ROWS = {"first": GRID[0], "second": GRID[1]}
+        def shock(row): ROWS[row][:] += 1
+        def total(): return GRID.sum()
+        start()
+        with Pool(initializer=shock, initargs=["first"]) as pool:
+            print(pool.submit(shock, "second").result(), pool.submit(total).result())
         """,
     "dates are globals like any others": """
         import pandas as pd
@@ -638,6 +666,93 @@ def test_a_pool_of_one_worker_breaks_if_what_its_calls_made_cannot_move(run):
     run(program, "tenure").succeed()
 
 
+def test_a_pool_of_one_worker_does_not_lose_the_rows_of_a_database_in_memory(run):
+    program = """
+        import signal, sqlite3
+        def connect():
+            global DATABASE
+            DATABASE = sqlite3.connect(":memory:")
+            DATABASE.execute("create table trades (size)")
+        def trade():
+            DATABASE.execute("insert into trades values (1)")
+            return os.getpid()
+        def count(): return len(DATABASE.execute("select * from trades").fetchall())
+        start()
+        with Pool(initializer=connect) as pool:
+            worker = pool.submit(trade).result()
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            read = pool.submit(count)
+            print(read.exception() is not None or read.result() == 1)
+        """
+    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
+
+
+WITH_AN_UNPICKLABLE = """
+    import hashlib, signal, sqlite3, types, zlib
+    def database(name, rows=0):
+        connection = sqlite3.connect(name)
+        connection.row_factory = lambda cursor, row: row[0]
+        connection.executescript(f"drop table if exists t; create table t as select zeroblob({rows}) as size")
+        return connection
+    def on_disk():
+        connection = sqlite3.connect(f"{FOLDER}/{IS_STANDARD}.db")
+        return connection.execute("create table if not exists t (size)").connection
+    def count(it): return it.execute("select count(*) from t").fetchall()
+    def insert(it): return it.execute("insert into t values (1)") and count(it)
+    def commit(it): return insert(it), it.commit()
+    def set_up():
+        global STATE
+        STATE = types.SimpleNamespace(parts={"it": %s})
+    def use():
+        it = STATE.parts["it"]
+        return %s
+    start()
+    with Pool(initializer=set_up) as pool:
+        try:
+            for _ in range(3):
+                print(pool.submit(use).result())
+                if not IS_STANDARD: os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
+        except (concurrent.futures.BrokenExecutor, sqlite3.Error) as error:
+            print(type(error).__name__)
+    """
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ("database(':memory:')", "commit(it)"),
+        ("database(':memory:', 20 << 20)", "count(it)"),
+        ("on_disk()", "commit(it)"),
+        ("database(':memory:')", "insert(it)"),
+        ("open(f'{FOLDER}/config.py', 'rb')", "it.read(9)"),
+        ("(day for day in range(9))", "bool(it)"),
+    ],
+    ids=" ".join,
+)
+def test_a_pool_of_one_worker_goes_on_with_an_object_that_cannot_be_pickled(run, parts):
+    program = WITH_AN_UNPICKLABLE % parts
+    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ("on_disk()", "insert(it)"),
+        ("database(':memory:', 20 << 20)", "commit(it)"),
+        ("(0 for _ in range(9))", "next(it)"),
+        ("hashlib.sha256()", "it.update(b'1')"),
+    ],
+    ids=" ".join,
+)
+def test_a_pool_of_one_worker_breaks_if_a_call_has_changed_an_object_that_cannot_move(run, parts):
+    assert run(WITH_AN_UNPICKLABLE % parts, "tenure").succeed().splitlines()[1:] == ["BrokenProcessPool"]
+
+
+def test_a_transaction_that_has_moved_raises_rather_than_roll_back_only_a_part(run):
+    program = WITH_AN_UNPICKLABLE % ("database(':memory:')", "insert(it) == [3] and it.rollback()")
+    assert run(program, "tenure").succeed().splitlines() == ["False", "DatabaseError"]
+
+
 def test_a_pool_of_one_worker_keeps_moves_deletions_and_what_a_failed_call_changed(run):
     program = """
         import signal
@@ -691,30 +806,6 @@ STILL_DIFFERENT = {
         mimetypes.add_type("text/csv", ".trades")
         start()
         print(Pool().submit(mimetypes.guess_type, "monday.trades").result())
-        """,
-    "W96": """
-        import pathlib
-        pathlib.Path(FOLDER, "reader.py").write_text("from config import RATE\\ndef read(): return RATE")
-        import config, reader
-        start()
-        print(Pool(initializer=config.shift, initargs=[1]).submit(reader.read).result())
-        """,
-    "W4d": """
-        import signal, sqlite3
-        def connect():
-            global DATABASE
-            DATABASE = sqlite3.connect(":memory:")
-            DATABASE.execute("create table trades (size)")
-        def trade():
-            DATABASE.execute("insert into trades values (1)")
-            return os.getpid()
-        def count(): return len(DATABASE.execute("select * from trades").fetchall())
-        start()
-        with Pool(initializer=connect) as pool:
-            worker = pool.submit(trade).result()
-            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
-            read = pool.submit(count)
-            print(read.exception() is not None or read.result() == 1)
         """,
 }
 

@@ -15,14 +15,38 @@ from collections.abc import Callable, Iterator
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple
 
-from tenure import _modules, _native, _pickling, _script_copy, _settings, _summaries, _surroundings
+from tenure import (
+    _modules,
+    _native,
+    _pickling,
+    _script_copy,
+    _settings,
+    _summaries,
+    _surroundings,
+    _unpicklable,
+)
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
 from tenure._surroundings import Changes
 from tenure._writable import SMALL_BYTES, WritablePickler
 
-_Place = tuple[int | str | None, Any]
-"""A holder's key and a name, a module's name and a path, or `None` and the number of a piece."""
+
+class _Inside(NamedTuple):
+    """Of a variable that cannot be pickled."""
+
+    variable: Any
+
+
+_Place = tuple[int | str | _Inside | None, Any]
+"""A holder's key and a name, a module's name and a path, `None` and the number of a piece, or a variable's
+inside and a position among what `_unpicklable` finds there."""
+
+
+class _Unpicklable(NamedTuple):
+    """In place of a fingerprint."""
+
+    id: int
+    summary: _summaries.Summary
 
 
 class _Deleted:
@@ -122,8 +146,9 @@ class _Tracker:
                 for place, (value, mark) in self._seen.items()
                 if place in before and (before[place][0] is not value or before[place][1] != mark)
             }
-            changed |= _made_by_the_call(self._seen.keys() - before.keys())
-            changed |= {place for place in before.keys() - self._seen.keys() if place[0] is not None}
+            changed |= _made_by_the_call(set(filter(_is_variable, self._seen.keys() - before.keys())))
+            changed |= {place for place in self._seen.keys() - before.keys() if place[0] is None}
+            changed |= set(filter(_is_variable, before.keys() - self._seen.keys()))
             holders = {key for earlier in self._states for key in earlier.holders}
             if changed - self._changed or (changed and state.holders.keys() - holders):
                 self._states = [*self._states, state]
@@ -131,7 +156,7 @@ class _Tracker:
 
     def checkpoint(self, last: Checkpoint | None) -> Checkpoint:
         changed = {place: it for place, it in self._seen.items() if place in self._changed}
-        deleted = (place for place in self._changed - changed.keys() if place[0] is not None)
+        deleted = filter(_is_variable, self._changed - changed.keys())
         changed |= dict.fromkeys(deleted, (_Deleted, None))
         version = _native.checksum(repr([(place, mark) for place, (_, mark) in changed.items()]).encode())
         numpy = sys.modules.get("numpy.random")
@@ -159,6 +184,10 @@ def _variables() -> Iterator[tuple[_Place, object]]:
         yield from (((module, path), value) for path, value in _modules.variables_of(module))
 
 
+def _is_variable(place: _Place) -> bool:
+    return isinstance(place[0], int | str)
+
+
 def _made_by_the_call(new: set[_Place]) -> set[_Place]:
     """Leaves out those that are as a module's import has made them."""
     modules = {key for key, _ in new if isinstance(key, str)}
@@ -170,18 +199,23 @@ def _made_by_the_call(new: set[_Place]) -> set[_Place]:
 
 
 def _look(known: dict[_Place, tuple[object, object]]) -> dict[_Place, tuple[object, object]]:
-    marks = {id(value): mark for value, mark in known.values()}
+    marks = {id(value): mark for (key, _), (value, mark) in known.items() if type(key) is not _Inside}
     variables = dict(_variables())
     for value in variables.values():
         if id(value) not in marks:
             marks[id(value)] = _fingerprint(value)
-    return {place: (value, marks[id(value)]) for place, value in variables.items()}
+    found = {place: (value, marks[id(value)]) for place, value in variables.items()}
+    for place, value in variables.items():
+        if _is_variable(place) and type(marks[id(value)]) is _Unpicklable:
+            for position, it in enumerate(_unpicklable.found_in(value)):
+                found[_Inside(place), position] = it, _unpicklable.mark_of(it)
+    return found
 
 
 def _fingerprint(value: object) -> object:
     with contextlib.suppress(Exception):
         return fingerprint(value)
-    return id(value), _summaries.summary_of(value, _modules.records)
+    return _Unpicklable(id(value), _summaries.summary_of(value, _modules.records))
 
 
 def _pack(changed: dict[_Place, tuple[object, object]]) -> Parcel | str:
@@ -195,6 +229,7 @@ def _pack(changed: dict[_Place, tuple[object, object]]) -> Parcel | str:
         for position, each in enumerate(piece.objects)
     }
     try:
+        values |= {it: _unpicklable.contents_of(values[it]) for it in changed if type(it[0]) is _Inside}
         data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
     except Exception as error:
         return str(error)
@@ -220,6 +255,10 @@ def _write(place: _Place, value: Any) -> None:
     if key is None:
         if (piece := _script_copy.current.pieces().get(name)) is not None:
             piece.value, piece.objects = value
+    elif isinstance(key, _Inside):
+        if isinstance(key.variable[0], str):
+            importlib.import_module(key.variable[0])
+        _unpicklable.put_contents(_unpicklable.found_in(dict(_variables())[key.variable])[name], value)
     elif isinstance(key, str):
         holder = functools.reduce(getattr, name[:-1], importlib.import_module(key))
         _delete(holder, name[-1]) if value is _Deleted else setattr(holder, name[-1], value)

@@ -90,15 +90,17 @@ class Record:
     def imported_names(self) -> list[str]:
         """What its import statements name, in full. Some are no modules."""
         if self._names is None:
-            statements = re.findall(_IMPORT, self.source().decode(errors="replace"))
-            names = (
-                f"{start}.{name}" if start.strip(".") else start + name
-                for start, rest in statements
-                for name in re.findall(r"[\w.]+|\*", rest)
-            )
-            parts = [self._absolute(name).split(".") for name in names]
-            self._names = [*{".".join(it[:end]): 0 for it in parts for end in range(len(it), 0, -1)}]
+            self._names = self.names_imported_by(self.source())
         return self._names
+
+    def names_imported_by(self, source: bytes) -> list[str]:
+        names = (
+            f"{start}.{name}" if start.strip(".") else start + name
+            for start, rest in re.findall(_IMPORT, source.decode(errors="replace"))
+            for name in re.findall(r"[\w.]+|\*", rest)
+        )
+        parts = [self._absolute(name).split(".") for name in names]
+        return [*{".".join(it[:end]): 0 for it in parts for end in range(len(it), 0, -1)}]
 
     def _absolute(self, name: str) -> str:
         dots, package = len(name) - len(name.lstrip(".")), self._package.split(".")

@@ -20,7 +20,17 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from tenure import _classes, _inheritance, _modules, _native, _script, _script_copy, _session, _settings
+from tenure import (
+    _classes,
+    _inheritance,
+    _late_imports,
+    _modules,
+    _native,
+    _script,
+    _script_copy,
+    _session,
+    _settings,
+)
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
 from tenure._options import Options
@@ -54,7 +64,7 @@ class Start(NamedTuple):
     load_initializer: Any = None
     """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
     load_inheritance: Any = None
-    """A `Deferred` of the calls that make the caller's settings, and its changes to its modules."""
+    """A `Deferred` of the calls that make the caller's settings, its changes to its modules, and their names."""
 
 
 # The caller's side
@@ -128,7 +138,9 @@ class Pool:
         settings = _settings.of_this_process() if self._inherits else []
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
-        inheritance = Deferred((settings, steps)) if settings or steps else None
+        is_watched = self._inherits and start.is_stateful
+        imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
+        inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
         start = start._replace(load_inheritance=inheritance)
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
@@ -137,7 +149,9 @@ class Pool:
             identity = repr((start.changes, inheritance and inheritance.checksum()))
             self.group = int(_native.checksum(identity.encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
-        is_small = inheritance is None or not steps or inheritance.detach_if_small(_INLINE_START_BYTES)
+        is_small = (
+            inheritance is None or not (steps or imported) or inheritance.detach_if_small(_INLINE_START_BYTES)
+        )
         self.start = start if initializer is None and is_small else put(start)
 
 
@@ -227,10 +241,16 @@ def _load_after(state: State, load: Any) -> object:
     return load()
 
 
-def _inherit(settings: list[Callable[[], object]], steps: list[_inheritance.Step]) -> None:
+def _inherit(
+    settings: list[Callable[[], object]],
+    steps: list[_inheritance.Step],
+    imported: _late_imports.Imported | None,
+) -> None:
     make_the_first_imports = _inheritance.repeat(steps)
+    begin_late_imports = _late_imports.watch(imported)
     for make in (*settings, make_the_first_imports, *settings):  # Imports read settings, and may make others.
         make()
+    begin_late_imports()
 
 
 def _initialize(of_first_call: State, state: State, number: int) -> None:

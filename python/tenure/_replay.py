@@ -53,7 +53,7 @@ class Replay(_modules.Finder):
 
     def adapt(self, spec: ModuleSpec) -> None:
         if spec.name in self._unimported and hasattr(spec.loader, "exec_module"):
-            spec.loader = _Loader(spec.loader, self)  # type: ignore[assignment]
+            spec.loader = Loader(spec.loader, self.execute)  # type: ignore[assignment]
 
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         if sys.modules.get(name) is not module:  # It is somebody's private copy.
@@ -105,18 +105,24 @@ def can_import(module: str) -> bool:
     return True
 
 
-class _Loader:
-    def __init__(self, loader: Any, replay: Replay) -> None:
-        self._loader, self._replay = loader, replay
+class Loader:
+    """Has `execute` run the module, with the real loader and the module's name."""
+
+    def __init__(self, loader: Any, execute: Callable[[Any, ModuleType, str], None]) -> None:
+        self._loader, self._execute = loader, execute
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_loader"), name)
 
     def exec_module(self, module: Any) -> None:
         module.__loader__ = module.__spec__.loader = self._loader
-        self._replay.execute(self._loader, module, module.__spec__.name)
+        self._execute(self._loader, module, module.__spec__.name)
 
 
-# `warnings` skips frames with such a name, as `_modules` explains.
-for _function in (Replay.execute, _Loader.exec_module):
-    _function.__code__ = _function.__code__.replace(co_filename=_modules.HIDDEN_FILE)
+def hide(*functions: Any) -> None:
+    """`warnings` skips frames with such a name, as `_modules` explains."""
+    for function in functions:
+        function.__code__ = function.__code__.replace(co_filename=_modules.HIDDEN_FILE)
+
+
+hide(Replay.execute, Loader.exec_module)

@@ -350,13 +350,19 @@ class _PiecePickler(_HolderPickler):
             return None
         if id(base) not in self._piece.positions:
             owner = self._script.owner_of(base)
-            if owner is None and (view is not self._piece.value or base.nbytes > _LARGEST_BASE_BYTES):
+            is_named = view is self._piece.value or id(base) in self._ids_of_globals
+            if owner is None and (not is_named or base.nbytes > _LARGEST_BASE_BYTES):
                 return None
             if owner is None or not self._script.is_current(owner):
                 owner = self._script.new_piece(base)
             self._piece.needs[owner.number] = owner
         offset = view.ctypes.data - base.ctypes.data
         return type(view), (view.shape, view.dtype, base, offset, view.strides)
+
+    @functools.cached_property
+    def _ids_of_globals(self) -> set[int]:
+        """A later call may use any of them."""
+        return set(map(id, vars(sys.modules["__main__"]).copy().values()))
 
     def persistent_id(self, obj: object) -> tuple[int, int] | None:
         """Unlike `reducer_override`, this is shown dicts and lists too."""

@@ -6,7 +6,7 @@ import importlib
 import pickle
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import cloudpickle
@@ -34,6 +34,28 @@ def seed_of_this_process() -> list[Callable[[], object]]:
     if numpy is None or numpy.get_bit_generator().seed_seq is not None:  # Seeding discards that.
         return []
     return [functools.partial(_call, "numpy.random", "set_state", numpy.get_state(legacy=False))]
+
+
+def options() -> dict[str, tuple[object, bool]]:
+    """Those of the libraries that are imported. `_import_context` has the decimal context."""
+    names = _SETTINGS.keys() - {"decimal", "warnings"}
+    return {name: values for name in sorted(names) if (values := _read(name)) is not None}
+
+
+@contextlib.contextmanager
+def options_kept(of_new_libraries: dict[str, tuple[object, bool]]) -> Iterator[None]:
+    """Undoes what is set meanwhile. New warning filters go behind the old ones, if any of those raises."""
+    before, filters = of_new_libraries | options(), list(warnings.filters)
+    try:
+        yield
+    finally:
+        for name, (now, _) in options().items():
+            if name in before and now != before[name][0]:
+                _make(name, before[name])
+        if warnings.filters != filters and any(it[0] == "error" for it in filters):
+            filters += [it for it in warnings.filters if it not in filters]
+            warnings.resetwarnings()
+            warnings.filters += filters  # type: ignore[operator]
 
 
 def _call(module: str, function: str, *args: object) -> None:

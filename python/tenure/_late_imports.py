@@ -1,0 +1,301 @@
+"""A standard pool's worker has the caller's modules before any code runs. Ours imports them when it must.
+
+So while one of them is imported, what the initializer and the calls have changed in the others is taken back,
+and `from config import RATE` gets the rate that it got in the caller. `_replay` does the same for the
+caller's own changes. Afterwards, the options that the import has set in libraries are undone.
+"""
+
+import contextlib
+import functools
+import gc
+import re
+import sys
+import threading
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from importlib.machinery import ModuleSpec
+from types import ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+from tenure import _inheritance, _modules, _open_files, _replay, _settings
+
+_ABSENT: Any = object()
+_NOT_KEPT: Any = object()
+"""Stands for a value such as an open file, which must end when the program drops it."""
+_DICTS = (dict, defaultdict, Counter, OrderedDict)
+_LARGEST_ARRAY_BYTES = 64 << 10
+
+
+class Imported(NamedTuple):
+    """What the caller had imported by the pool's first call."""
+
+    modules: list[str]
+    options: dict[str, tuple[object, bool]]
+    files: set[_open_files.File]
+    writers: set[str]
+    """The modules whose imports may have opened those files."""
+
+
+def of_this_process(*, is_fork: bool) -> Imported | None:
+    """A process that is spawned has only the modules that the top of the script imports."""
+    records = _modules.records.copy()
+    names = records.keys() if is_fork else _imported_by_the_top(records)
+    modules = [it for it in names if _modules.is_loaded(it) and not records[it].is_program]
+    if not modules:
+        return None
+    files = _open_files.being_written()
+    writers = {it for it in modules if files and re.search(rb"""["'][bt]?w[bt]?["']""", records[it].source())}
+    writers = _inheritance._with_dependents(writers, records) if writers else writers
+    return Imported(modules, _settings.options(), files, writers)
+
+
+def _imported_by_the_top(records: dict[str, _modules.Record]) -> dict[str, None]:
+    found, waiting = dict[str, None](), [_inheritance._record_of_main()]
+    while waiting:
+        record = waiting.pop()
+        statements = re.findall(rb"(?m)^(?:import|from)\s(?:[^\n(]*\([^)]*\)|.*)", record.source())
+        for name in record.names_imported_by(b"\n".join(statements)):
+            if name in records and name not in found:
+                found[name] = None
+                waiting.append(records[name])
+    return found
+
+
+# The worker's side
+
+
+def watch(imported: Imported | None) -> Callable[[], None]:
+    """Returns what to call after the imports that cannot wait, and before any other code."""
+    if imported is None:
+        return lambda: None
+    sys.meta_path.insert(0, imports := _LateImports(imported))
+    return imports.begin
+
+
+class _LateImports(_modules.Finder):
+    def __init__(self, imported: Imported) -> None:
+        self._imported = imported
+        self._unsaved = set(imported.modules)
+        self._saved: dict[int, _Entries | _Sequence] = {}
+        """By the `id` of the module, class or container."""
+        self._is_importing = True
+
+    def begin(self) -> None:
+        self._is_importing = False
+        self._save_new_modules()
+
+    def adapt(self, spec: ModuleSpec) -> None:
+        if spec.name in self._unsaved and hasattr(spec.loader, "exec_module"):
+            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
+
+    def execute(self, loader: Any, module: ModuleType, name: str) -> None:
+        """Another thread would see the earlier values meanwhile, so with one nothing is taken back."""
+        with contextlib.ExitStack() as stack:
+            if name in self._imported.writers:
+                stack.enter_context(_open_files.protecting(self._imported.files))
+            if not self._is_importing and sys.modules.get(name) is module and not _has_other_threads():
+                stack.enter_context(self._as_imports_left_them())
+                stack.enter_context(_settings.options_kept(self._imported.options))
+            loader.exec_module(module)
+
+    @contextlib.contextmanager
+    def _as_imports_left_them(self) -> Iterator[None]:
+        self._unsaved -= {it for it in self._unsaved if _is_imported(it)}  # Beside a thread, so too late.
+        changed = [it for it in self._saved.values() if it.is_changed()]
+        left = _being_iterated([it.holder for it in changed])
+        with contextlib.ExitStack() as stack:
+            stack.callback(setattr, self, "_is_importing", False)
+            self._is_importing = True
+            for each in changed:
+                if id(each.holder) not in left:
+                    stack.callback(each.take_back())
+            marks = [(it, it.mark()) for key, it in self._saved.items() if key not in left]
+            try:
+                yield
+            finally:
+                for each, mark in marks:
+                    if each.mark() != mark:  # The import has changed it, as a plugin does its registry.
+                        self._save_parts(each.save())
+                self._save_new_modules()
+
+    def _save_new_modules(self) -> None:
+        for name in [it for it in self._unsaved if _is_imported(it)]:
+            self._unsaved.remove(name)
+            marks = getattr(_modules.records.get(name), "marks", None) or {}
+            summaries = {mark.id: mark.summary for mark in marks.values()}
+            kept = {key for key, it in summaries.items() if it.is_data}
+            variables = dict(_modules.variables_of(name))
+            holders = [variables[path[:-1]] for path in variables if path[:-1] in variables]
+            for holder in {id(it): it for it in (sys.modules[name], *holders)}.values():
+                self._saved[id(holder)] = _Variables(holder, kept)
+            self._save_parts(it for it in variables.values() if id(it) in kept and summaries[id(it)].is_small)
+        if not self._unsaved:
+            self._saved = {}
+
+    def _save_parts(self, values: Iterable[Any]) -> None:
+        waiting, tuples = list(values), set()
+        while waiting:
+            value = waiting.pop()
+            if issubclass(type(value), tuple) and id(value) not in tuples:
+                tuples.add(id(value))
+                waiting += tuple.__iter__(value)
+            elif (holder := _container_of(value)) is not None and id(holder) not in self._saved:
+                self._saved[id(holder)] = saved = (_Entries if _has_keys(holder) else _Sequence)(holder)
+                waiting += saved.save()
+
+
+_replay.hide(_LateImports.execute)
+
+
+def _is_imported(name: str) -> bool:
+    return _modules.is_loaded(name) and getattr(_modules.records.get(name), "marks", None) is not None
+
+
+def _has_other_threads() -> bool:
+    return sum(not it.name.startswith("tenure-") for it in threading.enumerate()) > 1
+
+
+def _being_iterated(holders: list[Any]) -> set[int]:
+    """A loop over one of them may be making this import, and would lose its place."""
+    containers = [it for it in holders if _has_keys(it)]
+    referrers = gc.get_referrers(*containers) if containers else []
+    return {
+        id(it) for each in referrers if "iterator" in type(each).__name__ for it in gc.get_referents(each)
+    }
+
+
+def _has_keys(holder: object) -> bool:
+    return any(type(holder) is kind for kind in (*_DICTS, set))
+
+
+def _container_of(value: Any) -> Any:
+    kind = type(value)
+    if kind is list or _has_keys(value):
+        return value
+    if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
+        return value if value.flags.writeable and value.nbytes <= _LARGEST_ARRAY_BYTES else None
+    module = _modules._namespace(kind).get("__module__")
+    if (module in _modules.records or kind is SimpleNamespace) and not issubclass(kind, type | ModuleType):
+        with contextlib.suppress(AttributeError):  # It has slots.
+            return object.__getattribute__(value, "__dict__")
+    return None
+
+
+class _Entries:
+    """Those of a dict or a set, as the last import left them."""
+
+    def __init__(self, holder: Any) -> None:
+        self.holder = holder
+        self._ids: list[int] = []
+        self._entries: dict[Any, object] = {}
+
+    def save(self) -> Iterable[object]:
+        """Returns the parts."""
+        self._ids, self._entries = self.mark(), self._read()
+        return self._entries.values()
+
+    def is_changed(self) -> bool:
+        return self.mark() != self._ids
+
+    def take_back(self) -> Callable[[], None]:
+        """Returns what makes the changes again."""
+        now, before = self._read(), self._entries
+        keys = [it for it in before | now if before.get(it, _ABSENT) is not now.get(it, _ABSENT)]
+        keys = [it for it in keys if before.get(it) is not _NOT_KEPT]
+        self._write(keys, before)
+        return functools.partial(self._write, keys, now)
+
+    def mark(self) -> list[int]:
+        ids = list(map(id, self.holder))
+        return sorted(ids) if type(self.holder) is set else ids + list(map(id, self.holder.values()))
+
+    def _read(self) -> dict[Any, object]:
+        return dict.fromkeys(self.holder) if type(self.holder) is set else dict(self.holder)
+
+    def _write(self, keys: list[Any], entries: dict[Any, object]) -> None:
+        for key in keys:
+            if type(self.holder) is set:
+                self.holder.add(key) if key in entries else self.holder.discard(key)
+            elif key in entries:
+                self.holder[key] = entries[key]
+            else:
+                self.holder.pop(key, None)
+
+
+class _Variables(_Entries):
+    """Those of a module, a class or a function. `kept` has the ids of the values that may be kept alive."""
+
+    def __init__(self, holder: object, kept: set[int]) -> None:
+        super().__init__(holder)
+        self._ids = self.mark()
+        self._entries = {key: it if id(it) in kept else _NOT_KEPT for key, it in self._read().items()}
+
+    def save(self) -> Iterable[object]:
+        not_kept = {key: it for key, it in self._entries.items() if it is _NOT_KEPT}
+        self._ids, self._entries = self.mark(), self._read() | not_kept
+        return ()
+
+    def mark(self) -> list[int]:
+        return list(map(id, _modules._namespace(self.holder).values()))
+
+    def _read(self) -> dict[Any, object]:
+        """A package gets a variable for each module in it that is imported, which is no change."""
+        entries = _modules._entries(self.holder)
+        return {key: it for key, it in entries if not (_is_submodule(key, it) or key[:1] == key[-1:] == "_")}
+
+    def _write(self, keys: list[Any], entries: dict[Any, object]) -> None:
+        kind: Any = (
+            type if issubclass(type(self.holder), type) else object
+        )  # It runs none of the user's code.
+        for key in keys:
+            with contextlib.suppress(AttributeError):  # The import has deleted it too.
+                if key in entries:
+                    kind.__setattr__(self.holder, key, entries[key])
+                else:
+                    kind.__delattr__(self.holder, key)
+
+
+def _is_submodule(key: str, value: object) -> bool:
+    return issubclass(type(value), ModuleType) and str(_modules._namespace(value).get("__name__")).endswith(
+        f".{key}"
+    )
+
+
+class _Sequence:
+    """A list or an array, as the last import left it."""
+
+    def __init__(self, holder: Any) -> None:
+        self.holder = holder
+        self._parts: Any = None
+
+    def save(self) -> Iterable[object]:
+        self._parts = self.holder.copy()
+        return self._parts if type(self.holder) is list else ()
+
+    def mark(self) -> object:
+        return _mark_of(self.holder)
+
+    def is_changed(self) -> bool:
+        return self.mark() != _mark_of(self._parts)
+
+    def take_back(self) -> Callable[[], None]:
+        before, now = self._parts, self.holder.copy()
+        if type(now) is list:
+            self.holder[:] = before
+            return functools.partial(_merge, self.holder, before, now)
+        if (now.shape, now.dtype) != (before.shape, before.dtype) or not self.holder.flags.writeable:
+            return lambda: None
+        self.holder[...] = before
+        return functools.partial(self.holder.__setitem__, ..., now)
+
+
+def _merge(items: list[object], before: list[object], changed: list[object]) -> None:
+    """Keeps what an import has appended to `items`, which began as `before`."""
+    if _mark_of(changed[: len(before)]) == _mark_of(before):
+        items += changed[len(before) :]
+    else:
+        items[: len(before)] = changed
+
+
+def _mark_of(sequence: Any) -> object:
+    return list(map(id, sequence)) if type(sequence) is list else sequence.tobytes()

@@ -1,0 +1,83 @@
+"""A worker that imports one of the caller's modules again must not empty a file that the caller is writing.
+
+A forked worker would not run the module at all. So what the import writes to such a file is dropped, since the
+caller has written it already, and what is written later is appended.
+"""
+
+import builtins
+import contextlib
+import fcntl
+import io
+import os
+import stat
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+File = tuple[str, int]
+"""Its name and inode. Machines that share a disk number its device differently."""
+
+
+def being_written() -> set[File]:
+    """The regular files that this process has open for writing, apart from its standard streams."""
+    found = set()
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # It has been closed.
+            status, mode = os.fstat(number), fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
+            if number > 2 and mode == os.O_WRONLY and stat.S_ISREG(status.st_mode) and status.st_nlink:
+                found.add((os.path.basename(os.readlink(f"/proc/self/fd/{number}")), status.st_ino))
+    return found
+
+
+@contextlib.contextmanager
+def protecting(files: set[File]) -> Iterator[None]:
+    stand_in = builtins.open = io.open = _Open(files)
+    try:
+        yield
+    finally:
+        for module in (builtins, io):
+            if module.open is stand_in:
+                module.open = stand_in.__wrapped__  # type: ignore[attr-defined]
+        stand_in.finish()
+
+
+class _Open:
+    """Stands for `open`. A module may keep it, so once it is finished it only passes calls on."""
+
+    def __init__(self, files: set[File]) -> None:
+        self.__wrapped__, self._files, self._thread = builtins.open, files, threading.get_ident()
+        self._held_back: list[tuple[Any, str]] = []
+
+    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if not self._would_empty(file, mode) or options.get("opener"):
+            return self.__wrapped__(file, mode, *args, **options)
+        options["opener"] = lambda _, flags: os.open(os.devnull, flags)
+        self._held_back.append(
+            (opened := self.__wrapped__(file, mode, *args, **options), os.path.realpath(file))
+        )
+        return opened
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(vars(self)["__wrapped__"], name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return getattr, (builtins, "open")
+
+    def finish(self) -> None:
+        held_back, self._held_back, self._files = self._held_back, [], set()
+        for opened, path in held_back:
+            with contextlib.suppress(ValueError):  # It is closed.
+                opened.flush()
+                number = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
+                os.dup2(number, opened.fileno(), inheritable=False)
+                os.close(number)
+
+    def _would_empty(self, file: Any, mode: str) -> bool:
+        if not self._files or threading.get_ident() != self._thread or "w" not in mode or "+" in mode:
+            return False
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            return (
+                os.path.basename(os.path.realpath(os.fsdecode(file))),
+                os.stat(file).st_ino,
+            ) in self._files
+        return False
