@@ -104,6 +104,21 @@ PROGRAMS = {
             start(), read()
             print(dask.delayed(read)().compute(scheduler=SCHEDULER, initializer=functools.partial(config.shift, 1)))
         """,
+    "so are the plain values that it has assigned in installed packages": """
+        import calendar, csv as tables, dask, http.client, string
+        from email.charset import CHARSETS
+        string.digits, tables.excel.delimiter, calendar.mdays[2] = "01", ";", 29
+        CHARSETS["desk"], http.client._MAXLINE = (1, 1, None), 5
+        def read():
+            import calendar, csv, email.charset, http.client, string
+            found = string.digits, csv.excel.delimiter, calendar.mdays, http.client._MAXLINE
+            return found, email.charset.CHARSETS.get("desk")
+        def set_up(): string.digits, string.never = "012", 1
+        if __name__ == "__main__":
+            start()
+            print(Pool().submit(read).result(), Pool(initializer=set_up).submit(read).result())
+            print(dask.delayed(read)().compute(scheduler=SCHEDULER))
+        """,
     "the script's settings of libraries hold in the workers": """
         import decimal, sklearn
         decimal.getcontext().prec = 4
@@ -300,6 +315,17 @@ PROGRAMS = {
         start()
         with Pool(initializer=shock, initargs=["first"]) as pool:
             print(pool.submit(shock, "second").result(), pool.submit(total).result())
+        """,
+    "and one of a large array that the same call uses": """
+        GRID = np.zeros((3, 1 << 20))
+        CORNER = GRID[0, :2]
+        EDGES = {"corner": CORNER, "last": GRID[2, :1]}
+        def shock():
+            CORNER[:] += 1; EDGES["last"][:] += 1
+            return GRID.sum(), EDGES["corner"] is CORNER
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(shock).result())
         """,
     "dates are globals like any others": """
         import pandas as pd
@@ -806,6 +832,50 @@ STILL_DIFFERENT = {
         mimetypes.add_type("text/csv", ".trades")
         start()
         print(Pool().submit(mimetypes.guess_type, "monday.trades").result())
+        """,
+    "W96": """
+        import pathlib
+        pathlib.Path(FOLDER, "rates.py").write_text("RATES = dict.fromkeys(range(50_000), 1)")
+        pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
+        import rates, reader
+        def shock(): rates.RATES[0] = 2
+        def read(): return reader.FIRST
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(read).result())
+        """,
+    "W4d": """
+        import signal, zlib
+        def set_up():
+            global PACKER
+            PACKER = zlib.compressobj()
+        def add(): return PACKER.compress(b"trade"), os.getpid()
+        def finish(): return PACKER.flush()
+        start()
+        with Pool(initializer=set_up) as pool:
+            _, worker = pool.submit(add).result()
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            rest = pool.submit(finish)
+            print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
+        """,
+    "W91": """
+        import pathlib
+        plugin = "import config\\nconfig.PRICERS.append(1)\\nopen(%r, 'w').close()" % f"{FOLDER}/losses"
+        pathlib.Path(FOLDER, "report.py").write_text(plugin)
+        import config, report
+        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
+        start()
+        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
+        """,
+    "W5-slice": """
+        GRID = np.zeros((3, 1 << 20))
+        CORNER = GRID[0, :2]
+        def shock(): CORNER[:] = 1
+        def total(): return GRID.sum()
+        start()
+        with Pool() as pool:
+            shocked, read = pool.submit(shock).result(), pool.submit(total)
+            print(read.exception() is not None or read.result() == 2)
         """,
 }
 

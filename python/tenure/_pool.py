@@ -24,6 +24,7 @@ from tenure import (
     _classes,
     _inheritance,
     _late_imports,
+    _library_values,
     _modules,
     _native,
     _script,
@@ -135,7 +136,7 @@ class Pool:
             if self._inherits
             else []
         )
-        settings = _settings.of_this_process() if self._inherits else []
+        settings = _settings.of_this_process() + _library_values.of_this_process() if self._inherits else []
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
         is_watched = self._inherits and start.is_stateful

@@ -61,6 +61,8 @@ class _Piece:
         """Those that later pieces may refer to."""
         self.positions: dict[int, int] = {}
         self.origins: set[int] = set()
+        self.bases_left_out: list[object] = []
+        """The arrays of the slices that it has as copies."""
         self.is_stale = False
         self.is_constant = type(value) in _ATOMS or isinstance(value, (*_CONSTANTS, _Recipe))
         self.fingerprint = None if self.is_constant else fingerprint(value)
@@ -89,13 +91,26 @@ class Script:
 
     def describe(self, mentions: "Mentions") -> State:
         """The state now of what a call mentions, and of all that it leads to."""
-        self._checked = set()
+        self._checked, first = set(), next(self._numbers)
+        walk = self._walk(mentions)
+        # A slice that came just before its array is pickled again, as a view.
+        new = (it for it in walk.pieces if it.number > first)
+        if parted := [
+            it for it in new if any(self.owner_of(base) not in (None, it) for base in it.bases_left_out)
+        ]:
+            for piece in parted:  # No worker has had it, so it is the origin of nothing.
+                piece.is_stale, piece.parcel = True, piece.parcel._replace(origins=frozenset(piece.origins))
+            self._checked = set()
+            walk = self._walk(mentions)
+        return walk.state()
+
+    def _walk(self, mentions: "Mentions") -> "_Walk":
         walk = _Walk(self)
         for holder in mentions.holders.values():
             walk.visit_holder(holder)
         for namespace, name in mentions.globals_:
             walk.visit_variable(namespace, name, namespace[name])
-        return walk.state()
+        return walk
 
     def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
         """Also returns its piece. As after a fork, an argument that is a global too is one object."""
@@ -151,6 +166,7 @@ class _Walk:
 
     def __init__(self, script: Script) -> None:
         self._script = script
+        self.pieces: list[_Piece] = []
         self._state = State({}, {}, [], [])
         self._seen: set[tuple[int, str]] = set()
         self._constants: list[tuple[int, str, int, int]] = []
@@ -183,6 +199,7 @@ class _Walk:
     def visit_piece(self, piece: _Piece) -> None:
         if piece.number not in self._state.pieces:
             self._state.pieces[piece.number] = piece.parcel
+            self.pieces.append(piece)
             for needed in piece.needs.values():
                 self.visit_piece(needed)
             for holder in piece.mentions.values():
@@ -352,6 +369,7 @@ class _PiecePickler(_HolderPickler):
             owner = self._script.owner_of(base)
             is_named = view is self._piece.value or id(base) in self._ids_of_globals
             if owner is None and (not is_named or base.nbytes > _LARGEST_BASE_BYTES):
+                self._piece.bases_left_out.append(base)
                 return None
             if owner is None or not self._script.is_current(owner):
                 owner = self._script.new_piece(base)
