@@ -225,17 +225,25 @@ PROJECTS = {
             print(in_a_pool(read, set_up))
             """,
     },
-    "late plugins that the caller imported before tenure add to what the initializer has added": {
-        "registry": "NAMES, BY_NAME = list(), dict()",
-        **dict.fromkeys(
-            ["swap", "bond"], "from registry import *\nNAMES.append(__name__); BY_NAME[__name__] = len(NAMES)"
-        ),
+    "an initializer makes up for the changes that cannot be sent": {
+        "old": "RATES = dict()\ndef load(): RATES['USD'] = 2",
+        "store": """
+            import sqlite3
+            DATABASE = None
+            def connect():
+                global DATABASE
+                DATABASE = sqlite3.connect(":memory:")
+            """,
+        "alias": "from old import RATES",
+        "model": "import old, store\nVALUE = dict(old.RATES), store.DATABASE.total_changes",
         "main": """
-            import registry, swap, bond
-            def set_up(): registry.NAMES.append("own"), registry.BY_NAME.update(own=0)
-            def read():
-                import swap, bond
-                return registry.NAMES, sorted(registry.BY_NAME.items())
+            import old
+            old.load()
+            import tenure, alias, store
+            store.connect()
+            import model
+            def set_up(): __import__("alias"), old.load(), store.connect()
+            def read(): return __import__("model").VALUE
             print(in_a_pool(read, set_up))
             """,
     },
@@ -268,8 +276,9 @@ PROJECTS = {
             pd.set_option("display.precision", 2, "display.max_rows", 5), np.set_printoptions(precision=2)
             warnings.simplefilter("ignore")
             def read():
+                options = pd.options.display.precision, pd.options.display.max_rows, str(np.ones(1) / 3)
                 try: warnings.warn("stale")
-                except UserWarning: return pd.options.display.precision, pd.options.display.max_rows, str(np.ones(1) / 3)
+                except UserWarning: return options
             """,
         "main": """
             import numpy as np, pandas as pd, tenure, warnings, style

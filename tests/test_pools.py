@@ -94,15 +94,16 @@ PROGRAMS = {
         """,
     "nor does it for Dask, unless only a function imports it": """
         import pathlib
-        for name in ("eager", "lazy"):
-            if __name__ == "__main__": pathlib.Path(FOLDER, f"{name}.py").write_text("from config import RATE")
+        for name in ("eager", "lazy") if __name__ == "__main__" else ():
+            pathlib.Path(FOLDER, f"{name}.py").write_text("from config import RATE")
         import config, dask, eager
         def read():
             import eager, lazy
             return eager.RATE, lazy.RATE, config.RATE
         if __name__ == "__main__":
             start(), read()
-            print(dask.delayed(read)().compute(scheduler=SCHEDULER, initializer=functools.partial(config.shift, 1)))
+            shift = functools.partial(config.shift, 1)
+            print(dask.delayed(read)().compute(scheduler=SCHEDULER, initializer=shift))
         """,
     "so are the plain values that it has assigned in installed packages": """
         import calendar, csv as tables, dask, http.client, string

@@ -111,8 +111,14 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
         for name, record in records.items()
         for path, change in record.changes.copy().items()
     ]
+    # A late import would take it back, and with it the connection that the initializer has made in its place.
+    last = [it for it in last if not (made.get(it.variable) and _is_left_to_the_worker(it.value))]
     steps.append(_Subclasses([pack(it, None) for it in subclasses if it.__module__ == "__main__"]))
     return steps + sorted(last, key=lambda step: not step.is_in_place)
+
+
+def _is_left_to_the_worker(packed: object) -> bool:
+    return isinstance(packed, _Unsent) and packed.entries is None
 
 
 def _needed_at_once(records: dict[str, Record]) -> set[str]:

@@ -30,6 +30,9 @@ class Imported(NamedTuple):
     """What the caller had imported by the pool's first call."""
 
     modules: list[str]
+    incomplete: set[str]
+    """Those with changes that may not reach a worker. Nothing is taken back in them, since the initializer
+    may be making up for that."""
     options: dict[str, tuple[object, bool]]
     files: set[_open_files.File]
     writers: set[str]
@@ -46,7 +49,15 @@ def of_this_process(*, is_fork: bool) -> Imported | None:
     files = _open_files.being_written()
     writers = {it for it in modules if files and re.search(rb"""["'][bt]?w[bt]?["']""", records[it].source())}
     writers = _inheritance._with_dependents(writers, records) if writers else writers
-    return Imported(modules, _settings.options(), files, writers)
+    return Imported(modules, _incomplete(records), _settings.options(), files, writers)
+
+
+def _incomplete(records: dict[str, _modules.Record]) -> set[str]:
+    """They were imported before tenure, or have been given something like a connection."""
+    marks = [(name, (it.marks or {}).get(path)) for name, it in records.items() for path in list(it.changes)]
+    marks += [(at[0], it.mark) for record in records.values() for at, it in record.earlier.copy().items()]
+    unwatched = {name for name, record in records.items() if len(record.snapshots) != 2}
+    return unwatched | {name for name, mark in marks if mark is not None and not mark.summary.is_data}
 
 
 def _imported_by_the_top(records: dict[str, _modules.Record]) -> dict[str, None]:
@@ -78,6 +89,8 @@ class _LateImports(_modules.Finder):
         self._unsaved = set(imported.modules)
         self._saved: dict[int, _Entries | _Sequence] = {}
         """By the `id` of the module, class or container."""
+        self._left: set[int] = set()
+        """Those of them that an incomplete module has."""
         self._is_importing = True
 
     def begin(self) -> None:
@@ -101,8 +114,8 @@ class _LateImports(_modules.Finder):
     @contextlib.contextmanager
     def _as_imports_left_them(self) -> Iterator[None]:
         self._unsaved -= {it for it in self._unsaved if _is_imported(it)}  # Beside a thread, so too late.
-        changed = [it for it in self._saved.values() if it.is_changed()]
-        left = _being_iterated([it.holder for it in changed])
+        changed = [it for key, it in self._saved.items() if key not in self._left and it.is_changed()]
+        left = self._left | _being_iterated([it.holder for it in changed])
         with contextlib.ExitStack() as stack:
             stack.callback(setattr, self, "_is_importing", False)
             self._is_importing = True
@@ -119,8 +132,10 @@ class _LateImports(_modules.Finder):
                 self._save_new_modules()
 
     def _save_new_modules(self) -> None:
-        for name in [it for it in self._unsaved if _is_imported(it)]:
+        incomplete = self._imported.incomplete
+        for name in sorted(filter(_is_imported, self._unsaved), key=lambda it: it not in incomplete):
             self._unsaved.remove(name)
+            count = len(self._saved)
             marks = getattr(_modules.records.get(name), "marks", None) or {}
             summaries = {mark.id: mark.summary for mark in marks.values()}
             kept = {key for key, it in summaries.items() if it.is_data}
@@ -129,6 +144,7 @@ class _LateImports(_modules.Finder):
             for holder in {id(it): it for it in (sys.modules[name], *holders)}.values():
                 self._saved[id(holder)] = _Variables(holder, kept)
             self._save_parts(it for it in variables.values() if id(it) in kept and summaries[id(it)].is_small)
+            self._left.update(list(self._saved)[count:] if name in incomplete else ())
         if not self._unsaved:
             self._saved = {}
 
@@ -174,7 +190,7 @@ def _container_of(value: Any) -> Any:
         return value
     if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
         return value if value.flags.writeable and value.nbytes <= _LARGEST_ARRAY_BYTES else None
-    module = _modules._namespace(kind).get("__module__")
+    module = str(_modules._namespace(kind).get("__module__"))
     if (module in _modules.records or kind is SimpleNamespace) and not issubclass(kind, type | ModuleType):
         with contextlib.suppress(AttributeError):  # It has slots.
             return object.__getattribute__(value, "__dict__")
@@ -248,7 +264,9 @@ class _Variables(_Entries):
             type if issubclass(type(self.holder), type) else object
         )  # It runs none of the user's code.
         for key in keys:
-            with contextlib.suppress(AttributeError):  # The import has deleted it too.
+            with contextlib.suppress(
+                AttributeError, TypeError
+            ):  # It is deleted already, or its class is native.
                 if key in entries:
                     kind.__setattr__(self.holder, key, entries[key])
                 else:

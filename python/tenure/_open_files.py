@@ -1,7 +1,7 @@
 """A worker that imports one of the caller's modules again must not empty a file that the caller is writing.
 
-A forked worker would not run the module at all. So what the import writes to such a file is dropped, since the
-caller has written it already, and what is written later is appended.
+A forked worker would not run the module at all. So what the import writes to such a file is dropped, since
+the caller has written it already, and what is written later is appended.
 """
 
 import builtins
@@ -10,6 +10,7 @@ import fcntl
 import io
 import os
 import stat
+import tempfile
 import threading
 from collections.abc import Iterator
 from typing import Any
@@ -31,34 +32,41 @@ def being_written() -> set[File]:
 
 @contextlib.contextmanager
 def protecting(files: set[File]) -> Iterator[None]:
-    stand_in = builtins.open = io.open = _Open(files)
+    stand_ins = {module: _Open(module.open, files) for module in (builtins, io)}
+    for module, stand_in in stand_ins.items():
+        vars(module)["open"] = stand_in
     try:
         yield
     finally:
-        for module in (builtins, io):
+        for module, stand_in in stand_ins.items():
             if module.open is stand_in:
-                module.open = stand_in.__wrapped__  # type: ignore[attr-defined]
-        stand_in.finish()
+                vars(module)["open"] = stand_in.__wrapped__
+            stand_in.finish()
+
+
+def _open_scratch_file(path: object, flags: int) -> int:
+    with tempfile.TemporaryFile() as file:
+        return os.dup(file.fileno())
 
 
 class _Open:
     """Stands for `open`. A module may keep it, so once it is finished it only passes calls on."""
 
-    def __init__(self, files: set[File]) -> None:
-        self.__wrapped__, self._files, self._thread = builtins.open, files, threading.get_ident()
+    def __init__(self, real: Any, files: set[File]) -> None:
+        self.__wrapped__, self._files, self._thread = real, files, threading.get_ident()
         self._held_back: list[tuple[Any, str]] = []
 
     def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
         if not self._would_empty(file, mode) or options.get("opener"):
             return self.__wrapped__(file, mode, *args, **options)
-        options["opener"] = lambda _, flags: os.open(os.devnull, flags)
+        options["opener"] = _open_scratch_file
         self._held_back.append(
             (opened := self.__wrapped__(file, mode, *args, **options), os.path.realpath(file))
         )
         return opened
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(vars(self)["__wrapped__"], name)
+        return getattr(object.__getattribute__(self, "__wrapped__"), name)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return getattr, (builtins, "open")

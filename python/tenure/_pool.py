@@ -65,7 +65,7 @@ class Start(NamedTuple):
     load_initializer: Any = None
     """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
     load_inheritance: Any = None
-    """A `Deferred` of the calls that make the caller's settings, its changes to its modules, and their names."""
+    """A `Deferred` of the arguments of `_inherit`."""
 
 
 # The caller's side

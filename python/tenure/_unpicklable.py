@@ -1,7 +1,7 @@
 """The contents of objects that cannot be pickled, for the checkpoints of an executor with one worker.
 
-The initializer or an import makes such an object again in a new worker, but without what calls have put in it.
-For the kinds here it shows whether there is any. It is then moved, or the new worker raises. Any other kind is
+The initializer or an import makes such an object again in a new worker, but without what calls have put in
+it. For the kinds here, that is noticed. It is then moved, or the new worker raises. Any other kind is
 taken for a connection, whose state is outside the process.
 """
 
@@ -78,8 +78,8 @@ def _parts_of(value: Any) -> Iterable[object]:
     kind = type(value)
     if issubclass(kind, dict):
         return dict.values(value)
-    if kind is list or issubclass(kind, tuple):
-        return value if kind is list else tuple.__iter__(value)
+    if issubclass(kind, list | tuple):
+        return (list if issubclass(kind, list) else tuple).__iter__(value)
     with contextlib.suppress(AttributeError):  # It has slots.
         if is_data_of(_module_of(kind), _modules.records):
             return [object.__getattribute__(value, "__dict__")]
