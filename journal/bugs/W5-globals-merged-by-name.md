@@ -22,12 +22,19 @@ caller changes between them, and ending that would give such programs stale valu
 when it is submitted, and sends again only what has changed. If the worker has changed it too, the worker's value stands, as in a process pool. The call raises
 where that would hide an assignment or split an object.
 
-Not covered: a slice is a copy if it is pickled before its array, and is either inside another value or of an array over 16 MiB.
+A slice stays a view if its array was sent before it, or is first sent with the same call. Otherwise the array is sent for its sake, if that has at most 16 MiB
+and either of them is a global.
+
+## Still open
+
+Any other slice is a copy, so a call's write to it is not seen in the array, which a later call brings. Sending every array for the sake of its slice was built, and taken out:
+20 calls that read two numbers of an array of 512 MiB took 4.5 s where they take 0.5, and every worker held the whole array. Programs that give each pool a slice of a larger one would run out of memory.
 
 ## Tests
 
 In `tests/bugs`: `loads_a_table_once` and `by_whichever_name`. `tests/test_pools.py` compares generators, caches, aliases, views, frames,
 classes, decorators, nested pools, SQLite and scikit-learn with `ProcessPoolExecutor`, and tests the two errors. No test was replaced.
+`test_a_known_difference_from_the_standard_pool_is_gone[W5-slice]` is expected to fail.
 
 ## Cost
 

@@ -13,8 +13,17 @@ W5b compared only small, plain data, and only in the program's own modules.
 For the program's own modules it now sees generators, frames, models, slots, deletions, and values of up to 64 MiB. A constant that was changed before tenure was imported
 is found by comparing it with the source. See W51 too.
 
+A plain value that the script's own source assigns in an installed package, as in `mpmath.mp.dps = 50`, is sent too (`_library_values.py`). A worker sets it when it
+imports that package. Functions, objects and absolute paths are not sent.
+
+Watching installed packages as we do the program's own modules was built, and taken out. It carried the new type of `mimetypes`. But it took the libraries' own state for
+the script's changes, such as `encodings._cache` and `threading._shutdown_locks`: 42 variables, in a script that had changed none. So 4 of 35 programs of
+`tests/test_pools.py` failed, and raising at such a change would refuse nearly every program. Importing pandas and scikit-learn took 8 s where it takes 2, and a pool's first call 13 s where it takes 0.4.
+
+## Still open
+
 These are still not seen, and a call then has the value that importing gives:
-- Changes to an installed package, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
+- Other changes to an installed package, such as those that its own functions make, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
 - Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB (1 MiB in a very large module, W90).
 - Changes to anything but a constant before tenure is imported.
 - A global of the script that only a module's function looks up, in `__main__`.
@@ -25,8 +34,8 @@ Make such changes in the initializer.
 
 ## Tests
 
-`tests/test_changed_modules.py` has what is fixed. `test_a_known_difference_from_the_standard_pool_is_gone[W5g]` in `tests/test_pools.py` is expected to fail, with a new example.
+`tests/test_changed_modules.py` and "the plain values that it has assigned in installed packages" in `tests/test_pools.py` have what is fixed. `test_a_known_difference_from_the_standard_pool_is_gone[W5g]` in `tests/test_pools.py` is expected to fail, with a new example.
 
 ## Cost
 
-As after a fork, all workers start from one state of a module's generator that the caller has drawn from.
+As after a fork, all workers start from one state of a module's generator that the caller has drawn from. The first pool parses the script.

@@ -12,16 +12,26 @@ Since W5b, a worker began by importing every changed module and all that use one
 
 A worker makes a module's changes when it imports it (`_replay.py`). While an import runs, the changes that the caller made after it are taken back.
 
-Some modules are still imported at once, and would still open their file again, as under `spawn`:
+Some modules are still imported at once:
 - One whose import changes another module, with all that it imports, and earlier users of that other module.
 - Users of a base class, if the program looks for subclasses.
 - One that a file which mentions `Thread` imports inside a block. Other threads would see the earlier values meanwhile.
 
+Neither these nor any other of the caller's modules now empty a file that the caller has open for writing at the pool's first call (`_open_files.py`). What the
+import writes to it with `open(path, "w")` is dropped, since the caller has written that already. What calls write later is appended.
+
+## Still open
+
+An import still empties a file that the caller has closed, or that it opens in another way, such as with `"w+"` or in native code. Dask's workers do so for any file unless they
+have an initializer, as its own processes do. A closed file cannot be protected in the same way: a module may write a scratch file and read it back as it is imported, and
+would then read the wrong contents. At the time of the `open`, that looks the same as a report.
+
 ## Tests
 
 "a module that no call needs" and "calls import in another order" in `tests/test_changed_modules.py`. Random projects of six modules, with changes
-between their imports, were also compared with the caller's own values.
+between their imports, were also compared with the caller's own values. "empties no file that the caller is writing" is there too.
+`test_a_known_difference_from_the_standard_pool_is_gone[W91]` in `tests/test_pools.py` is expected to fail, with a closed file.
 
 ## Cost
 
-A worker keeps the replaced values, and a copy of each array that was changed in place. It imports less.
+A worker keeps the replaced values, and a copy of each array that was changed in place. It imports less. If the caller is writing a file, `open` is wrapped while a worker imports a module that may have opened it.

@@ -22,4 +22,4 @@ and then puts its own back. Dask's workers do so only for the decimal context an
 ## Cost
 
 About 0.2 ms for each local import. A module's `np.random.seed` now counts as the script's does: an Executor goes on from it only with `max_workers=1`.
-Other settings, such as pandas' options, are not taken back (W96).
+Other settings, such as pandas' options, are not taken back, but the import's changes to them are undone (W96).
