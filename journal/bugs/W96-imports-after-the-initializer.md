@@ -37,5 +37,5 @@ In `tests/test_pools.py`: "a module does not import what the initializer has set
 
 ## Cost
 
-Until it has imported all of the caller's modules, a worker keeps the plain values that their variables first had, and copies of the small ones. Each late import compares them.
+Until it has imported all of the caller's modules, a worker keeps the plain values that their variables first had, and copies of the small ones. Each late import compares those of the modules that it uses.
 The names of the caller's modules are sent to the workers.

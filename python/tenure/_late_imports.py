@@ -29,7 +29,8 @@ _LARGEST_ARRAY_BYTES = 64 << 10
 class Imported(NamedTuple):
     """What the caller had imported by the pool's first call."""
 
-    modules: list[str]
+    modules: dict[str, list[str]]
+    """Each with those that it imports."""
     incomplete: set[str]
     """Those with changes that may not reach a worker. Nothing is taken back in them, since the initializer
     may be making up for that."""
@@ -43,7 +44,9 @@ def of_this_process(*, is_fork: bool) -> Imported | None:
     """A process that is spawned has only the modules that the top of the script imports."""
     records = _modules.records.copy()
     names = records.keys() if is_fork else _imported_by_the_top(records)
-    modules = [it for it in names if _modules.is_loaded(it) and not records[it].is_program]
+    modules = {
+        it: _modules.uses_of(it) for it in names if _modules.is_loaded(it) and not records[it].is_program
+    }
     if not modules:
         return None
     files = _open_files.being_written()
@@ -87,10 +90,10 @@ class _LateImports(_modules.Finder):
     def __init__(self, imported: Imported) -> None:
         self._imported = imported
         self._unsaved = set(imported.modules)
-        self._saved: dict[int, _Entries | _Sequence] = {}
-        """By the `id` of the module, class or container."""
-        self._left: set[int] = set()
-        """Those of them that an incomplete module has."""
+        self._saved: dict[str, list[_Entries | _Sequence]] = {}
+        """By module."""
+        self._containers: set[int] = set()
+        """The ids of those that are saved."""
         self._is_importing = True
 
     def begin(self) -> None:
@@ -107,56 +110,66 @@ class _LateImports(_modules.Finder):
             if name in self._imported.writers:
                 stack.enter_context(_open_files.protecting(self._imported.files))
             if not self._is_importing and sys.modules.get(name) is module and not _has_other_threads():
-                stack.enter_context(self._as_imports_left_them())
+                stack.enter_context(self._as_imports_left_them(name))
                 stack.enter_context(_settings.options_kept(self._imported.options))
             loader.exec_module(module)
 
     @contextlib.contextmanager
-    def _as_imports_left_them(self) -> Iterator[None]:
-        self._unsaved -= {it for it in self._unsaved if _is_imported(it)}  # Beside a thread, so too late.
-        changed = [it for key, it in self._saved.items() if key not in self._left and it.is_changed()]
-        left = self._left | _being_iterated([it.holder for it in changed])
+    def _as_imports_left_them(self, importer: str) -> Iterator[None]:
+        self._unsaved = {it for it in self._unsaved if not _is_imported(it)}  # Others came beside a thread.
+        used = self._used_by(importer) - self._imported.incomplete
+        saved = [(name, it) for name in used for it in self._saved.get(name, ())]
+        changed = [it for _, it in saved if it.is_changed()]
+        left = _being_iterated([it.holder for it in changed])
         with contextlib.ExitStack() as stack:
             stack.callback(setattr, self, "_is_importing", False)
             self._is_importing = True
             for each in changed:
                 if id(each.holder) not in left:
                     stack.callback(each.take_back())
-            marks = [(it, it.mark()) for key, it in self._saved.items() if key not in left]
+            left = {id(it.holder) for it in changed if it.is_changed()}
             try:
                 yield
             finally:
-                for each, mark in marks:
-                    if each.mark() != mark:  # The import has changed it, as a plugin does its registry.
-                        self._save_parts(each.save())
+                for name, each in saved:  # The import may have changed it, as a plugin does its registry.
+                    if id(each.holder) not in left and each.is_changed():
+                        self._save_parts(name, each.save())
                 self._save_new_modules()
 
+    def _used_by(self, importer: str) -> set[str]:
+        found, waiting = set(), [importer]
+        while waiting:
+            if (name := waiting.pop()) not in found:
+                found.add(name)
+                waiting += self._imported.modules.get(name, ())
+        return found
+
     def _save_new_modules(self) -> None:
-        incomplete = self._imported.incomplete
-        for name in sorted(filter(_is_imported, self._unsaved), key=lambda it: it not in incomplete):
+        """A container that several have counts as that of an incomplete one, or else of the first."""
+        order = {name: number for number, name in enumerate(sys.modules.copy())}
+        new = filter(_is_imported, self._unsaved & order.keys())
+        for name in sorted(new, key=lambda it: (it not in self._imported.incomplete, order[it])):
             self._unsaved.remove(name)
-            count = len(self._saved)
-            marks = getattr(_modules.records.get(name), "marks", None) or {}
-            summaries = {mark.id: mark.summary for mark in marks.values()}
+            summaries = {mark.id: mark.summary for mark in (_modules.records[name].marks or {}).values()}
             kept = {key for key, it in summaries.items() if it.is_data}
             variables = dict(_modules.variables_of(name))
-            holders = [variables[path[:-1]] for path in variables if path[:-1] in variables]
-            for holder in {id(it): it for it in (sys.modules[name], *holders)}.values():
-                self._saved[id(holder)] = _Variables(holder, kept)
-            self._save_parts(it for it in variables.values() if id(it) in kept and summaries[id(it)].is_small)
-            self._left.update(list(self._saved)[count:] if name in incomplete else ())
+            holders = sys.modules[name], *(variables[it[:-1]] for it in variables if it[:-1] in variables)
+            self._saved[name] = [_Variables(it, kept) for it in {id(it): it for it in holders}.values()]
+            small = (it for it in variables.values() if id(it) in kept and summaries[id(it)].is_small)
+            self._save_parts(name, small)
         if not self._unsaved:
             self._saved = {}
 
-    def _save_parts(self, values: Iterable[Any]) -> None:
+    def _save_parts(self, module: str, values: Iterable[Any]) -> None:
         waiting, tuples = list(values), set()
         while waiting:
             value = waiting.pop()
             if issubclass(type(value), tuple) and id(value) not in tuples:
                 tuples.add(id(value))
                 waiting += tuple.__iter__(value)
-            elif (holder := _container_of(value)) is not None and id(holder) not in self._saved:
-                self._saved[id(holder)] = saved = (_Entries if _has_keys(holder) else _Sequence)(holder)
+            elif (holder := _container_of(value)) is not None and id(holder) not in self._containers:
+                self._containers.add(id(holder))
+                self._saved[module].append(saved := (_Entries if _has_keys(holder) else _Sequence)(holder))
                 waiting += saved.save()
 
 
