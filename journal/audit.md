@@ -739,3 +739,5 @@ These were read by somebody who did not make them.
 | `a_task_that_carries_a_stale_name…` | The same check. Its faults moved so that the load still gives up, now while its driver is in touch. |
 | `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |
 | `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |
+| `a_known_difference_from_the_standard_pool_is_gone[W96]`, `[W4d]` | As strict. Each old program is kept word for word, with the same comparison, and must now pass: "a module does not import what the initializer has set" and `does_not_lose_the_rows_of_a_database_in_memory`. The new expected failures show what is still open. |
+| `a_node_waits_for_a_head_whose_name_does_not_resolve_yet`, `node_rejoins_after_it_could_start_no_thread…` | The same checks, limits and faults. Their head is on 127.0.0.1 again, which their names resolve to. On another address the first could not pass, and the second looked up no name. |

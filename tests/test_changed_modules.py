@@ -309,6 +309,70 @@ PROJECTS = {
             print([pathlib.Path(os.environ["FOLDER"], name).read_text() for name in ("report", "log")])
             """,
     },
+    "a late import leaves a dict in the order that the initializer gave it": {
+        "config": "WEIGHTS = dict(a=1, b=2)",
+        "late": "import config\nFIRST = list(config.WEIGHTS)\ndef read(): return FIRST, config.WEIGHTS",
+        "main": """
+            import tenure, config, late
+            def set_up(): config.WEIGHTS.clear(), config.WEIGHTS.update(x=5, b=3, a=4)
+            print(in_a_pool(late.read, set_up))
+            """,
+    },
+    "a late import finds a large table and its length in agreement": {
+        "config": "SIZE = 50_000\nTABLE = list(range(SIZE))",
+        "late": "import config\nIS_WHOLE = len(config.TABLE) == config.SIZE\ndef read(): return IS_WHOLE",
+        "main": """
+            import tenure, config, late
+            def set_up(): config.TABLE.append(0); config.SIZE += 1
+            print(in_a_pool(late.read, set_up))
+            """,
+    },
+    "a call imports a module afresh, so that it sees a change": {
+        "config": "RATE = 1",
+        "late": "from config import RATE",
+        "main": """
+            import tenure, config, late
+            def read():
+                config.RATE = 2
+                sys.modules.pop("late", None)
+                return __import__("late").RATE
+            print(in_a_pool(read))
+            """,
+    },
+    "a call writes where it should in a file that the caller has open": {
+        "report": """
+            import os
+            PLACED, ROWS = (open(os.environ["FOLDER"] + name, "w") for name in ("/placed", "/rows"))
+            ROWS.write("heading")
+            def write():
+                for place in (2, 0, 1): PLACED.seek(place), print(place, end="", file=PLACED, flush=True)
+                print(" row", file=ROWS, flush=True)
+            """,
+        "main": """
+            import pathlib, tenure, report
+            in_a_pool(report.write)
+            print([pathlib.Path(os.environ["FOLDER"], name).read_text() for name in ("placed", "rows")])
+            """,
+    },
+    "an initializer repeats a patch of a library, which a flag guards": {
+        "main": """
+            import statistics
+            def patch():
+                if not hasattr(statistics, "is_patched"):
+                    statistics.mean, statistics.is_patched = max, True
+            patch()
+            def read(): return statistics.mean([1, 3])
+            print(in_a_pool(read, patch))
+            """,
+    },
+    "a module has read a library's value before the script assigns it": {
+        "early": "from string import digits\ndef read(): return digits",
+        "main": """
+            import string, tenure, early
+            string.digits = "01"
+            print(in_a_pool(early.read))
+            """,
+    },
     "a module's seed does not undo the call's": {
         "model": "import random, numpy as np\nrandom.seed(0); np.random.seed(0)",
         "main": """

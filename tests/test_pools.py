@@ -753,6 +753,8 @@ WITH_AN_UNPICKLABLE = """
         ("database(':memory:')", "insert(it)"),
         ("open(f'{FOLDER}/config.py', 'rb')", "it.read(9)"),
         ("(day for day in range(9))", "bool(it)"),
+        ("(lambda days: (yield))(globals().setdefault('DAYS', []))", "DAYS.append(1) or len(DAYS)"),
+        ("on_disk()", "(it.in_transaction or it.execute('begin')) and count(it)"),
     ],
     ids=" ".join,
 )
@@ -867,6 +869,15 @@ STILL_DIFFERENT = {
         with open(f"{FOLDER}/losses", "a") as file: file.write("1")
         start()
         print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
+        """,
+    "W91-both-write": """
+        import pathlib
+        source = "FILE = open(%r, 'w')\\ndef write(row): print(row, file=FILE, flush=True)"
+        pathlib.Path(FOLDER, "report.py").write_text(source % f"{FOLDER}/losses")
+        import report
+        start()
+        Pool().submit(report.write, "worker").result(), report.write("caller")
+        print(pathlib.Path(FOLDER, "losses").read_text())
         """,
     "W5-slice": """
         GRID = np.zeros((3, 1 << 20))

@@ -36,3 +36,14 @@ In `tests/test_pools.py`: `keeps_moves_deletions_and_what_a_failed_call_changed`
 
 With `max_workers=1`, an exception is about 5 KB larger, and a database in memory goes to the caller after each call that changes it. A moved transaction
 replaces the connection's authorizer. A new worker raises even if later calls would not have used the changed object, as it does for any value that cannot be pickled.
+
+## Review
+
+Programs were compared with `ProcessPoolExecutor` and with the code before the fix, with a worker or a node killed. These were made right again:
+- A new worker raised if a generator only referred to something that had changed, or if a transaction had only read. `goes_on_with_an_object` has both.
+- A generator over 500,000 rows made each call take 980 ms, and an object with a lock that 20 modules had imported, 460 ms. They now take 5 and 9 ms, and took 2 and 4 before the fix.
+  For that, only the first 1,000 parts of a variable are searched.
+
+The error can come with no fault. On three idle nodes 335 calls stayed on one worker. Once other tasks filled the cluster, a call moved, and the pool broke where it would have lost a hash's contents.
+It also comes in two programs that would have been right: one leaves rows in a temporary table uncommitted, and one's initializer leaves a query half read in a database that calls change.
+Calls that change a database of 12 MB in memory take 27 ms where they took 2.

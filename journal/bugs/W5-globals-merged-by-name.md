@@ -44,3 +44,9 @@ changed in place now raises. A large global is stored once, but is still pickled
 ## Review
 
 An independent search. Caches, counters, generators, `np.vectorize`, `singledispatch`, changed modules, names that are looked up at run time, and Dask arrays, frames and bags. It found W5b to W5g. A script's `lru_cache` or `singledispatch` function could not be sent, which is W55.
+
+## Review
+
+Slices in dicts, lists and a frame, with negative and transposed strides, gave what they did before slices were kept as views. So did a slice that calls change while the
+caller changes the rest of its array, with a worker killed. On Python 3.13.0, a script's `singledispatchmethod` could not be pickled, because of a cache that it has there.
+It is now sent without that cache, and "the decorators of functools work" passes on that version.

@@ -13,7 +13,7 @@ W5b compared only small, plain data, and only in the program's own modules.
 For the program's own modules it now sees generators, frames, models, slots, deletions, and values of up to 64 MiB. A constant that was changed before tenure was imported
 is found by comparing it with the source. See W51 too.
 
-A plain value that the script's own source assigns in an installed package, as in `mpmath.mp.dps = 50`, is sent too (`_library_values.py`). A worker sets it when it
+A plain value that the script assigns in an installed package, outside its functions, as in `mpmath.mp.dps = 50`, is sent too (`_library_values.py`). A worker sets it when it
 imports that package. Functions, objects and absolute paths are not sent.
 
 Watching installed packages as we do the program's own modules was built, and taken out. It carried the new type of `mimetypes`. But it took the libraries' own state for
@@ -24,6 +24,7 @@ the script's changes, such as `encodings._cache` and `threading._shutdown_locks`
 
 These are still not seen, and a call then has the value that importing gives:
 - Other changes to an installed package, such as those that its own functions make, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
+- An assignment to a library inside a function of the script, or to a name that one of the program's modules mentions outside its functions.
 - Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB (1 MiB in a very large module, W90).
 - Changes to anything but a constant before tenure is imported.
 - A global of the script that only a module's function looks up, in `__main__`.
@@ -39,3 +40,11 @@ Make such changes in the initializer.
 ## Cost
 
 As after a fork, all workers start from one state of a module's generator that the caller has drawn from. The first pool parses the script.
+
+## Review
+
+Sending every plain assignment broke two programs that had been right, with no error. Both have tests in `tests/test_changed_modules.py`:
+- A function patched a library and set a flag there. The flag was sent and the patch was not, so the initializer skipped the patch. Assignments inside functions are no longer sent.
+- A module had read the library's value before the script assigned it, and in a worker read the new one. Such a name is no longer sent.
+
+An import that reads the value indirectly, through a function, still gets the script's final one.

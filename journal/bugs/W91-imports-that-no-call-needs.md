@@ -18,7 +18,7 @@ Some modules are still imported at once:
 - One that a file which mentions `Thread` imports inside a block. Other threads would see the earlier values meanwhile.
 
 Neither these nor any other of the caller's modules now empty a file that the caller has open for writing at the pool's first call (`_open_files.py`). What the
-import writes to it with `open(path, "w")` is dropped, since the caller has written that already. What calls write later is appended.
+import writes to it with `open(path, "w")` is dropped, since the caller has written that already. A worker's later writes begin at the file's end.
 
 ## Still open
 
@@ -26,12 +26,20 @@ An import still empties a file that the caller has closed, or that it opens in a
 have an initializer, as its own processes do. A closed file cannot be protected in the same way: a module may write a scratch file and read it back as it is imported, and
 would then read the wrong contents. At the time of the `open`, that looks the same as a report.
 
+Forked processes share their position in the file, and ours each have their own. So if the caller and a worker both go on writing, or two workers do, they overwrite each other's lines.
+
 ## Tests
 
 "a module that no call needs" and "calls import in another order" in `tests/test_changed_modules.py`. Random projects of six modules, with changes
 between their imports, were also compared with the caller's own values. "empties no file that the caller is writing" is there too.
-`test_a_known_difference_from_the_standard_pool_is_gone[W91]` in `tests/test_pools.py` is expected to fail, with a closed file.
+`test_a_known_difference_from_the_standard_pool_is_gone[W91]` in `tests/test_pools.py` is expected to fail, with a closed file, and so is `[W91-both-write]`.
 
 ## Cost
 
 A worker keeps the replaced values, and a copy of each array that was changed in place. It imports less. If the caller is writing a file, `open` is wrapped while a worker imports a module that may have opened it.
+
+## Review
+
+The fix first appended all of a worker's writes. That broke programs that had been right: a call that used `seek` wrote in the wrong place, with no error.
+A worker now only begins at the end, after any heading that the caller has not flushed. "a call writes where it should" tests both.
+Importing pandas, `gzip` and `tarfile` while `open` is wrapped, and keeping the wrapper, did no harm. A log that both sides write lost lines before the fix, and still does.

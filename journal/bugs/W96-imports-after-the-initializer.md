@@ -22,6 +22,8 @@ A neighbour is fixed too. If the script had connected before an import that uses
 
 A late import still sees the worker's changes in these cases:
 - The change is inside a value of over 64 KiB, or to a value that is no plain data. Taking it back would need a copy of every table in every worker, and would keep dropped files open.
+- The changed module has a list, dict or set of over 10,000 entries whose length has changed.
+- The program's source removes entries of `sys.modules`, or tests for them. It may be importing a module again so that it sees a change.
 - The worker has other threads, which would see the earlier values meanwhile. Options are then not undone either.
 - A loop over the changed dict or set is making the import, and would lose its place.
 - The changed module was imported before tenure, or the script has given it something like a connection. The worker may lack the script's changes to it, and the
@@ -39,3 +41,17 @@ In `tests/test_pools.py`: "a module does not import what the initializer has set
 
 Until it has imported all of the caller's modules, a worker keeps the plain values that their variables first had, and copies of the small ones. Each late import compares those of the modules that it uses.
 The names of the caller's modules are sent to the workers.
+
+## Review
+
+Programs were compared with `ProcessPoolExecutor` and with the code before the fix. Four had been right, and the fix broke them. All are right again:
+- A dict that the initializer had refilled was left in another order.
+- A call that dropped a module from `sys.modules` and imported it got the old value.
+- An import found a large table that had grown beside its old length, and failed an assertion.
+- With a cache of a million entries, 20 late imports took 10 s where they take 0.5.
+
+The first three have tests in `tests/test_changed_modules.py`. An array over shared memory is no longer taken back, since other processes would see that.
+An Executor, Dask and joblib, each with an initializer and a node killed, printed what the standard ones do.
+
+Two costs stay. If a dict has changed, a late import takes 30 ms more in a worker with two million objects. And an import can still find an old small value beside
+a new one that is not taken back, such as a connection or an entry of a large table.

@@ -205,9 +205,12 @@ def _look(known: dict[_Place, tuple[object, object]]) -> dict[_Place, tuple[obje
         if id(value) not in marks:
             marks[id(value)] = _fingerprint(value)
     found = {place: (value, marks[id(value)]) for place, value in variables.items()}
+    insides: dict[int, list[object]] = {}
     for place, value in variables.items():
         if _is_variable(place) and type(marks[id(value)]) is _Unpicklable:
-            for position, it in enumerate(_unpicklable.found_in(value)):
+            if id(value) not in insides:  # Many modules may have imported it.
+                insides[id(value)] = _unpicklable.found_in(value)
+            for position, it in enumerate(insides[id(value)]):
                 found[_Inside(place), position] = it, _unpicklable.mark_of(it)
     return found
 

@@ -8,6 +8,7 @@ caller's own changes. Afterwards, the options that the import has set in librari
 import contextlib
 import functools
 import gc
+import operator
 import re
 import sys
 import threading
@@ -24,6 +25,10 @@ _NOT_KEPT: Any = object()
 """Stands for a value such as an open file, which must end when the program drops it."""
 _DICTS = (dict, defaultdict, Counter, OrderedDict)
 _LARGEST_ARRAY_BYTES = 64 << 10
+_MOST_ENTRIES = 10_000
+"""A cache that calls have filled beyond this is left as it is, or each import would copy it."""
+_IMPORTS_AFRESH = rb"del sys\.modules|sys\.modules\.pop|in sys\.modules"
+"""A program that does this may import a module again in order that it sees a change."""
 
 
 class Imported(NamedTuple):
@@ -52,7 +57,11 @@ def of_this_process(*, is_fork: bool) -> Imported | None:
     files = _open_files.being_written()
     writers = {it for it in modules if files and re.search(rb"""["'][bt]?w[bt]?["']""", records[it].source())}
     writers = _inheritance._with_dependents(writers, records) if writers else writers
-    return Imported(modules, _incomplete(records), _settings.options(), files, writers)
+    sources = (it.source() for it in (_inheritance._record_of_main(), *records.values()))
+    incomplete = (
+        set(records) if any(re.search(_IMPORTS_AFRESH, it) for it in sources) else _incomplete(records)
+    )
+    return Imported(modules, incomplete, _settings.options(), files, writers)
 
 
 def _incomplete(records: dict[str, _modules.Record]) -> set[str]:
@@ -118,6 +127,7 @@ class _LateImports(_modules.Finder):
     def _as_imports_left_them(self, importer: str) -> Iterator[None]:
         self._unsaved = {it for it in self._unsaved if not _is_imported(it)}  # Others came beside a thread.
         used = self._used_by(importer) - self._imported.incomplete
+        used = {name for name in used if not any(map(_has_resized_table, self._saved.get(name, ())))}
         saved = [(name, it) for name in used for it in self._saved.get(name, ())]
         changed = [it for _, it in saved if it.is_changed()]
         left = _being_iterated([it.holder for it in changed])
@@ -193,6 +203,17 @@ def _being_iterated(holders: list[Any]) -> set[int]:
     }
 
 
+def _has_resized_table(saved: "_Entries | _Sequence") -> bool:
+    """That cannot be taken back, so the rest of its module is not either, or the two would not match."""
+    if isinstance(saved, _Variables):
+        return any(len(table) != size for table, size in saved.tables)
+    return _is_large(saved.holder)
+
+
+def _is_large(holder: Any) -> bool:
+    return (type(holder) is list or _has_keys(holder)) and len(holder) > _MOST_ENTRIES
+
+
 def _has_keys(holder: object) -> bool:
     return any(type(holder) is kind for kind in (*_DICTS, set))
 
@@ -202,7 +223,9 @@ def _container_of(value: Any) -> Any:
     if kind is list or _has_keys(value):
         return value
     if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
-        return value if value.flags.writeable and value.nbytes <= _LARGEST_ARRAY_BYTES else None
+        owner = value.base if type(value.base) is kind else value  # Other processes may share a buffer.
+        is_private = owner.flags.owndata and value.flags.writeable
+        return value if is_private and value.nbytes <= _LARGEST_ARRAY_BYTES else None
     module = str(_modules._namespace(kind).get("__module__"))
     if (module in _modules.records or kind is SimpleNamespace) and not issubclass(kind, type | ModuleType):
         with contextlib.suppress(AttributeError):  # It has slots.
@@ -249,6 +272,9 @@ class _Entries:
                 self.holder[key] = entries[key]
             else:
                 self.holder.pop(key, None)
+        if type(self.holder) is not set and any(map(operator.is_not, self.holder, entries)):
+            for key in [it for it in entries | dict(self.holder) if it in self.holder]:  # In their old order.
+                self.holder[key] = self.holder.pop(key)
 
 
 class _Variables(_Entries):
@@ -258,6 +284,7 @@ class _Variables(_Entries):
         super().__init__(holder)
         self._ids = self.mark()
         self._entries = {key: it if id(it) in kept else _NOT_KEPT for key, it in self._read().items()}
+        self.tables = [(it, len(it)) for it in self._entries.values() if _is_large(it)]
 
     def save(self) -> Iterable[object]:
         not_kept = {key: it for key, it in self._entries.items() if it is _NOT_KEPT}

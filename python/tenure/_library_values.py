@@ -1,7 +1,7 @@
 """The plain values that a script assigns in installed packages, as in `mpmath.mp.dps = 50`.
 
 A library's globals also have the locks, caches and flags of its process, which must stay behind. So only what
-the script's own source assigns to is sent. A worker sets it when it imports that library, and no sooner.
+the script assigns outside its functions is sent. A worker sets it when it imports that library, and no sooner.
 """
 
 import ast
@@ -37,17 +37,41 @@ def of_this_process() -> list[Callable[[], object]]:
         module, rest = _split(path)
         if rest and module.partition(".")[0] not in _LEFT_OUT and module not in _modules.records:
             with contextlib.suppress(Exception):  # That assignment has not been made.
-                if _is_plain(value := functools.reduce(_part, rest, sys.modules[module])):
+                value = functools.reduce(_part, rest, sys.modules[module])
+                if _is_plain(value) and not _is_read_by_an_import(rest):
                     values.setdefault(module, []).append((rest, value))
     return [functools.partial(_set_from_now_on, values)] if values else []
 
 
-@functools.lru_cache(maxsize=1)
-def _assigned_by(source: bytes) -> list[_Path]:
+def _is_read_by_an_import(path: _Path) -> bool:
+    """That import may have come before the assignment, and a worker's would come after it."""
+    name = next(it for it in reversed(path) if isinstance(it, str))
+    sources = (it.source() for it in _modules.records.copy().values())
+    return any(name in _names_read_by(it) for it in sources if name.encode() in it)
+
+
+@functools.lru_cache(maxsize=256)
+def _names_read_by(source: bytes) -> set[str]:
+    nodes = _outside_functions(source)
+    attributes = {it.attr for it in nodes if isinstance(it, ast.Attribute)}
+    return attributes | {it.name for it in nodes if isinstance(it, ast.alias)}
+
+
+def _outside_functions(source: bytes) -> list[ast.AST]:
     try:
-        nodes = list(ast.walk(ast.parse(source)))
+        nodes: list[ast.AST] = [ast.parse(source)]
     except (SyntaxError, ValueError, RecursionError):
         return []
+    for node in nodes:
+        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
+        nodes += (it for it in ast.iter_child_nodes(node) if not (is_function and isinstance(it, ast.stmt)))
+    return nodes
+
+
+@functools.lru_cache(maxsize=1)
+def _assigned_by(source: bytes) -> list[_Path]:
+    """A function's are left out. A worker may run it too, and a flag would tell it that its work is done."""
+    nodes = _outside_functions(source)
     imported = dict(name for node in nodes for name in _names_bound_by(node))
     targets = (
         it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store

@@ -1,7 +1,7 @@
 """A worker that imports one of the caller's modules again must not empty a file that the caller is writing.
 
 A forked worker would not run the module at all. So what the import writes to such a file is dropped, since
-the caller has written it already, and what is written later is appended.
+the caller has written it already, and later writes begin at the file's end.
 """
 
 import builtins
@@ -49,6 +49,16 @@ def _open_scratch_file(path: object, flags: int) -> int:
         return os.dup(file.fileno())
 
 
+def _move_to(path: str, scratch: int) -> None:
+    """It does not use `O_APPEND`, with which a write after a `seek` would go to the wrong place."""
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        end = file.seek(0, os.SEEK_END)
+        # The caller may still have its heading in a buffer, and will write that over whatever is there.
+        file.write(os.pread(scratch, max(os.fstat(scratch).st_size - end, 0), end))
+        file.flush()
+        os.dup2(file.fileno(), scratch, inheritable=False)
+
+
 class _Open:
     """Stands for `open`. A module may keep it, so once it is finished it only passes calls on."""
 
@@ -76,9 +86,7 @@ class _Open:
         for opened, path in held_back:
             with contextlib.suppress(ValueError):  # It is closed.
                 opened.flush()
-                number = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
-                os.dup2(number, opened.fileno(), inheritable=False)
-                os.close(number)
+                _move_to(path, opened.fileno())
 
     def _would_empty(self, file: Any, mode: str) -> bool:
         if not self._files or threading.get_ident() != self._thread or "w" not in mode or "+" in mode:

@@ -32,7 +32,7 @@ Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 GENERATOR_TYPES = {"Random", "RandomState", "MT19937"}
 
 _CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
-_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property}
+_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property, functools.singledispatchmethod}
 
 reach: Reach | None = None
 """That of the driver or the task that is making calls. It is told of all code that is pickled."""

@@ -9,6 +9,7 @@ import contextlib
 import gc
 import io
 import itertools
+import operator
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -16,10 +17,10 @@ from types import GeneratorType
 from typing import Any
 
 from tenure import _modules
-from tenure._script_copy import fingerprint
 from tenure._summaries import is_data_of
 
-_MOST_PARTS = 10_000
+_MOST_PARTS = 1000
+"""They are looked at before and after every call."""
 _LARGEST_DATABASE_BYTES = 16 << 20
 """It is sent to the caller after each call that changes it."""
 
@@ -39,8 +40,8 @@ def found_in(value: object) -> list[object]:
 
 def mark_of(obj: Any) -> object:
     """Changes when its contents do."""
-    with contextlib.suppress(Exception):  # It is closed, belongs to another thread, or cannot be pickled.
-        return (_marker_of(obj) or fingerprint)(obj)
+    with contextlib.suppress(Exception):  # It is closed, or belongs to another thread.
+        return marker(obj) if (marker := _marker_of(obj)) else None
     return None
 
 
@@ -89,7 +90,17 @@ def _parts_of(value: Any) -> Iterable[object]:
 def _mark_of_generator(generator: Any) -> object:
     """Where it is, its variables, and the iterators of its loops."""
     frame = generator.gi_frame  # First, since this makes the frame one of its parts.
-    return frame and frame.f_lasti, [mark_of(it) for it in gc.get_referents(generator)]
+    return frame and frame.f_lasti, [_mark_of_local(it) for it in gc.get_referents(generator)]
+
+
+def _mark_of_local(value: Any) -> object:
+    """It leaves out the contents, which may be large, and which change while the generator stands still."""
+    kind = type(value)
+    if kind is GeneratorType:
+        return mark_of(value)
+    if _module_of(kind) == "builtins" and kind.__name__.endswith("iterator"):
+        return operator.length_hint(value)
+    return repr(value) if kind is float else hash(value) if kind is int else id(value)
 
 
 # SQLite
@@ -100,7 +111,7 @@ def _mark_of_database(connection: Any) -> object:
     if not _files_of(connection)[0]:
         return connection.total_changes, connection.in_transaction, _pragma(connection, "schema_version")
     is_always_open = getattr(connection, "autocommit", None) is False
-    return connection.total_changes if connection.in_transaction and not is_always_open else None
+    return (connection.total_changes or None) if connection.in_transaction and not is_always_open else None
 
 
 def _contents_of_database(connection: Any) -> tuple[bytes, bool] | None:

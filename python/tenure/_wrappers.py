@@ -38,6 +38,8 @@ def reduce(obj: Any) -> Any:
     """`None` for anything else."""
     if type(obj) is functools.cached_property:  # Until Python 3.12 it has a lock.
         return type(obj), (obj.func,), {"attrname": obj.attrname}
+    if type(obj) is functools.singledispatchmethod and "_method_cache" in vars(obj):  # Python 3.13.0 has it.
+        return object.__new__, (type(obj),), vars(obj) | {"_method_cache": None}
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
 
 
