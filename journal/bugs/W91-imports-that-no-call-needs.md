@@ -40,6 +40,9 @@ A worker keeps the replaced values, and a copy of each array that was changed in
 
 ## Review
 
+An independent attack tried other orders, cycles in a package, frames and models, also with a node killed. Those held, but see
+[W101](W101-modules-named-by-chance.md) and [W104](W104-large-values-before-an-import.md).
+
 The fix first appended all of a worker's writes. That broke programs that had been right: a call that used `seek` wrote in the wrong place, with no error.
 A worker now only begins at the end, after any heading that the caller has not flushed. "a call writes where it should" tests both.
 Importing pandas, `gzip` and `tarfile` while `open` is wrapped, and keeping the wrapper, did no harm. A log that both sides write lost lines before the fix, and still does.

@@ -1,7 +1,7 @@
 """The plain values that a script assigns in installed packages, as in `mpmath.mp.dps = 50`.
 
 A library's globals also have the locks, caches and flags of its process, which must stay behind. So only what
-the script assigns outside its functions is sent. A worker sets it when it imports that library, and no sooner.
+the script assigns outside its functions is sent. A worker sets it when it imports that library.
 """
 
 import ast

@@ -4,16 +4,22 @@ What one has written travels all together or not at all. Otherwise a flag might 
 loaded, or a worker might fill the driver's table a second time.
 """
 
+import ast
+import contextlib
+import functools
 import io
 import logging
 import os
+import sys
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tenure._modules import Record
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
-_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
+_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp", "O_RDONLY", "O_RDWR", "O_WRONLY"}
+_UNIQUE = {"token_hex", "uuid1", "uuid4"}
 
 
 class Loader(NamedTuple):
@@ -50,10 +56,47 @@ def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
 
     The same goes for the set in `if name not in DONE: DONE.add(name)`.
     A counter is each process's own too, or every call would need a new worker. So is a temporary path.
+    And so is a unique prefix beside a counter, or all workers would make the same names from them.
     """
-    if _OF_THE_PROCESS.isdisjoint(function.__code__.co_names):
+    code = function.__code__
+    makes_names = uses_in(code).counted and not _UNIQUE.isdisjoint(code.co_names)
+    if _OF_THE_PROCESS.isdisjoint(code.co_names) and not makes_names:
         return all(type(it) is bool for it in values)
-    return all(issubclass(type(it), int | str | os.PathLike) for it in values)
+    return all(issubclass(type(it), int | str | os.PathLike) or _is_a(it, "uuid", "UUID") for it in values)
+
+
+def is_made_for_one_process(variable: Variable, module: Record) -> bool:
+    """As by `PID = os.getpid()`. A table that was merely loaded through a temporary path is not."""
+    value = variable.read()
+    is_name = issubclass(type(value), int | str | os.PathLike) or _is_a(
+        value, "tempfile", "TemporaryDirectory"
+    )
+    return is_name and variable.path[0] in _made_for_one_process(module)
+
+
+@functools.lru_cache(maxsize=256)
+def _made_for_one_process(module: Record) -> set[str]:
+    found = set[str]()
+    with contextlib.suppress(SyntaxError, ValueError):
+        for target, value in _assignments_in(ast.parse(module.source())):
+            names = {getattr(it, "attr", None) or getattr(it, "id", "") for it in ast.walk(value)}
+            if names & {*_OF_THE_PROCESS, *found, "TemporaryDirectory"}:
+                found.update(it.id for it in ast.walk(target) if type(it) is ast.Name)
+    return found
+
+
+def _assignments_in(module: ast.Module) -> Iterator[tuple[ast.expr, ast.expr]]:
+    for statement in module.body:
+        match statement:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                yield from zip(targets, values, strict=False)
+            case ast.Assign([target], value) | ast.AnnAssign(target, _, ast.expr() as value):
+                yield target, value
+
+
+def _is_a(value: object, module: str, name: str) -> bool:
+    """It imports nothing."""
+    return issubclass(type(value), getattr(sys.modules.get(module), name, ()))
 
 
 def _globals_of(function: FunctionType, names: set[str]) -> set[Variable]:
@@ -116,6 +159,11 @@ def _may_be_filled(value: object) -> bool:
 
 
 def is_output_or_input(value: object) -> bool:
-    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text."""
+    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text.
+
+    A temporary directory is on the caller's machine.
+    """
+    if _is_a(value, "tempfile", "TemporaryDirectory"):
+        return True
     each = list(value.values()) if type(value) is dict and value else [value]
     return all(issubclass(type(it), logging.Logger | logging.LoggerAdapter | io.TextIOWrapper) for it in each)
