@@ -284,7 +284,8 @@ class _Variables(_Entries):
         super().__init__(holder)
         self._ids = self.mark()
         self._entries = {key: it if id(it) in kept else _NOT_KEPT for key, it in self._read().items()}
-        self.tables = [(it, len(it)) for it in self._entries.values() if _is_large(it)]
+        large: list[Any] = list(filter(_is_large, self._entries.values()))
+        self.tables = [(it, len(it)) for it in large]
 
     def save(self) -> Iterable[object]:
         not_kept = {key: it for key, it in self._entries.items() if it is _NOT_KEPT}
