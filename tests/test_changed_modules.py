@@ -8,13 +8,13 @@ PRELUDE = """
 import concurrent.futures, multiprocessing, os, sys
 sys.path.insert(0, os.environ["FOLDER"])
 
-def in_a_pool(function):
+def in_a_pool(function, initializer=None):
     import tenure
     if os.environ["POOLS"] == "standard":
-        pool = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+        pool = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"), initializer)
     else:
         tenure.is_initialized() or tenure.init(num_cpus=1)
-        pool = tenure.Executor(2)
+        pool = tenure.Executor(2, initializer)
     with pool:
         return pool.submit(function).result()
 """
@@ -193,6 +193,184 @@ PROJECTS = {
             decimal.getcontext().prec = 3
             os.environ.update(DESK="rates", DAY="1"); os.chdir("/"); np.seterr(all="raise")
             print(in_a_pool(model.read))
+            """,
+    },
+    "a late import sees nothing that the initializer or the call has changed": {
+        "desk__in____init__": "",
+        "desk__in__config": """
+            import numpy as np
+            RATE, OLD, SHOCKS, DESKS, CURVE = 1, 1, {"rate": [1]}, {"rates"}, np.zeros(2)
+            class Model:
+                steps = 1
+            MODEL = Model()
+            def read():
+                names = [name for name in ("OLD", "NEW") if name in globals()]
+                return repr((RATE, names, SHOCKS, sorted(DESKS), CURVE, Model.steps, vars(MODEL)))
+            """,
+        **dict.fromkeys(["desk__in__early", "late"], "from desk.config import *\nVALUE = read()"),
+        "main": """
+            import tenure, desk.early
+            from desk import config
+            config.RATE = 2
+            import late
+            def set_up():
+                config.RATE = config.NEW = config.Model.steps = config.MODEL.size = config.CURVE[0] = 3
+                config.SHOCKS["rate"].append(3), config.DESKS.add("credit")
+                del config.OLD
+            def read():
+                import late
+                config.RATE = config.SHOCKS["fx"] = 4
+                from desk import early
+                return early.VALUE, late.VALUE, late.RATE, late.SHOCKS is config.SHOCKS, config.read()
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "an initializer makes up for the changes that cannot be sent": {
+        "old": "RATES = dict()\ndef load(): RATES['USD'] = 2",
+        "store": """
+            import sqlite3
+            DATABASE = None
+            def connect():
+                global DATABASE
+                DATABASE = sqlite3.connect(":memory:")
+            """,
+        "alias": "from old import RATES",
+        "model": "import old, store\nVALUE = dict(old.RATES), store.DATABASE.total_changes",
+        "main": """
+            import old
+            old.load()
+            import tenure, alias, store
+            store.connect()
+            import model
+            def set_up(): __import__("alias"), old.load(), store.connect()
+            def read(): return __import__("model").VALUE
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "a loop over what the initializer has changed imports modules": {
+        "config": "MODELS = dict.fromkeys(['first', 'second', 'third'])",
+        **dict.fromkeys(["first", "second", "third"], "import config"),
+        "main": """
+            import tenure, config, first, second, third
+            def set_up(): del config.MODELS["first"]
+            def read(): return [__import__(name).__name__ for name in config.MODELS]
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "a module that the caller has not imported sees what the initializer has changed": {
+        "config": "RATE = 1",
+        "early": "from config import RATE",
+        "fresh": "import early\nfrom config import RATE",
+        "main": """
+            import tenure, config, early
+            def set_up(): config.RATE = 2
+            def read():
+                import fresh
+                return fresh.RATE, fresh.early.RATE
+            print(in_a_pool(read, set_up))
+            """,
+    },
+    "a module's options and warning filters overrule no later ones": {
+        "style": """
+            import numpy as np, pandas as pd, warnings
+            pd.set_option("display.precision", 2, "display.max_rows", 5), np.set_printoptions(precision=2)
+            warnings.simplefilter("ignore")
+            def read():
+                options = pd.options.display.precision, pd.options.display.max_rows, str(np.ones(1) / 3)
+                try: warnings.warn("stale")
+                except UserWarning: return options
+            """,
+        "main": """
+            import numpy as np, pandas as pd, tenure, warnings, style
+            pd.reset_option("display.precision"), np.set_printoptions(precision=4)
+            warnings.simplefilter("error", UserWarning)
+            print(in_a_pool(style.read))
+            """,
+    },
+    "a worker's import empties no file that the caller is writing": {
+        "registry": "REPORTS = []\ndef read(): return REPORTS",
+        "report": """
+            import os, registry
+            FILE = open(os.environ["FOLDER"] + "/report", "w")
+            registry.REPORTS.append("losses")
+            def write(row): print(row, file=FILE, flush=True)
+            write("heading")
+            """,
+        "log": """
+            import logging, os
+            logging.basicConfig(filename=os.environ["FOLDER"] + "/log", filemode="w")
+            def write(line): logging.warning(line)
+            """,
+        "main": """
+            import functools, pathlib, tenure, log, registry, report
+            report.write("first"), log.write("caller")
+            report.write(in_a_pool(registry.read))
+            in_a_pool(functools.partial(log.write, "worker"))
+            print([pathlib.Path(os.environ["FOLDER"], name).read_text() for name in ("report", "log")])
+            """,
+    },
+    "a late import leaves a dict in the order that the initializer gave it": {
+        "config": "WEIGHTS = dict(a=1, b=2)",
+        "late": "import config\nFIRST = list(config.WEIGHTS)\ndef read(): return FIRST, config.WEIGHTS",
+        "main": """
+            import tenure, config, late
+            def set_up(): config.WEIGHTS.clear(), config.WEIGHTS.update(x=5, b=3, a=4)
+            print(in_a_pool(late.read, set_up))
+            """,
+    },
+    "a late import finds a large table and its length in agreement": {
+        "config": "SIZE = 50_000\nTABLE = list(range(SIZE))",
+        "late": "import config\nIS_WHOLE = len(config.TABLE) == config.SIZE\ndef read(): return IS_WHOLE",
+        "main": """
+            import tenure, config, late
+            def set_up(): config.TABLE.append(0); config.SIZE += 1
+            print(in_a_pool(late.read, set_up))
+            """,
+    },
+    "a call imports a module afresh, so that it sees a change": {
+        "config": "RATE = 1",
+        "late": "from config import RATE",
+        "main": """
+            import tenure, config, late
+            def read():
+                config.RATE = 2
+                sys.modules.pop("late", None)
+                return __import__("late").RATE
+            print(in_a_pool(read))
+            """,
+    },
+    "a call writes where it should in a file that the caller has open": {
+        "report": """
+            import os
+            PLACED, ROWS = (open(os.environ["FOLDER"] + name, "w") for name in ("/placed", "/rows"))
+            ROWS.write("heading")
+            def write():
+                for place in (2, 0, 1): PLACED.seek(place), print(place, end="", file=PLACED, flush=True)
+                print(" row", file=ROWS, flush=True)
+            """,
+        "main": """
+            import pathlib, tenure, report
+            in_a_pool(report.write)
+            print([pathlib.Path(os.environ["FOLDER"], name).read_text() for name in ("placed", "rows")])
+            """,
+    },
+    "an initializer repeats a patch of a library, which a flag guards": {
+        "main": """
+            import statistics
+            def patch():
+                if not hasattr(statistics, "is_patched"):
+                    statistics.mean, statistics.is_patched = max, True
+            patch()
+            def read(): return statistics.mean([1, 3])
+            print(in_a_pool(read, patch))
+            """,
+    },
+    "a module has read a library's value before the script assigns it": {
+        "early": "from string import digits\ndef read(): return digits",
+        "main": """
+            import string, tenure, early
+            string.digits = "01"
+            print(in_a_pool(early.read))
             """,
     },
     "a module's seed does not undo the call's": {

@@ -11,13 +11,47 @@ The worker imports the module only when a call needs it.
 
 ## Fix
 
-None. Importing all of the caller's modules first was tried in part by W5b, and emptied files (W91). Read such a value as `config.RATE` when it is needed,
-import tenure first, and set options in one place.
+Importing all of the caller's modules first was tried in part by W5b, and emptied files (W91). So the import stays late, and `_late_imports.py` hides the changes from it.
+The worker notes the variables of each of the caller's modules as their import ends, with the small dicts, lists, sets, arrays and instances in them. While it imports
+another, it takes back what has changed since. Afterwards it undoes the options that the import has set, and puts the import's warning filters behind those that raise.
+For Dask this holds for the modules that the top of the script imports, since its own processes are spawned.
+
+A neighbour is fixed too. If the script had connected before an import that uses the connection, a late import lost the one that the initializer had made in its place.
+
+## Still open
+
+A late import still sees the worker's changes in these cases:
+- The change is inside a value of over 64 KiB, or to a value that is no plain data. Taking it back would need a copy of every table in every worker, and would keep dropped files open.
+- The changed module has a list, dict or set of over 10,000 entries whose length has changed.
+- The program's source removes entries of `sys.modules`, or tests for them. It may be importing a module again so that it sees a change.
+- The worker has other threads, which would see the earlier values meanwhile. Options are then not undone either.
+- A loop over the changed dict or set is making the import, and would lose its place.
+- The changed module was imported before tenure, or the script has given it something like a connection. The worker may lack the script's changes to it, and the
+  initializer may be repeating them. An import must see that.
+
+An import also reads the final options of libraries, and a module that was imported before tenure has none of W94.
+Read such a value as `config.RATE` when it is needed, and import tenure first.
 
 ## Tests
 
-`test_a_known_difference_from_the_standard_pool_is_gone[W96]` in `tests/test_pools.py` is expected to fail.
+In `tests/test_pools.py`: "a module does not import what the initializer has set", which is the first example, and "nor does it for Dask". In `tests/test_changed_modules.py`:
+"a late import sees nothing" and the four projects after it. `test_a_known_difference_from_the_standard_pool_is_gone[W96]` is expected to fail, with a large table.
 
 ## Cost
 
-None.
+Until it has imported all of the caller's modules, a worker keeps the plain values that their variables first had, and copies of the small ones. Each late import compares those of the modules that it uses.
+The names of the caller's modules are sent to the workers.
+
+## Review
+
+Programs were compared with `ProcessPoolExecutor` and with the code before the fix. Four had been right, and the fix broke them. All are right again:
+- A dict that the initializer had refilled was left in another order.
+- A call that dropped a module from `sys.modules` and imported it got the old value.
+- An import found a large table that had grown beside its old length, and failed an assertion.
+- With a cache of a million entries, 20 late imports took 10 s where they take 0.5.
+
+The first three have tests in `tests/test_changed_modules.py`. An array over shared memory is no longer taken back, since other processes would see that.
+An Executor, Dask and joblib, each with an initializer and a node killed, printed what the standard ones do.
+
+Two costs stay. If a dict has changed, a late import takes 30 ms more in a worker with two million objects. And an import can still find an old small value beside
+a new one that is not taken back, such as a connection or an entry of a large table.
