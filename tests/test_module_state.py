@@ -182,6 +182,149 @@ MODULES = {
     """,
 }
 
+SET_UPS = {
+    "in an instance": """
+        class Formats:
+            def __init__(self): self.is_ready, self.names, self.rate = False, [NAME], 0
+            def check(self):
+                if not self.is_ready: self.is_ready = not [register(name) for name in self.names][0]
+                return is_registered() and self.rate == 5
+        FORMATS = Formats()
+        def change(): FORMATS.rate = 5
+        def check(): return FORMATS.check()
+    """,
+    "in an instance with slots, by a second method": """
+        class Formats:
+            __slots__ = ("__is_ready",)
+            def __init__(self): self.__is_ready = False
+            def set_up(self):
+                register()
+                self.__is_ready = True
+            def ensure(self):
+                if self.__is_ready: return
+                self.set_up()
+        FORMATS = Formats()
+        def check(): return FORMATS.ensure() or is_registered()
+    """,
+    "in a set, inside an instance that the driver has made": """
+        class Formats:
+            def __init__(self): self.done = set()
+            def ensure(self, name):
+                if name not in self.done:
+                    self.done.add(name)
+                    register(name)
+        ENGINES = {}
+        def change(): ENGINES["main"] = Formats()
+        def check(): return ENGINES["main"].ensure(NAME) or is_registered()
+    """,
+    "in a list that the import has begun": """
+        DONE = []
+        def ensure(name):
+            if name in DONE: return
+            assert not is_registered(name)
+            register(name)
+            DONE.append(name)
+        ensure(f"{NAME}a")
+        def check(): return ensure(NAME) or ensure(f"{NAME}a") or is_registered()
+    """,
+    "in a dict of names": """
+        DONE = {}
+        def check(name=NAME):
+            if name not in DONE: DONE[name] = register(name)
+            return is_registered()
+    """,
+    "in an entry of a dict, under a lock": """
+        import threading
+        LOCK, STATE = threading.Lock(), {}
+        def check():
+            with LOCK:
+                if not STATE.get("is_ready"):
+                    register()
+                    STATE["is_ready"] = True
+            return is_registered()
+    """,
+    "in a list of one flag": """
+        IS_READY = [False]
+        def check():
+            if not IS_READY[0]:
+                register()
+                IS_READY[0] = True
+            return is_registered()
+    """,
+    "in a class's list": """
+        class Formats:
+            done = []
+            @classmethod
+            def ensure(cls, name):
+                if name not in cls.done:
+                    cls.done.append(name)
+                    register(name)
+        def check(): return Formats.ensure(NAME) or is_registered()
+    """,
+    "as a need, which the driver has met in one object and raised in another": """
+        import sys
+        class Formats:
+            def __init__(self, name, is_due): self.name, self.is_due = name, is_due
+            def renew(self): self.is_due = True
+            def check(self):
+                if self.is_due:
+                    register(self.name)
+                    self.is_due = False
+                return is_registered(self.name)
+        MET, RAISED = Formats(NAME, True), Formats(f"{NAME}a", False)
+        def change(): RAISED.renew(), MET.check()
+        def check(): return MET.check() and (hasattr(sys.modules["__main__"], "pause") or RAISED.check())
+    """,
+    "but not beside the instance's table": """
+        import bisect
+        class Book:
+            def __init__(self): self.is_loaded, self.rows = False, []
+            def load(self):
+                if not self.is_loaded:
+                    bisect.insort(self.rows, 7)
+                    self.is_loaded = True
+        BOOK = Book()
+        def check(): return BOOK.load() or BOOK.rows == [7]
+    """,
+    "nor beside another table": """
+        STATE, ROWS = {"is_loaded": False}, []
+        def fill(): ROWS.append(7)
+        def check():
+            if not STATE["is_loaded"]:
+                fill()
+                STATE["is_loaded"] = True
+            return ROWS == [7]
+    """,
+    "nor if it fills an argument": """
+        SEEN, ROWS = [], []
+        def enter(name, rows):
+            if name not in SEEN:
+                SEEN.append(name)
+                rows.append(7)
+        def check(): return enter("swap", ROWS) or ROWS == [7]
+    """,
+    "nor if a result depends on it": """
+        class Barrier:
+            is_hit = False
+            def pay(self, spot):
+                if not self.is_hit: self.is_hit = spot > 100
+                return 0 if self.is_hit else 5
+        OPTION, PAID = Barrier(), []
+        def settle(name):
+            if name in PAID: return 0
+            PAID.append(name)
+            return 5
+        def change(): OPTION.pay(101), settle("swap")
+        def check(): return OPTION.pay(99) == settle("swap") == 0
+    """,
+}
+
+REGISTER = """
+        import mimetypes
+        NAME = f".{__name__}"
+        def register(name=NAME): mimetypes.add_type("text/curve", name)
+        def is_registered(name=NAME): return name in mimetypes.types_map"""
+
 
 def start(site, program: str, **modules: str):
     for name, source in modules.items():
@@ -200,6 +343,40 @@ def test_a_task_finds_in_each_module_what_the_driver_does(site):
     registry = "ITEMS = []\ndef enter(item): ITEMS.append(item)"
     driver = start(site, program, effect=EFFECT, registry=registry, **modules)
     assert [driver.read() for _ in MODULES] == [[name, True, True] for name in MODULES], driver.output()
+
+
+def test_a_task_runs_a_set_up_whose_flag_only_the_driver_has_set(site):
+    modules = {f"case{number}": REGISTER + source for number, source in enumerate(SET_UPS.values())}
+    program = f"""
+        for name, module in zip({list(SET_UPS)}, map(__import__, {list(modules)})):
+            vars(module).get("change", int)()
+            report([name, module.check(), run(module.check)])
+        """
+    driver = start(site, program, **modules)
+    assert [it for _ in SET_UPS if (it := driver.read())[1:] != [True, True]] == [], driver.output()
+
+
+def test_the_script_shares_an_object_whose_flag_is_the_workers_own(site):
+    program = """
+        from case import FORMATS, change, check
+        def task():
+            was_right, FORMATS.rate = FORMATS.check(), 6
+            return [was_right, check()]
+        change(), check()
+        report(run(task))
+        """
+    driver = start(site, program, case=REGISTER + SET_UPS["in an instance"])
+    assert driver.read() == [True, False], driver.output()
+
+
+def test_a_flag_that_the_script_sets_itself_travels(site):
+    program = """
+        import case
+        case.STATE["is_ready"] = True
+        report(run(case.check))
+        """
+    driver = start(site, program, case=REGISTER + SET_UPS["in an entry of a dict, under a lock"])
+    assert driver.read() is False, driver.output()
 
 
 def test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process(site):
@@ -306,19 +483,6 @@ def test_a_view_that_a_function_was_sent_with_is_let_go_when_the_script_drops_it
 
 
 STILL_DIFFERENT = {
-    "W86": (
-        """
-        import effect
-        class Formats:
-            def __init__(self): self.is_ready = False
-            def check(self):
-                if not self.is_ready: self.is_ready = not effect.register()
-                return effect.is_registered()
-        FORMATS = Formats()
-        def check(): return FORMATS.check()
-        """,
-        "import case; case.check()",
-    ),
     "W87": (
         "import reader\nRATE = reader.rate()\ndef check(): return RATE == 1",
         "import config, reader; config.RATE = 1; import case",

@@ -74,7 +74,7 @@ class Reach:
         return found[count:]
 
     def _note_names(self, function: FunctionType) -> None:
-        names, namespace = _names_in(function.__code__), function.__globals__
+        names, namespace = names_in(function.__code__), function.__globals__
         self.names |= names
         self.names.add(str(namespace.get("__name__")))
         if not _LOOKUPS.isdisjoint(names):
@@ -195,9 +195,9 @@ def _is_users(module: object) -> bool:
 
 
 @functools.lru_cache(maxsize=4096)
-def _names_in(code: CodeType) -> frozenset[str]:
+def names_in(code: CodeType) -> frozenset[str]:
     """Its globals, attributes and imports, and the strings that it may give to `getattr`."""
-    inner = (_names_in(each) for each in code.co_consts if type(each) is CodeType)
+    inner = (names_in(each) for each in code.co_consts if type(each) is CodeType)
     strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
     logs = _logs_of(code)
     return frozenset(f"+{it}" if it in logs else it for it in code.co_names).union(strings, *inner)

@@ -180,7 +180,7 @@ def _bytes_of(table: Any) -> bytes | None:
     return None
 
 
-def _is_plain(kind: type) -> bool:
+def is_plain(kind: type) -> bool:
     module = str(kind.__module__)
     return not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module))
 
@@ -188,7 +188,7 @@ def _is_plain(kind: type) -> bool:
 def slots_of(value: object) -> list[str]:
     """Those that are set, since reading another may call `__getattr__`."""
     found = []
-    for cls in type(value).__mro__ if _is_plain(type(value)) else ():
+    for cls in type(value).__mro__ if is_plain(type(value)) else ():
         for name, slot in vars(cls).items() if "__slots__" in vars(cls) else ():
             if type(slot) is MemberDescriptorType:
                 with contextlib.suppress(AttributeError):
@@ -212,7 +212,7 @@ def _views_of(value: Any) -> list[Collection[object]]:
         return [(value.__self__,)]
     if kind is functools.partial:
         return [(value.func, value.args, value.keywords)]
-    if _is_plain(kind):
+    if is_plain(kind):
         with contextlib.suppress(AttributeError):
             return [dict.values(object.__getattribute__(value, "__dict__"))]
     return []
