@@ -482,23 +482,39 @@ def test_a_view_that_a_function_was_sent_with_is_let_go_when_the_script_drops_it
     assert driver.read() == [100_000, True, 2], driver.output()
 
 
-STILL_DIFFERENT = {
-    "W87": (
-        "import reader\nRATE = reader.rate()\ndef check(): return RATE == 1",
-        "import config, reader; config.RATE = 1; import case",
-    ),
-}
+READER = "import config\ndef rate(): return config.RATE\ndef days(): return 360"
 
 
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+    "case",
+    [
+        "import reader\nRATE = reader.rate()",
+        "from reader import rate as read\ndef first(): return read()\nclass Model: rate = first()\nRATE = Model.rate",
+    ],
 )
-def test_a_known_difference_in_a_modules_state_is_gone(site, bug):
-    case, program = STILL_DIFFERENT[bug]
-    others = {
-        "effect": EFFECT,
-        "config": "RATE = 0",
-        "reader": "import config\ndef rate(): return config.RATE",
-    }
-    driver = start(site, f"{program}; report(run(case.check))", case=case, **others)
-    assert driver.read() is True, driver.output()
+def test_an_import_has_the_change_that_it_read_through_another_module(site, case):
+    program = """
+        import config, reader
+        config.RATE = 1
+        import case
+        first = run(case.read_rate)
+        config.RATE = 2
+        report([first, run(case.read_rate)])
+        """
+    driver = start(
+        site, program, case=f"{case}\ndef read_rate(): return RATE", config="RATE = 0", reader=READER
+    )
+    assert driver.read() == [1, 1], driver.output()
+
+
+def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
+    case = "import os, reader\nPID, DAYS = os.getpid(), reader.days()\ndef read(): return reader.rate(), PID == os.getpid()"
+    program = """
+        import config, reader
+        config.RATE = 1
+        import case
+        config.RATE = 2
+        report(run(case.read))
+        """
+    driver = start(site, program, case=case, config="RATE = 0", reader=READER)
+    assert driver.read() == [2, True], driver.output()

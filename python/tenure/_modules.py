@@ -264,10 +264,41 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
     for used in uses_of(name) if record.follows_a_change else ():
         it = records[used]
         record.changes_found |= it.changes_found | {(used, at): (it.marks or {}).get(at) for at in it.changes}
+    if read := _changes_read_through_others(name):
+        record.follows_a_change = True
+        record.changes_found |= {it: (records[it[0]].marks or {}).get(it[1]) for it in read}
     if old is not None and old.marks is not None:  # A name that the module does not assign keeps its value.
         record.changes = {
             path: it for path, it in old.changes.items() if marks.get(path) == old.marks.get(path)
         }
+
+
+def _changes_read_through_others(name: str) -> set[Variable]:
+    """The program's changes that the code which this import has run can reach, as in `RATE = reader.rate()`.
+
+    Within a package every module uses every other, so the imports alone would give far too many.
+    """
+    changed = {
+        (module, path)
+        for module, record in records.copy().items()
+        for path, change in record.changes.copy().items()
+        if not change.is_by_imports
+    } - records[name].changes_found.keys()
+    if not changed or _all_used_by(name).isdisjoint(module for module, _ in changed):
+        return set()
+    from tenure._reach import variables_read_by_import  # That module needs this one.
+
+    with contextlib.suppress(Exception):  # Its source has been edited.
+        return changed & variables_read_by_import(records[name].source(), _namespace(sys.modules[name]))
+    return set()
+
+
+def _all_used_by(name: str) -> set[str]:
+    found, waiting = {name}, [name]
+    while waiting:
+        waiting += (new := set(uses_of(waiting.pop())) - found)
+        found |= new
+    return found - {name}
 
 
 def uses_of(name: str) -> list[str]:

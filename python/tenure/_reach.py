@@ -7,6 +7,7 @@ import dis
 import enum
 import functools
 import gc
+import inspect
 import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -141,6 +142,8 @@ class Reach:
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
+                for used, path in _modules.records[module].changes_found:
+                    self.names.update((used, path[0]))
             named = {it for it in unnamed[module] if it in self.names or f"+{it}" in self.names}
             named = set(unnamed[module]) if module in self._whole_modules else named
             unnamed[module] -= named
@@ -174,6 +177,26 @@ class Reach:
                 parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
                 waiting += kind, *parts
                 room -= len(parts)
+
+
+def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
+    """Those of other modules. Defining a function reads nothing."""
+    reach, visited, count = Reach(), dict[int, object](), None
+    reach.names |= _names_loaded_at_once(compile(source, "<import>", "exec", dont_inherit=True))
+    while count != len(reach.names):
+        count = len(reach.names)
+        for name in reach.names & namespace.keys():
+            reach._find_code(namespace[name], visited)
+        reach.explore()
+    return set(reach.variables)
+
+
+def _names_loaded_at_once(code: CodeType) -> set[str]:
+    """By a module's statements, with its classes' bodies, its comprehensions and its lambdas."""
+    loads = (it for it in dis.get_instructions(code) if it.opcode in dis.hasname and "LOAD" in it.opname)
+    inner = (it for it in code.co_consts if type(it) is CodeType)
+    at_once = (it for it in inner if it.co_name[0] == "<" or not it.co_flags & inspect.CO_OPTIMIZED)
+    return {it.argval for it in loads if it.argval[:2] != "__"}.union(*map(_names_loaded_at_once, at_once))
 
 
 def has_identity(value: object) -> bool:
