@@ -479,6 +479,49 @@ PROGRAMS = {
             exec(change)
             see(get(task.remote()))
     """,
+    "each call has a large value as it is then": """
+        import array, config, numpy as np, pandas as pd, polars as pl, scipy.sparse, sklearn.linear_model
+        class Trade: size = 0
+        class Book(list): pass
+        shocks, rows, book, raw = np.zeros(100_000), [Trade() for _ in range(5000)], Book(), bytearray(1)
+        table, pairs = dict.fromkeys(range(5000), 0), tuple([0] for _ in range(5000))
+        frame, polar = pd.DataFrame({"loss": np.zeros(50_000)}), pl.DataFrame({"loss": np.zeros(50_000)})
+        matrix, model, rng = scipy.sparse.eye(3).tocsr(), sklearn.linear_model.Ridge(), random.Random(0)
+        column, find = np.zeros((50_000, 2))[:, 1], {}.get
+        for read, change in [
+            (lambda: shocks.sum(), "shocks[-1] += 1"),
+            (lambda: column.sum(), "column.base[7] += 1"),
+            (lambda: rows[-1].size, "rows[-1].size += 1"),
+            (lambda: sum(table.values()), "table[77] += 1"),
+            (lambda: pairs[9][0], "pairs[9][0] += 1"),
+            (lambda: len(book), "book.append(1)"),
+            (lambda: raw[0], "raw[0] += 1"),
+            (lambda: find(0), "find.__self__[0] = len(seen)"),
+            (lambda: frame.loss.sum(), "frame.iloc[5, 0] += 1"),
+            (lambda: polar["loss"].sum(), "polar[5, 'loss'] += 1"),
+            (lambda: matrix.sum(), "matrix.data *= 2"),
+            (lambda: model.intercept_, "model.fit([[0], [1]], [0, len(seen)])"),
+            (lambda: rng.random(), "rng.seed(len(seen))"),
+            (lambda: config.TABLE.sum(), "config.TABLE[-1] += 1"),
+        ]:
+            task = remote(read)
+            for _ in range(3):
+                exec(change)
+                see([change, get(task.remote())])
+    """,
+    "a function whose large values are only read is sent once": """
+        import numpy as np, pandas as pd, polars as pl, scipy.stats, threading
+        class Model:
+            def __init__(self): self.lock, self.uses = threading.Lock(), list(range(5000))
+            def __getstate__(self): return {}
+        frame = pd.DataFrame({"loss": np.zeros(50_000), "desk": "a"}, index=pd.date_range("2000", periods=50_000))
+        VALUES = [frame, pl.DataFrame({"loss": np.zeros(50_000)}), scipy.stats.t(4), random.gauss, model := Model()]
+        CALLS, VIEW = [], get(put(np.ones(100_000)))
+        task = remote(lambda: VALUES and CALLS.append(VIEW[0]) or len(CALLS))
+        for _ in range(3):
+            see(get(task.remote()))
+            frame.describe(), frame.loc["2001"], VALUES[2].rvs(), random.random(), model.uses.append(0)
+    """,
     "a module's object is shared by any route": """
         from market import CURVE, shift
         def in_the_body():
@@ -750,13 +793,6 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
 
 
 STILL_DIFFERENT = {
-    "W37": """
-        import numpy as np
-        shocks = np.zeros(100_000)
-        task = remote(lambda: shocks.sum())
-        for shocks[0] in (1, 2):
-            see(get(task.remote()))
-    """,
     "W38": """
         import dice
         dice.seed(5)

@@ -108,7 +108,7 @@ class Caller:
         return len(self.reach.names) == self._explored
 
     def update(self, is_thorough: bool = False) -> None:
-        """Sets `changes`. Only a thorough update sees changes inside large values."""
+        """Sets `changes`. Unless `is_thorough`, it trusts the watch."""
         if not is_thorough and self._is_current():
             return
         with self._lock:
@@ -118,8 +118,9 @@ class Caller:
             while count != len(self.reach.names):  # Pickling a changed value may add names.
                 if explored != len(self.reach.names) or watch.has_changed():
                     watch = self.reach.explore()
+                    watch.add_checksums(() if self._is_task else filter(_is_data, watch.rest), _summary_of)
                 count = len(self.reach.names)
-                self._publish(self._changed())
+                self._publish(self._changed(watch))
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
 
@@ -180,13 +181,16 @@ class Caller:
         after = {name for name in reached if records[name].follows_a_change}
         return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
 
-    def _changed(self) -> dict[Variable, _Packed]:
+    def _changed(self, watch: Watch) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
         if stale := _not_reproduced(packed):
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
+        # Reading a log or a cache that stays behind would slow every call to no purpose.
+        behind = self.reach.variables.keys() - variables | changed - packed.keys()
+        watch.leave_out({id(it.read()) for it in behind} - {id(it.read()) for it in packed})
         return packed
 
     def _is_log(self, variable: Variable) -> bool:
@@ -242,6 +246,18 @@ caller: Caller | None = None
 def _forget(reference: "weakref.ref[Caller]") -> None:
     if (known := reference()) is not None:
         known.forget()
+
+
+def _is_data(value: object) -> bool:
+    """Whether `_is_changed` can see inside it. A generator would stay behind."""
+    module = str(type(value).__module__)
+    return (module == "builtins" or is_data_of(module, _modules.records)) and not _pickling.is_generator(
+        value
+    )
+
+
+def _summary_of(value: object) -> object:
+    return summary_of(value, _modules.records)
 
 
 def _may_have_handles(value: object) -> bool:

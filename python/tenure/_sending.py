@@ -7,7 +7,7 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _globals, _wrappers
+from tenure import _changes, _classes, _contents, _globals, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, dump
@@ -89,6 +89,9 @@ def dump_function(sending: object) -> Pickled:
     handles = dump(pickler, sending.function)
     sending.watch.add_value(sending.function)
     sending.watch.start()
+    rest = sending.watch.rest if sending.has_changes else []
+    pickled = pickler.memo.copy() if rest else {}  # A `__getstate__` may have left some out.
+    sending.watch.add_checksums((it for it in rest if id(it) in pickled), _contents.Contents().checksum)
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     # Only that first pickle shows what the function can reach.

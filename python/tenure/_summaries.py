@@ -147,7 +147,7 @@ class _Pickler(pickle.Pickler):
                 self.is_data &= not _runs_code_for_a_copy(kind)
             return id(obj), _contents_of(obj)
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
-        if not is_library_data or kind.__name__ == "memmap" or _is_global_generator(obj):
+        if not is_library_data or kind.__name__ == "memmap" or is_global_generator(obj):
             return self._identity_of(obj)
         if numpy is not None and issubclass(kind, numpy.ndarray) and obj.nbytes > _MOST_BYTES:
             return self._parts_of_array(numpy.asarray(obj))  # A subclass copies itself to be pickled.
@@ -206,7 +206,7 @@ def _attribute_of(kind: type, name: str) -> Any:
     return vars(type)[name].__get__(kind)
 
 
-def _is_global_generator(obj: object) -> bool:
+def is_global_generator(obj: object) -> bool:
     """SciPy's distributions refer to NumPy's, and a draw does not change them."""
     homes = ("random", "_inst"), ("numpy.random.mtrand", "_rand")
     return any(obj is getattr(sys.modules.get(module), name, None) for module, name in homes)

@@ -1,7 +1,7 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
-It sees every assignment to a watched variable, and changes inside small plain data, arrays and frames. It
-does not see inside a large value, or any other object of a library's, which would make every call slow.
+It compares variables, and the parts of small plain data, by identity. A large value, or an object of a
+library's, is read in full for a checksum, so only a function that has one pays for that.
 """
 
 import contextlib
@@ -11,9 +11,11 @@ import heapq
 import math
 import pickle
 import threading
+import time
+import warnings
 import weakref
 from collections import OrderedDict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from itertools import chain, repeat
 from operator import is_not
 from types import FunctionType, MemberDescriptorType, MethodType
@@ -21,15 +23,20 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes
+from tenure import _classes, _contents
 
 _MOST_PARTS = 1000
-"""How much of the variables' values is watched. Each part adds to the time of every call."""
+"""How much of the variables' values is compared by identity, which keeps the old parts alive."""
+_SLOW_S = 10
 _CELLS_PER_PART = 8
 _LOOK_PERIOD_S = 5
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
 _WITHOUT_PARTS = {FunctionType, bool, float, int, str}
+_WITHOUT_CONTENTS = {object, float, int, str}
+_MIXINS = {"abc", "collections.abc", "enum", "typing"}
 _TABLES = {"numpy", "pandas", "polars"}
+
+_spent_s = 0.0
 
 
 class Watch:
@@ -47,6 +54,10 @@ class Watch:
         self._lengths: list[int] = []
         self._bytes: list[bytes | None] = []
         self._is_spent = False
+        self.rest: list[object] = []
+        """The values that `start` could not take apart. They are watched only after `add_checksums`."""
+        self._checksums: list[tuple[object, object]] = []
+        self._checksum: Callable[[object], object] = id
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         for name in names:
@@ -79,10 +90,32 @@ class Watch:
         self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
         self._bytes = list(map(_bytes_of, self._tables))
 
+    def add_checksums(self, values: Iterable[object], checksum: Callable[[object], object]) -> None:
+        self._checksum, self._checksums = checksum, [(it, checksum(it)) for it in values]
+        self.rest = []
+
+    def leave_out(self, ids: Container[int]) -> None:
+        self._checksums = [it for it in self._checksums if id(it[0]) not in ids]
+
     def has_changed(self) -> bool:
         if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
             return True
-        return self._has_other_parts() or self._is_spent
+        if self._has_other_parts() or (self._checksums and self._has_other_checksums()):
+            return True
+        return self._is_spent
+
+    def _has_other_checksums(self) -> bool:
+        global _spent_s
+        start = time.perf_counter()
+        is_changed = any(self._checksum(value) != checksum for value, checksum in self._checksums)
+        before_s, _spent_s = _spent_s, _spent_s + time.perf_counter() - start
+        if before_s < _SLOW_S <= _spent_s:
+            warnings.warn(
+                f"Calls have spent {_SLOW_S} s on checking whether their functions' large variables have "
+                "changed. Give such a value to tenure.put(), and pass the handle as an argument.",
+                stacklevel=1,
+            )
+        return is_changed
 
     def _has_other_parts(self) -> bool:
         if self._sized and list(map(len, self._sized)) != self._lengths:
@@ -97,6 +130,7 @@ class Watch:
         if self._has_other_parts():
             self._is_spent = True
             self._values, self._views, self._sized, self._objects, self._tables = [], [], [], [], []
+            self._checksums = []
         return self._is_spent
 
     def _parts(self) -> Iterator[object]:
@@ -114,6 +148,7 @@ class Watch:
                     visited[id(value)] = value
                     heapq.heappush(waiting, (_size_of(value), len(visited), value))
             if not waiting or waiting[0][0] > room:
+                self.rest += (value for *_, value in waiting if not _is_constant(value))
                 return
             size, _, value = heapq.heappop(waiting)
             room, found = room - size, self._add_parts(value)
@@ -121,6 +156,8 @@ class Watch:
     def _add_parts(self, value: object) -> list[object]:
         if _cells_in(value) is not None:
             self._tables.append(value)
+        if not _is_taken_apart(value) and not _is_constant(value):
+            self.rest.append(value)
         slots, views = slots_of(value), _views_of(value)
         self._objects += [value] * len(slots)
         self._attributes += slots
@@ -159,6 +196,24 @@ def _look(is_in_use: Callable[[], bool]) -> None:
         _timer = None
         if _large and is_in_use():
             _look_later(is_in_use)
+
+
+def _is_taken_apart(value: Any) -> bool:
+    """Whether its slots, its views and its bytes are all that it has."""
+    kind = type(value)
+    if _cells_in(value) is not None:
+        return kind.__name__ != "ndarray" or not value.dtype.hasobject
+    if issubclass(kind, tuple):
+        return tuple.__len__(value) <= _MOST_PARTS
+    if issubclass(kind, dict) or kind in (list, set, deque, MethodType, functools.partial):
+        return True
+    return all(is_plain(it) or it in _WITHOUT_CONTENTS or it.__module__ in _MIXINS for it in kind.__mro__)
+
+
+def _is_constant(value: Any) -> bool:
+    if type(value) in (tuple, frozenset):
+        return set(map(type, value)) <= _WITHOUT_PARTS
+    return not _contents.may_change(value)
 
 
 def _size_of(value: object) -> int:
