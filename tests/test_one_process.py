@@ -94,6 +94,20 @@ MODULES = {
             class Leg: days = 360
             def __float__(self): return RATE + self.spread
     """,
+    "ids": """
+        LAST, SURFACE = 0, None
+        def take():
+            global LAST
+            LAST += 1
+            return LAST
+        def use(surface):
+            global SURFACE
+            SURFACE = surface
+        def first():
+            global SURFACE
+            if SURFACE is None: SURFACE = [0.0]
+            return SURFACE[0]
+    """,
     "derived": """
         from config import RATE
         DOUBLE = 2 * RATE
@@ -522,6 +536,15 @@ PROGRAMS = {
             see(get(task.remote()))
             frame.describe(), frame.loc["2001"], VALUES[2].rvs(), random.random(), model.uses.append(0)
     """,
+    "the script has set what the task's code would load or count": """
+        import config, ids
+        config.CURVE = [0.5, bytes(17 << 20)]
+        see(call(lambda: config.curve()[0]))
+        ids.LAST = 1000
+        see(call(ids.take))
+        ids.use([0.25, bytes(17 << 20)])
+        see(call(ids.first))
+    """,
     "a module's object is shared by any route": """
         from market import CURVE, shift
         def in_the_body():
@@ -806,8 +829,8 @@ STILL_DIFFERENT = {
     """,
     "W42": """
         import config
-        config.CURVE = [0.5, bytes(17 << 20)]
-        see(call(lambda: config.curve()[0]))
+        config.curve().extend([0.5, bytes(17 << 20)])
+        see(call(lambda: len(config.curve())))
     """,
     "W40": """
         import os

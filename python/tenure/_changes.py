@@ -28,7 +28,7 @@ from tenure._summaries import is_data_of, registry_of, summary_of
 from tenure._watch import Watch, slots_of
 
 _LARGEST_LOADED_BYTES = 16 << 20
-"""A larger value is left to the worker, if the task's own code would load it."""
+"""A larger value is left to the worker, if the task's own code would load it and the script has not set it."""
 _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
@@ -211,9 +211,8 @@ class Caller:
             sizes = {it: _size_if_whole(it.read()) for it in loader.written | loader.given}
             if self._is_task:
                 left.update(sizes)
-            elif loader.is_for_one_process or sum(sizes.values()) > _LARGEST_LOADED_BYTES:
-                large = (it for it in loader.given if _LARGEST_LOADED_BYTES < sizes[it] < math.inf)
-                left.update(loader.written, large)
+            elif (behind := _left_by(loader, sizes, changed)) is not None:
+                left.update(behind)
             else:
                 changed.update(sizes)
         objects, attributes = self._caches()
@@ -246,6 +245,20 @@ caller: Caller | None = None
 def _forget(reference: "weakref.ref[Caller]") -> None:
     if (known := reference()) is not None:
         known.forget()
+
+
+def _left_by(
+    loader: _loaders.Loader, sizes: dict[Variable, float], changed: set[Variable]
+) -> set[Variable] | None:
+    """The variables that a worker is to load for itself, or `None` if all the loader's travel together."""
+    size = sum(sizes.values())
+    if not loader.is_for_one_process and size <= _LARGEST_LOADED_BYTES:
+        return None
+    left = loader.written | {it for it in loader.given if _LARGEST_LOADED_BYTES < sizes[it] < math.inf}
+    # A flag or a set may stand for an effect that the script has had by itself.
+    data = (it for it in left & changed if size < math.inf and type(it.read()) not in (bool, set))
+    chosen = set(filter(_loaders.is_set_by_the_script, data))
+    return left - chosen if loader.is_for_one_process or not chosen else None
 
 
 def _is_data(value: object) -> bool:

@@ -7,10 +7,12 @@ loaded, or a worker might fill the driver's table a second time.
 import io
 import logging
 import os
+import sys
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tenure import _sources
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
 _OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
@@ -43,6 +45,17 @@ def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
         counters = _globals_of(function, uses.counted)
         values = [it.read() for it in (written | given) & changed - counters - marks]
         yield Loader(written, given, _is_for_one_process(function, values))
+
+
+def is_set_by_the_script(variable: Variable) -> bool:
+    """Itself, or by calling a function of the module that is there to assign to it. Then it is no mere cache."""
+    setters = (
+        name
+        for name, it in vars(sys.modules[variable.module]).copy().items()
+        if type(it) is FunctionType and it.__code__.co_argcount
+        if variable.path[0] in uses_in(it.__code__).assigned - uses_in(it.__code__).read
+    )
+    return _sources.script_sets(variable) or any(map(_sources.script_calls, setters))
 
 
 def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:

@@ -4,9 +4,13 @@ import ast
 import contextlib
 import functools
 import sys
+from collections.abc import Iterator
 from types import FunctionType
 
 from tenure import _modules
+from tenure._reach import Variable
+
+_EMPTY = {"None", "0", "[]", "{}", "dict()", "list()", "set()"}
 
 
 def parse(source: str | bytes) -> ast.Module:
@@ -37,9 +41,26 @@ def script_mentions(name: str) -> bool:
     return any(name in _mentioned_in(source) for source in _sources_of_the_script())
 
 
+def script_sets(variable: Variable) -> bool:
+    """As in `config.CURVE = curve` or `config.CURVE[0] = 1`. To empty it, or to add to a number, is not enough."""
+    namespace, holder, name = _namespace_of_the_script(), variable.holder(), variable.path[-1]
+    names = {key for key, it in namespace.copy().items() if it is holder}
+    names.add(holder.__name__.rpartition(".")[2])
+    spellings = {(it, name) for it in names} | {("", name)}
+    return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
+
+
+def script_calls(name: str) -> bool:
+    return any(name in _called_in(source) for source in _sources_of_the_script())
+
+
+def _namespace_of_the_script() -> dict[str, object]:
+    return getattr(sys.modules.get("__main__"), "__dict__", {})
+
+
 def _sources_of_the_script() -> list[str | bytes]:
     """A notebook has one for each cell that has run."""
-    namespace = getattr(sys.modules.get("__main__"), "__dict__", {})
+    namespace = _namespace_of_the_script()
     cells = namespace.get("_ih")
     return list(cells) if type(cells) is list else [_source_at(str(namespace.get("__file__")))]
 
@@ -57,3 +78,46 @@ def _mentioned_in(source: str | bytes) -> set[object]:
             case ast.Attribute(_, name) | ast.alias(name) | ast.Constant(str(name)):
                 found.add(name)
     return found
+
+
+@functools.lru_cache(maxsize=4096)
+def _called_in(source: str | bytes) -> set[str]:
+    return {_spelling_of(it.func)[1] for it in ast.walk(parse(source)) if type(it) is ast.Call}
+
+
+@functools.lru_cache(maxsize=4096)
+def _set_in(source: str | bytes) -> set[tuple[str, str]]:
+    found = set()
+    for node in ast.walk(parse(source)):
+        match node:
+            case ast.Assign(_, value) if (
+                ast.unparse(value) in _EMPTY and type(node.targets[0]) is ast.Attribute
+            ):
+                pass
+            case ast.Assign(targets):
+                found.update(it for target in targets for it in _places_in(target))
+            case ast.For(target) | ast.AugAssign(ast.Subscript() as target):
+                found.update(_places_in(target))
+            case ast.Call(ast.Attribute(place, "append" | "extend" | "fill" | "update")):
+                found.add(_spelling_of(place))
+    return found
+
+
+def _places_in(target: ast.expr) -> Iterator[tuple[str, str]]:
+    """What is assigned to, and all that it is a part of. A plain name is only the script's own."""
+    for each in target.elts if isinstance(target, ast.Tuple | ast.List) else ():
+        yield from _places_in(each)
+    if isinstance(target, ast.Attribute):
+        yield _spelling_of(target)
+    while isinstance(target, ast.Attribute | ast.Subscript):
+        yield _spelling_of(target := target.value)
+
+
+def _spelling_of(node: ast.expr) -> tuple[str, str]:
+    """The last two names of `package.config.CURVE`."""
+    match node:
+        case ast.Attribute(holder, name):
+            return _spelling_of(holder)[1] or "?", name
+        case ast.Name(name):
+            return "", name
+    return "", ""
