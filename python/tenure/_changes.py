@@ -101,6 +101,10 @@ class Caller:
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [])
         self._flags: dict[Variable, list[_set_ups.Flag]] = {}
+        self._large: set[int] = set()
+        """By `id`, the values that are costly to watch."""
+        self._behind: set[int] = set()
+        """The logs and the caches that do not travel, and so need no watching."""
         self._versions = 0
         self._will_forget = False
 
@@ -114,15 +118,23 @@ class Caller:
         with self._lock:
             if not is_thorough and self._is_current():  # Another thread has done it.
                 return
-            watch, explored, count = self._watch, self._explored, None
+            watch, explored, count, is_first = self._watch, self._explored, None, True
             while count != len(self.reach.names):  # Pickling a changed value may add names.
                 if explored != len(self.reach.names) or watch.has_changed():
-                    watch = self.reach.explore()
-                    watch.add_checksums(() if self._is_task else filter(_is_data, watch.rest), _summary_of)
-                count = len(self.reach.names)
-                self._publish(self._changed(watch))
+                    watch = self._explore()
+                count, behind = len(self.reach.names), self._behind
+                self._publish(self._changed())
+                if is_first and not self._large.isdisjoint(behind ^ self._behind):
+                    explored, count, is_first = -1, None, False  # The watch has the wrong large values.
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
+
+    def _explore(self) -> Watch:
+        watch = self.reach.explore()
+        self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
+        wanted = self._large - self._behind
+        watch.add_rest(lambda it: id(it) in wanted, _summary_of)
+        return watch
 
     def _is_current(self) -> bool:
         return self.is_explored() and not self._watch.has_changed()
@@ -181,16 +193,15 @@ class Caller:
         after = {name for name in reached if records[name].follows_a_change}
         return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
 
-    def _changed(self, watch: Watch) -> dict[Variable, _Packed]:
+    def _changed(self) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
         if stale := _not_reproduced(packed):
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
-        # Reading a log or a cache that stays behind would slow every call to no purpose.
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
-        watch.leave_out({id(it.read()) for it in behind} - {id(it.read()) for it in packed})
+        self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
         return packed
 
     def _is_log(self, variable: Variable) -> bool:
@@ -261,16 +272,16 @@ def _left_by(
     return left - chosen if loader.is_for_one_process or not chosen else None
 
 
+def _summary_of(values: list[object]) -> object:
+    """It sees what `_is_changed` does. A generator would stay behind."""
+    return [summary_of(it, _modules.records) for it in values if not _pickling.is_generator(it)]
+
+
 def _is_data(value: object) -> bool:
-    """Whether `_is_changed` can see inside it. A generator would stay behind."""
     module = str(type(value).__module__)
     return (module == "builtins" or is_data_of(module, _modules.records)) and not _pickling.is_generator(
         value
     )
-
-
-def _summary_of(value: object) -> object:
-    return summary_of(value, _modules.records)
 
 
 def _may_have_handles(value: object) -> bool:

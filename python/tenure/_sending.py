@@ -1,5 +1,6 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
+import functools
 import io
 import pickle
 import weakref
@@ -89,9 +90,11 @@ def dump_function(sending: object) -> Pickled:
     handles = dump(pickler, sending.function)
     sending.watch.add_value(sending.function)
     sending.watch.start()
-    rest = sending.watch.rest if sending.has_changes else []
-    pickled = pickler.memo.copy() if rest else {}  # A `__getstate__` may have left some out.
-    sending.watch.add_checksums((it for it in rest if id(it) in pickled), _contents.Contents().checksum)
+    if sending.has_changes and sending.watch.rest:
+        pickled = pickler.memo.copy()  # A `__getstate__` may have left some out.
+        sending.watch.add_rest(
+            lambda it: id(it) in pickled, functools.partial(_contents.checksum_of, kept={})
+        )
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     # Only that first pickle shows what the function can reach.

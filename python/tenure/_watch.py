@@ -1,7 +1,7 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
-It compares variables, and the parts of small plain data, by identity. A large value, or an object of a
-library's, is read in full for a checksum, so only a function that has one pays for that.
+It compares variables, and the parts of small plain data, arrays and frames. Large values, and the other objects
+of libraries, are left to `_contents`, so only a function that has one pays for reading it.
 """
 
 import contextlib
@@ -15,7 +15,7 @@ import time
 import warnings
 import weakref
 from collections import OrderedDict, deque
-from collections.abc import Callable, Collection, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain, repeat
 from operator import is_not
 from types import FunctionType, MemberDescriptorType, MethodType
@@ -26,7 +26,7 @@ from cloudpickle import cloudpickle
 from tenure import _classes, _contents
 
 _MOST_PARTS = 1000
-"""How much of the variables' values is compared by identity, which keeps the old parts alive."""
+"""How much of the variables' values counts as small."""
 _SLOW_S = 10
 _CELLS_PER_PART = 8
 _LOOK_PERIOD_S = 5
@@ -55,9 +55,8 @@ class Watch:
         self._bytes: list[bytes | None] = []
         self._is_spent = False
         self.rest: list[object] = []
-        """The values that `start` could not take apart. They are watched only after `add_checksums`."""
-        self._checksums: list[tuple[object, object]] = []
-        self._checksum: Callable[[object], object] = id
+        """The values that `start` could not take apart. They are watched only after `add_rest`."""
+        self._snapshot: _contents.Snapshot | None = None
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         for name in names:
@@ -90,32 +89,18 @@ class Watch:
         self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
         self._bytes = list(map(_bytes_of, self._tables))
 
-    def add_checksums(self, values: Iterable[object], checksum: Callable[[object], object]) -> None:
-        self._checksum, self._checksums = checksum, [(it, checksum(it)) for it in values]
-        self.rest = []
-
-    def leave_out(self, ids: Container[int]) -> None:
-        self._checksums = [it for it in self._checksums if id(it[0]) not in ids]
+    def add_rest(
+        self, is_wanted: Callable[[object], bool], checksum: Callable[[list[object]], object]
+    ) -> None:
+        snapshot = _contents.Snapshot(list(filter(is_wanted, self.rest)), checksum)
+        self._snapshot, self.rest = None if snapshot.is_empty() else snapshot, []
 
     def has_changed(self) -> bool:
         if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
             return True
-        if self._has_other_parts() or (self._checksums and self._has_other_checksums()):
+        if self._has_other_parts() or ((snapshot := self._snapshot) and _has_changed(snapshot)):
             return True
         return self._is_spent
-
-    def _has_other_checksums(self) -> bool:
-        global _spent_s
-        start = time.perf_counter()
-        is_changed = any(self._checksum(value) != checksum for value, checksum in self._checksums)
-        before_s, _spent_s = _spent_s, _spent_s + time.perf_counter() - start
-        if before_s < _SLOW_S <= _spent_s:
-            warnings.warn(
-                f"Calls have spent {_SLOW_S} s on checking whether their functions' large variables have "
-                "changed. Give such a value to tenure.put(), and pass the handle as an argument.",
-                stacklevel=1,
-            )
-        return is_changed
 
     def _has_other_parts(self) -> bool:
         if self._sized and list(map(len, self._sized)) != self._lengths:
@@ -127,10 +112,10 @@ class Watch:
 
     def let_go_if_changed(self) -> bool:
         """It needs the old values only until it has seen a change. Any thread may call this."""
-        if self._has_other_parts():
+        if self._has_other_parts() or ((snapshot := self._snapshot) and snapshot.has_other_parts()):
             self._is_spent = True
             self._values, self._views, self._sized, self._objects, self._tables = [], [], [], [], []
-            self._checksums = []
+            self._snapshot = None
         return self._is_spent
 
     def _parts(self) -> Iterator[object]:
@@ -148,7 +133,7 @@ class Watch:
                     visited[id(value)] = value
                     heapq.heappush(waiting, (_size_of(value), len(visited), value))
             if not waiting or waiting[0][0] > room:
-                self.rest += (value for *_, value in waiting if not _is_constant(value))
+                self.rest += (value for *_, value in waiting)
                 return
             size, _, value = heapq.heappop(waiting)
             room, found = room - size, self._add_parts(value)
@@ -156,13 +141,27 @@ class Watch:
     def _add_parts(self, value: object) -> list[object]:
         if _cells_in(value) is not None:
             self._tables.append(value)
-        if not _is_taken_apart(value) and not _is_constant(value):
+        if not _is_taken_apart(value):
             self.rest.append(value)
         slots, views = slots_of(value), _views_of(value)
         self._objects += [value] * len(slots)
         self._attributes += slots
         self._views += [view for view in views if type(view) is not tuple]
         return [*(getattr(value, name) for name in slots), *chain(*views)]
+
+
+def _has_changed(snapshot: _contents.Snapshot) -> bool:
+    global _spent_s
+    start = time.thread_time()
+    is_changed = snapshot.has_changed()
+    before_s, _spent_s = _spent_s, _spent_s + time.thread_time() - start
+    if before_s < _SLOW_S <= _spent_s:
+        warnings.warn(
+            f"Calls have spent {_SLOW_S} s on checking whether their functions' large variables have "
+            "changed. Give such a value to tenure.put(), and pass the handle as an argument.",
+            stacklevel=1,
+        )
+    return is_changed
 
 
 _large: "weakref.WeakSet[Watch]" = weakref.WeakSet()
@@ -208,12 +207,6 @@ def _is_taken_apart(value: Any) -> bool:
     if issubclass(kind, dict) or kind in (list, set, deque, MethodType, functools.partial):
         return True
     return all(is_plain(it) or it in _WITHOUT_CONTENTS or it.__module__ in _MIXINS for it in kind.__mro__)
-
-
-def _is_constant(value: Any) -> bool:
-    if type(value) in (tuple, frozenset):
-        return set(map(type, value)) <= _WITHOUT_PARTS
-    return not _contents.may_change(value)
 
 
 def _size_of(value: object) -> int:
