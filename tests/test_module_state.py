@@ -303,6 +303,19 @@ SET_UPS = {
                 rows.append(7)
         def check(): return enter("swap", ROWS) or ROWS == [7]
     """,
+    "nor if it fills a table by another name": """
+        class Book:
+            def __init__(self): self.has_rows, self.has_legs, self.rows, self.legs = False, False, [], []
+            def __setitem__(self, index, leg): self.legs.insert(index, leg)
+            def load(self):
+                table = self.rows
+                if not self.has_rows:
+                    table.append(7)
+                    self.has_rows = True
+                if not self.has_legs: self[0], self.has_legs = 7, True
+        BOOK = Book()
+        def check(): return BOOK.load() or BOOK.rows == BOOK.legs == [7]
+    """,
     "nor if a result depends on it": """
         class Barrier:
             is_hit = False
@@ -489,7 +502,7 @@ READER = "import config\ndef rate(): return config.RATE\ndef days(): return 360"
     "case",
     [
         "import reader\nRATE = reader.rate()",
-        "from reader import rate as read\ndef first(): return read()\nclass Model: rate = first()\nRATE = Model.rate",
+        "from reader import rate as read\ndef first(): return read()\nclass A: rate = first()\nRATE = A.rate",
     ],
 )
 def test_an_import_has_the_change_that_it_read_through_another_module(site, case):
@@ -508,7 +521,11 @@ def test_an_import_has_the_change_that_it_read_through_another_module(site, case
 
 
 def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
-    case = "import os, reader\nPID, DAYS = os.getpid(), reader.days()\ndef read(): return reader.rate(), PID == os.getpid()"
+    case = """
+        import os, reader
+        PID, DAYS = os.getpid(), reader.days()
+        def read(): return reader.rate(), PID == os.getpid()
+        """
     program = """
         import config, reader
         config.RATE = 1
@@ -518,3 +535,16 @@ def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
         """
     driver = start(site, program, case=case, config="RATE = 0", reader=READER)
     assert driver.read() == [2, True], driver.output()
+
+
+@pytest.mark.xfail(reason="W86", raises=AssertionError)
+def test_a_task_runs_a_set_up_that_has_also_loaded_data_in_the_driver(site):
+    case = """
+        RATES = None
+        def check():
+            global RATES
+            if RATES is None: RATES = register() or [0.05]
+            return is_registered()
+        """
+    driver = start(site, "import case; case.check(); report(run(case.check))", case=REGISTER + case)
+    assert driver.read() is True, driver.output()

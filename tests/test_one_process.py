@@ -528,8 +528,9 @@ PROGRAMS = {
         class Model:
             def __init__(self): self.lock, self.uses = threading.Lock(), list(range(5000))
             def __getstate__(self): return {}
-        frame = pd.DataFrame({"loss": np.zeros(50_000), "desk": "a"}, index=pd.date_range("2000", periods=50_000))
-        VALUES = [frame, pl.DataFrame({"loss": np.zeros(50_000)}), scipy.stats.t(4), random.gauss, model := Model()]
+        columns, days = {"loss": np.zeros(50_000)}, pd.date_range("2000", periods=50_000)
+        frame = pd.DataFrame(columns | {"desk": "a"}, index=days)
+        VALUES = [frame, pl.DataFrame(columns), scipy.stats.t(4), random.gauss, model := Model()]
         CALLS, VIEW = [], get(put(np.ones(100_000)))
         task = remote(lambda: VALUES and CALLS.append(VIEW[0]) or len(CALLS))
         for _ in range(3):

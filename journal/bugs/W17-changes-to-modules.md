@@ -46,5 +46,5 @@ code also fills is not sent. What the driver drops from a changed variable is le
 An independent review broke it in ordinary programs. [W80](W80-stale-changes-in-a-thread.md),
 [W81](W81-state-of-one-process.md), [W82](W82-imports-after-a-change.md), [W83](W83-objects-that-were-passed-over.md) and
 [W88](W88-a-worker-for-each-call.md) mend that, and replace what is said above of temporary paths and logs.
-[W86](W86-effects-that-ran-once.md) and [W87](W87-changes-read-through-another-module.md) are open. Rebuilds after a node was
+It also found [W86](W86-effects-that-ran-once.md) and [W87](W87-changes-read-through-another-module.md). Rebuilds after a node was
 killed gave equal values.

@@ -1,24 +1,44 @@
-# W37: a later call misses a change inside a large value (open)
+# W37: a later call missed a change inside a large value
 
 ## How it showed
 
-The driver changes an array of 100,000 numbers in place between two calls of one remote function, and the second task has the old
-ones. The same goes for a library's object other than an array or a frame, and for a large variable of a module.
+The driver changed an array of 100,000 numbers in place between two calls of one remote function, and the second task had the old
+ones. The same went for a library's object other than an array or a frame, such as a model that was fitted again, and for a large
+variable of a module.
 
 ## Cause
 
-The watch of [W30](W30-variables-of-the-first-call.md) looks at about 1,000 parts.
+The watch of [W30](W30-variables-of-the-first-call.md) looked at about 1,000 parts.
 
 ## Fix
 
-None. The watch was extended to small arrays and frames, and a frame of 100 numbers already makes a call 15 times slower. Python
-reports no writes, so seeing all would take a pass over the function's data at each call. Assign a new value, pass it as an argument, or
-call `tenure.remote` on the function again.
+Each call now also reads what that watch leaves out (`_contents.py`). Containers and the job's own instances are compared part by
+part, by identity. Arrays and the objects of libraries get a checksum of what their pickle would contain. Code, constants and
+read-only memory are skipped.
+
+Inside a module's variable, a call sees what a function's first call does. [W5g](W5g-changes-that-are-not-seen.md) lists what that
+leaves out, such as all past 64 MiB of one array. A parent task's large variables of modules are [W42](W42-left-to-the-worker.md).
 
 ## Tests
 
-`test_a_known_difference_from_one_process_is_gone[W37]` is expected to fail.
+"each call has a large value as it is then" and "a function whose large values are only read is sent once" in
+`tests/test_one_process.py`.
 
 ## Cost
 
-None.
+The caller's CPU for one call, on a busy machine. Each took 3 to 13 µs before.
+
+| The function mentions | µs |
+|---|---|
+| Small plain data, dates, loggers, or a view of the store | As before |
+| A SciPy distribution, a NumPy generator, or a small fitted model | 25 to 55 |
+| An array or a frame of 800 KB | 70 |
+| A module's array of 800 KB | 160 |
+| 10,000 instances | 1,700 |
+| An array of 80 MB | 3,700 |
+| A dict of 100,000 entries | 5,800 |
+| A list of a million tuples | 44,000, and the first call takes 4.9 s in place of 2.5 |
+
+A process warns once when these checks have taken 10 s. The caller keeps a reference to each part of a large container. A loop that
+changes a large value now sends the function again for each call. A module's cache that both the loop and its tasks fill
+([W88](W88-a-worker-for-each-call.md)) now costs a worker for each call also after it has grown past 1,000 parts.

@@ -10,9 +10,24 @@ A module's generator is left to the worker on purpose ([W17](W17-changes-to-modu
 
 ## Fix
 
-None. In one process the calls would continue one sequence, which tasks that run at once cannot. Sending its state would make every
-worker repeat the same draws, also in programs whose workers now draw independently. Raising would fail the programs whose tasks
-seed it themselves. Seed it in the task.
+None. We built one that sends the generator's state like any other change, and undid it. The first task then drew the right number.
+But after `dice.seed(5)`, 90 tasks on three workers drew only 32 different numbers, where they draw 90 today. A simulation that is
+sound now would count each path three times.
+
+No rule that goes by the driver's state can be right for both of these, since its generator is the same at all four calls:
+
+```python
+dice.seed(5)
+a = roll.remote()
+b = roll.remote()  # a and b must differ.
+dice.seed(5)
+a = roll.remote()
+dice.seed(5)
+b = roll.remote()  # They must be equal.
+```
+
+And to continue one sequence, the second task would have to wait until the first had made its last draw. Raising would refuse that
+simulation, and the programs whose tasks seed the generator themselves. Seed it in the task.
 
 ## Tests
 

@@ -10,9 +10,26 @@ That task's copy of the globals travels with the class.
 
 ## Fix
 
-None. Where the two copies differ, either the task that made the result has changed its own, or the driver has changed the script's
-since, and a worker cannot tell which. Letting either win breaks programs that are right now. Pass the state as an argument, or put
-it in a module with the class.
+None. We built one, and undid it. A worker took fingerprints of the script's globals as it loaded a function. If they were unchanged
+when a task returned, the functions in its result shared the globals of the task that read it, as those of an argument do.
+
+That mended the example, and kept a global that the maker had changed. But it broke this program, which is right today:
+
+```python
+class Bond:
+    def __init__(self):
+        self.market = MARKET
+
+    def stressed(self):
+        self.market["rate"] = 0.25
+        return 100 / (1 + MARKET["rate"])
+
+
+get(remote(lambda bond: MARKET and bond.stressed()).remote(remote(lambda: Bond()).remote()))
+```
+
+It gave 100 in place of 80, because the instance kept the maker's dict while its method got the reader's. To be right, every reference
+in a result to any part of a global would have to be found and redirected. Pass the state as an argument, or put it in a module with the class.
 
 ## Tests
 

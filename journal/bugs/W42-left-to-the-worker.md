@@ -1,4 +1,4 @@
-# W42: a change to a variable that the task's own code loads can be missed (open)
+# W42: a change to a variable that the task's own code loads can be missed (partly open)
 
 ## How it showed
 
@@ -9,20 +9,33 @@ a value of over 64 KiB.
 ## Cause
 
 [W17](W17-changes-to-modules.md) and [W31](W31-modules-of-a-parent.md) leave these to the worker. Nearly always they are caches, and
-nothing shows whether the module or the program has filled one.
+the value does not show whether the module or the program has filled one.
 
 ## Fix
 
-None. Sending them would put a driver's whole cache into every function, skip the effects that a flag stands for, and start new
-workers for every parent. Pass such a value as an argument.
+The script's source often does (`_sources.py`). A large value or a counter now travels if the script assigns to it or to a part of it,
+or calls a function of the module that only assigns to it. A reset to `None`, 0 or an empty collection does not count.
+
+**Still open:**
+
+- A large value that the script changes without naming it, as in `config.curve().append(x)`, or that another module changes. We removed
+  the limit of 16 MiB and ran a program whose driver and tasks each load a table of 600 MB. It is right today, and then it failed
+  with `ObjectStoreFullError` on a store of 512 MiB, with 1.8 GB in the driver. So the limit stays.
+- A flag. After `config.IS_SET_UP = True`, one script wants its tasks to skip the set-up. Another has done the set-up itself, in its own
+  process, and needs them to run it. The statement and the module's state are the same in both.
+- A parent's changes. We did not try these: a worker does not have the script's source.
+
+Pass such a value as an argument.
 
 ## Tests
 
-`test_a_known_difference_from_one_process_is_gone[W42]` is expected to fail.
+"the script has set what the task's code would load or count" in `tests/test_one_process.py` has the case that first showed it.
+`test_a_known_difference_from_one_process_is_gone[W42]` is expected to fail, with a new example.
 
 ## Cost
 
-None.
+Every function carries a large value that the script has set, so it must fit the store. If the script sets a counter and its loop
+then advances it, each call needs a new worker.
 
 ## Review
 

@@ -1,23 +1,24 @@
-# W87: an import misses a change that it read through another module (open)
+# W87: an import missed a change that it read through another module
 
 ## How it showed
 
-The driver imports `config` and `reader`, changes `config.RATE`, and then imports a module that calls `reader.rate()` as it
-is imported. A task finds there what the default rate gives, as at d808c23.
+The driver imported `config` and `reader`, changed `config.RATE`, and then imported a module that calls `reader.rate()` as it
+is imported. A task found there what the default rate gives, as at d808c23.
 
 ## Cause
 
-Only a change in a module that it imports itself counts for an import.
+Only a change in a module that it imports itself counted for an import.
 
 ## Fix
 
-None. Within a package every module uses every other through `__init__`, so following the imports further would send most
-late imports whole, which is [W82](W82-imports-after-a-change.md). Import `config` in that module too.
+A change also counts if the statements that the import has run can reach the variable by name, through any functions
+(`variables_read_by_import` in `_reach.py`). Defining a function reads nothing. So a module that only calls `reader.rate()` later is
+not sent whole, which would be [W82](W82-imports-after-a-change.md).
 
 ## Tests
 
-`test_a_known_difference_in_a_modules_state_is_gone[W87]` is expected to fail.
+`test_an_import_has_the_change_that_it_read_through_another_module` and `test_an_import_that_has_not_read_a_change_is_not_sent_whole`.
 
 ## Cost
 
-None.
+If a module uses a changed one through others, its import compiles it once more and searches the code that it names.

@@ -28,7 +28,7 @@ from tenure._summaries import is_data_of, registry_of, summary_of
 from tenure._watch import Watch, slots_of
 
 _LARGEST_LOADED_BYTES = 16 << 20
-"""A larger value is left to the worker, if the task's own code would load it and the script has not set it."""
+"""A larger value is left to the worker if the task's code would load it, unless the script has set it."""
 _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5

@@ -80,7 +80,7 @@ class Snapshot:
 
 
 def _treatment_of(kind: type) -> Literal["open", "read"] | None:
-    """`None` for code, and for what cannot change. A class that is hashed by its value is taken to be such."""
+    """`None` for code, and for constants such as dates, which are known by being hashed by their value."""
     package = str(kind.__module__).partition(".")[0]
     if kind in _CONTAINERS or kind in (tuple, frozenset) or _is_all_attributes(kind):
         return "open"
@@ -118,7 +118,7 @@ def _is_read_only(value: Any) -> bool:
 
 
 def checksum_of(values: list[object], kept: dict[int, object]) -> object:
-    """Of all that their pickle would contain. `kept` gets what is taken by its `id`, lest another get that."""
+    """Of all that their pickle would contain. Code counts by its `id`, so `kept` keeps it alive."""
     sink = _Sink()
     pickler, level = _Pickler(sink, kept), values
     try:

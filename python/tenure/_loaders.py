@@ -48,7 +48,7 @@ def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
 
 
 def is_set_by_the_script(variable: Variable) -> bool:
-    """Itself, or by calling a function of the module that is there to assign to it. Then it is no mere cache."""
+    """Directly, or through a function of the module that only assigns to it. Then it is no mere cache."""
     setters = (
         name
         for name, it in vars(sys.modules[variable.module]).copy().items()

@@ -10,6 +10,7 @@ import ast
 import contextlib
 import copy
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -25,10 +26,11 @@ _BY_ANY_NAME = {"__dict__", "setattr", "vars"}
 _MISSING: Any = object()
 
 
-class _Block(NamedTuple):
+@dataclass(frozen=True)
+class _Block:
     """Statements that run only until they have set the flag."""
 
-    function: FunctionType
+    function: Any
     place: tuple[Any, ...]
     """The flag as the code spells it: a name, and then attributes and keys."""
     unset: bool | None
@@ -58,7 +60,7 @@ class Flag(NamedTuple):
     """The way to it from its variable."""
     unset: bool | None
     beside: tuple[Any, ...]
-    """Other parts of its holder, which the set-up may fill. If the caller's differ, the flag goes with them."""
+    """Its holder's parts that the set-up may fill. If the caller's differ, the flag travels with them."""
 
 
 # The caller's side
@@ -165,6 +167,9 @@ def _with_references(block: _Block, parts: list[tuple[FunctionType, list[ast.stm
             nodes = list(_nodes_in(statements))
             names = {it.id for it in nodes if type(it) is ast.Name}
             attributes = {str(_name_of(it)) for it in nodes if type(it) is not ast.Name}
+            holders = {it.value for it in nodes if type(it) is ast.Attribute}
+            if any(_name_of(it) == "self" and it not in holders for it in nodes):  # As in `self[key] = row`.
+                attributes |= _BY_ANY_NAME
             stores = {it.attr for it in nodes if type(it) is ast.Attribute and type(it.ctx) is not ast.Load}
         else:
             names = attributes = stores = set(names_in(function.__code__))
@@ -183,8 +188,21 @@ def _blocks_of(function: FunctionType) -> Iterator[_Block]:
             inside = {*_nodes_in(statements)}
             made = {it.id for it in inside if type(it) is ast.Name and type(it.ctx) is ast.Store}
             outside = (it for it in _nodes_in(body) if it not in inside)
-            if not any(type(it) is ast.Name and it.id in made for it in outside):
+            if any(type(it) is ast.Name and it.id in made for it in outside):
+                continue
+            # What was made before the block may be a table of the job's, unless it is the name in the test.
+            given = {*function.__code__.co_varnames} - made - set(map(_name_of, ast.walk(test)))
+            if given.isdisjoint(_may_be_changed_by(statements)):
                 yield _Block(function, place, unset, statements)
+
+
+def _may_be_changed_by(statements: list[ast.stmt]) -> Iterator[object]:
+    """The names in `rows.append(row)`, `rows[0] = row` and `insert(rows, row)`."""
+    places = list(_writes_in(statements))
+    for node in _nodes_in(statements):
+        if type(node) is ast.Expr and type(node.value) is ast.Call:
+            places += node.value.func, *node.value.args[:1]
+    return (it[0] for it in map(_place_of, places) if it and it[0] not in ("self", "cls"))
 
 
 def _nodes_in(statements: Iterable[ast.AST]) -> Iterator[ast.AST]:
@@ -307,7 +325,7 @@ def _read(start: Any, keys: tuple[Any, ...]) -> Any:
 
 @contextlib.contextmanager
 def keeping(variable: Variable, flags: list[Flag]) -> Iterator[None]:
-    """While the variable is given the caller's value. A set-up then counts as done only if both have done it."""
+    """While the variable gets the caller's value. A set-up then counts as done only if both have done it."""
     before = [_state_of(variable, flag) for flag in flags]
     yield
     for flag, (own, beside) in zip(flags, before, strict=True):

@@ -33,7 +33,9 @@ def _bodies_in(record: _modules.Record) -> dict[tuple[str, int], list[ast.stmt]]
             if type(it) is ast.Attribute and it.attr[:2] == "__" != it.attr[-2:]:
                 it.attr = f"_{cls.name.lstrip('_')}{it.attr}"  # As the compiler does.
     functions = (it for it in nodes if type(it) is ast.FunctionDef)
-    return {(it.name, [*it.decorator_list, it][0].lineno): it.body for it in functions}
+    return {
+        (it.name, (it.decorator_list[0] if it.decorator_list else it).lineno): it.body for it in functions
+    }
 
 
 def script_mentions(name: str) -> bool:
@@ -42,7 +44,7 @@ def script_mentions(name: str) -> bool:
 
 
 def script_sets(variable: Variable) -> bool:
-    """As in `config.CURVE = curve` or `config.CURVE[0] = 1`. To empty it, or to add to a number, is not enough."""
+    """As in `config.CURVE = curve` or `config.CURVE[0] = 1`. A reset or a `+=` does not count."""
     namespace, holder, name = _namespace_of_the_script(), variable.holder(), variable.path[-1]
     names = {key for key, it in namespace.copy().items() if it is holder}
     names.add(holder.__name__.rpartition(".")[2])
@@ -87,7 +89,7 @@ def _called_in(source: str | bytes) -> set[str]:
 
 @functools.lru_cache(maxsize=4096)
 def _set_in(source: str | bytes) -> set[tuple[str, str]]:
-    found = set()
+    found = set[tuple[str, str]]()
     for node in ast.walk(parse(source)):
         match node:
             case ast.Assign(_, value) if (

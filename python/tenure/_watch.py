@@ -1,7 +1,7 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
-It compares variables, and the parts of small plain data, arrays and frames. Large values, and the other objects
-of libraries, are left to `_contents`, so only a function that has one pays for reading it.
+It compares variables, and the parts of small plain data, arrays and frames. Large values, and the other
+objects of libraries, are left to `_contents`, so only a function that has one pays for reading it.
 """
 
 import contextlib
