@@ -739,3 +739,7 @@ These were read by somebody who did not make them.
 | `a_task_that_carries_a_stale_name…` | The same check. Its faults moved so that the load still gives up, now while its driver is in touch. |
 | `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |
 | `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |
+| `each call has a large value as it is then`, for W37's expected failure | Stricter: the same change to an array, and 13 other values, each changed three times. |
+| `the script has set what the task's code would load or count`, for W42's | Stricter: the same program, and two more. The new expected failure is a case that is still open. |
+| `an_import_has_the_change_that_it_read_through_another_module`, for W87's | Stricter: the same import and a second one, also after a later change. |
+| `a_task_runs_a_set_up_whose_flag_only_the_driver_has_set`, for W86's | It was as strict, but its fix was undone. The same program is an expected failure again, in `a_task_runs_a_set_up_that_the_driver_has_run`. |

@@ -182,153 +182,37 @@ MODULES = {
     """,
 }
 
+# The driver runs each of these set-ups, and a task that ran it again would undo what came after.
 SET_UPS = {
-    "in an instance": """
-        class Formats:
-            def __init__(self): self.is_ready, self.names, self.rate = False, [NAME], 0
-            def check(self):
-                if not self.is_ready: self.is_ready = not [register(name) for name in self.names][0]
-                return is_registered() and self.rate == 5
-        FORMATS = Formats()
-        def change(): FORMATS.rate = 5
-        def check(): return FORMATS.check()
+    "that begins a file": """
+        import os
+        STATE, PATH = {"is_begun": False}, None
+        def add(row):
+            if not STATE["is_begun"]:
+                open(PATH, "w").close()
+                STATE["is_begun"] = True
+            with open(PATH, "a") as file: file.write(row)
+        def change(): globals().update(PATH=os.path.abspath("../../rows.csv")), add("a")
+        def check(): return add("b") or open(PATH).read().startswith("ab")
     """,
-    "in an instance with slots, by a second method": """
-        class Formats:
-            __slots__ = ("__is_ready",)
-            def __init__(self): self.__is_ready = False
-            def set_up(self):
-                register()
-                self.__is_ready = True
-            def ensure(self):
-                if self.__is_ready: return
-                self.set_up()
-        FORMATS = Formats()
-        def check(): return FORMATS.ensure() or is_registered()
+    "whose result the driver has reset": """
+        class Model:
+            def __init__(self): self.is_calibrated, self.spread = False, 0
+            def price(self):
+                if not self.is_calibrated: self.spread, self.is_calibrated = 5, True
+                return 100 + self.spread
+        MODEL = Model()
+        def change(): MODEL.price(), setattr(MODEL, "spread", 0)
+        def check(): return MODEL.price() == 100
     """,
-    "in a set, inside an instance that the driver has made": """
-        class Formats:
-            def __init__(self): self.done = set()
-            def ensure(self, name):
-                if name not in self.done:
-                    self.done.add(name)
-                    register(name)
-        ENGINES = {}
-        def change(): ENGINES["main"] = Formats()
-        def check(): return ENGINES["main"].ensure(NAME) or is_registered()
-    """,
-    "in a list that the import has begun": """
-        DONE = []
-        def ensure(name):
-            if name in DONE: return
-            assert not is_registered(name)
-            register(name)
-            DONE.append(name)
-        ensure(f"{NAME}a")
-        def check(): return ensure(NAME) or ensure(f"{NAME}a") or is_registered()
-    """,
-    "in a dict of names": """
-        DONE = {}
-        def check(name=NAME):
-            if name not in DONE: DONE[name] = register(name)
-            return is_registered()
-    """,
-    "in an entry of a dict, under a lock": """
-        import threading
-        LOCK, STATE = threading.Lock(), {}
-        def check():
-            with LOCK:
-                if not STATE.get("is_ready"):
-                    register()
-                    STATE["is_ready"] = True
-            return is_registered()
-    """,
-    "in a list of one flag": """
-        IS_READY = [False]
-        def check():
-            if not IS_READY[0]:
-                register()
-                IS_READY[0] = True
-            return is_registered()
-    """,
-    "in a class's list": """
-        class Formats:
-            done = []
-            @classmethod
-            def ensure(cls, name):
-                if name not in cls.done:
-                    cls.done.append(name)
-                    register(name)
-        def check(): return Formats.ensure(NAME) or is_registered()
-    """,
-    "as a need, which the driver has met in one object and raised in another": """
-        import sys
-        class Formats:
-            def __init__(self, name, is_due): self.name, self.is_due = name, is_due
-            def renew(self): self.is_due = True
-            def check(self):
-                if self.is_due:
-                    register(self.name)
-                    self.is_due = False
-                return is_registered(self.name)
-        MET, RAISED = Formats(NAME, True), Formats(f"{NAME}a", False)
-        def change(): RAISED.renew(), MET.check()
-        def check(): return MET.check() and (hasattr(sys.modules["__main__"], "pause") or RAISED.check())
-    """,
-    "but not beside the instance's table": """
-        import bisect
-        class Book:
-            def __init__(self): self.is_loaded, self.rows = False, []
-            def load(self):
-                if not self.is_loaded:
-                    bisect.insort(self.rows, 7)
-                    self.is_loaded = True
-        BOOK = Book()
-        def check(): return BOOK.load() or BOOK.rows == [7]
-    """,
-    "nor beside another table": """
-        STATE, ROWS = {"is_loaded": False}, []
-        def fill(): ROWS.append(7)
-        def check():
-            if not STATE["is_loaded"]:
-                fill()
-                STATE["is_loaded"] = True
-            return ROWS == [7]
-    """,
-    "nor if it fills an argument": """
-        SEEN, ROWS = [], []
-        def enter(name, rows):
-            if name not in SEEN:
-                SEEN.append(name)
-                rows.append(7)
-        def check(): return enter("swap", ROWS) or ROWS == [7]
-    """,
-    "nor if it fills a table by another name": """
-        class Book:
-            def __init__(self): self.has_rows, self.has_legs, self.rows, self.legs = False, False, [], []
-            def __setitem__(self, index, leg): self.legs.insert(index, leg)
-            def load(self):
-                table = self.rows
-                if not self.has_rows:
-                    table.append(7)
-                    self.has_rows = True
-                if not self.has_legs: self[0], self.has_legs = 7, True
-        BOOK = Book()
-        def check(): return BOOK.load() or BOOK.rows == BOOK.legs == [7]
-    """,
-    "nor if a result depends on it": """
-        class Barrier:
-            is_hit = False
-            def pay(self, spot):
-                if not self.is_hit: self.is_hit = spot > 100
-                return 0 if self.is_hit else 5
-        OPTION, PAID = Barrier(), []
-        def settle(name):
-            if name in PAID: return 0
-            PAID.append(name)
-            return 5
-        def change(): OPTION.pay(101), settle("swap")
-        def check(): return OPTION.pay(99) == settle("swap") == 0
+    "whose flag is a setting": """
+        class Options:
+            def __init__(self): self.is_antithetic = False
+            def enable(self):
+                if not self.is_antithetic: self.is_antithetic = True
+        OPTIONS = Options()
+        def change(): OPTIONS.enable()
+        def check(): return all(vars(OPTIONS).values())
     """,
 }
 
@@ -358,8 +242,8 @@ def test_a_task_finds_in_each_module_what_the_driver_does(site):
     assert [driver.read() for _ in MODULES] == [[name, True, True] for name in MODULES], driver.output()
 
 
-def test_a_task_runs_a_set_up_whose_flag_only_the_driver_has_set(site):
-    modules = {f"case{number}": REGISTER + source for number, source in enumerate(SET_UPS.values())}
+def test_a_task_does_not_repeat_a_set_up_whose_effect_it_has(site):
+    modules = {f"case{number}": source for number, source in enumerate(SET_UPS.values())}
     program = f"""
         for name, module in zip({list(SET_UPS)}, map(__import__, {list(modules)})):
             vars(module).get("change", int)()
@@ -369,27 +253,52 @@ def test_a_task_runs_a_set_up_whose_flag_only_the_driver_has_set(site):
     assert [it for _ in SET_UPS if (it := driver.read())[1:] != [True, True]] == [], driver.output()
 
 
-def test_the_script_shares_an_object_whose_flag_is_the_workers_own(site):
-    program = """
-        from case import FORMATS, change, check
-        def task():
-            was_right, FORMATS.rate = FORMATS.check(), 6
-            return [was_right, check()]
-        change(), check()
-        report(run(task))
+def test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same(site):
+    """The first pickle of a `Feed` does what another thread might."""
+    case = """
+        class Feed:
+            def __init__(self, quotes): self.quotes = quotes
+            def __reduce__(self): return self.quotes.setdefault("late", 0) or (int, ())
+        QUOTES = {}
+        def fill(quotes): quotes.update({("feed",): Feed(quotes), ("usd",): 5, ("eur",): 3})
         """
-    driver = start(site, program, case=REGISTER + SET_UPS["in an instance"])
-    assert driver.read() == [True, False], driver.output()
+    program = """
+        import case, sys
+        interval_s, quotes = sys.getswitchinterval(), {}
+        case.fill(quotes), case.fill(case.QUOTES)
+        rates = [run(lambda: quotes["usd",]), run(lambda: case.QUOTES.get(("usd",)))]
+        report([*rates, sys.getswitchinterval() == interval_s])
+        """
+    driver = start(site, program, case=case)
+    assert driver.read() == [5, 5, True], driver.output()
 
 
-def test_a_flag_that_the_script_sets_itself_travels(site):
+def test_a_script_that_only_seems_to_set_a_variable_leaves_it_to_the_worker(site):
+    case = """
+        import os
+        table, USES = None, 0
+        def load():
+            global table
+            if table is None: table = [os.getpid(), bytes(17 << 20)]
+            return table[0] == os.getpid()
+        def start(uses):
+            global USES
+            USES = uses
+        def use():
+            global USES
+            if USES == 0: register()
+            USES += 1
+            return is_registered()
+        """
     program = """
         import case
-        case.STATE["is_ready"] = True
-        report(run(case.check))
+        table = {}
+        table["is_loaded"] = case.load()
+        case.start(0), case.use()
+        report([run(case.load), run(case.use)])
         """
-    driver = start(site, program, case=REGISTER + SET_UPS["in an entry of a dict, under a lock"])
-    assert driver.read() is False, driver.output()
+    driver = start(site, program, case=REGISTER + case)
+    assert driver.read() == [True, True], driver.output()
 
 
 def test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process(site):
@@ -537,14 +446,45 @@ def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
     assert driver.read() == [2, True], driver.output()
 
 
+@pytest.mark.parametrize(
+    "use",
+    [
+        "DAYS.append(day)",
+        pytest.param("day in DAYS or DAYS.append(day)", marks=pytest.mark.xfail(reason="W82")),
+    ],
+    ids=["a log", "W82"],
+)
+def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process(site, use):
+    case = "import os, reader\nreader.note(2)\nPID = os.getpid()\ndef check(): return PID == os.getpid()"
+    program = "import reader; reader.note(1); import case; reader.note(3); report(run(case.check))"
+    notes, reader = f"DAYS = []\ndef add(day): {use}", "import notes\ndef note(day): notes.add(day)"
+    driver = start(site, program, case=case, notes=notes, reader=reader)
+    assert driver.read() is True, driver.output()
+
+
 @pytest.mark.xfail(reason="W86", raises=AssertionError)
-def test_a_task_runs_a_set_up_that_has_also_loaded_data_in_the_driver(site):
-    case = """
+@pytest.mark.parametrize(
+    "case",
+    [
+        """
+        class Formats:
+            def __init__(self): self.is_ready = False
+            def check(self):
+                if not self.is_ready: self.is_ready = not register()
+                return is_registered()
+        FORMATS = Formats()
+        def check(): return FORMATS.check()
+        """,
+        """
         RATES = None
         def check():
             global RATES
             if RATES is None: RATES = register() or [0.05]
             return is_registered()
-        """
+        """,
+    ],
+    ids=["W86, a flag in an instance", "W86, beside data"],
+)
+def test_a_task_runs_a_set_up_that_the_driver_has_run(site, case):
     driver = start(site, "import case; case.check(); report(run(case.check))", case=REGISTER + case)
     assert driver.read() is True, driver.output()

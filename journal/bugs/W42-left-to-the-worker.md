@@ -42,3 +42,11 @@ then advances it, each call needs a new worker.
 An independent review mended a flag beside a counter, and `+=` of anything but 1 ([W81](W81-state-of-one-process.md)). It found two more
 ways, both as at d808c23: the driver changes an object that `functools.lru_cache` has returned, or a task asks with `is` whether a changed
 variable is one of the module's objects that has parts of its own, such as an exception.
+
+A second review tried the rule about the script's source, with counters, process ids and tables of 600 MB. It mended two faults. A variable of the
+script's with the same name made a module's table travel. And after `start(0)` a counter travelled, so a task skipped the set-up
+of its first use. A counter that the script starts at any other number still does that ([W86](W86-effects-that-ran-once.md)).
+`test_a_script_that_only_seems_to_set_a_variable_leaves_it_to_the_worker` has both.
+
+One cost stays. After `data.TABLE = data.read()`, a table that does not fit the store raises an error, where each worker used to load its
+own. Nothing tells that statement from one that sets a stressed table.

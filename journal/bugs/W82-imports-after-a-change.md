@@ -1,4 +1,4 @@
-# W82: a module that was imported after a change was sent whole
+# W82: a module that was imported after a change was sent whole (partly open)
 
 ## How it showed
 
@@ -14,10 +14,15 @@ Every variable of such a module counted as changed, and a registry was assigned 
 An import records the changes that it found. If a worker will have made just those, its own import stands. Otherwise the
 variables travel as before. Registries are assigned after those imports.
 
+**Still open:** if the import has read a variable that the driver changes again afterwards, a worker cannot repeat it, so its variables
+travel, even a process id or a large table. Since [W87](W87-changes-read-through-another-module.md), that includes a cache which it reads
+through another module.
+
 ## Tests
 
 `test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process` and
-`test_a_plugin_that_is_imported_after_a_change_registers_once`.
+`test_a_plugin_that_is_imported_after_a_change_registers_once`. The case `W82` of
+`test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process` is expected to fail.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# W86: a task skips a set-up that the driver has run (partly open)
+# W86: a task skips a set-up that the driver has run (open)
 
 ## How it showed
 
@@ -11,37 +11,32 @@ That object has changed, so it travels ([W17](W17-changes-to-modules.md)). The e
 
 ## Fix
 
-The object still travels, but the worker keeps its own flag in it (`_set_ups.py`). An attribute, an entry or a collection of names is
-a flag if all of these hold:
-
-- The tasks' code reads it only to skip the block that sets it, and the script does not mention it.
-- The function returns the same way whether or not the block runs.
-- Nothing else that the block may fill has changed. The worker compares the other parts of the object with its own.
-
-Such a block can only be there for its effect elsewhere. Flags that are globals or class attributes were recognised already
-([W81](W81-state-of-one-process.md)), and so were global sets ([K10](K10-marks-of-one-process.md)).
-
-**Still open:** a set-up that also loads data or makes an object, or whose flag is used in any other way. With this module:
-
-```python
-def rates():
-    global RATES
-    if RATES is None:
-        RATES = load()  # It also registers a format with a library.
-    return RATES
-```
-
-a driver that calls `rates()` needs its tasks to run `load`. A driver that calls `rates().update(usd=0.05)` needs them not to, or they
-lose that rate. Both leave a dict where the import left `None`, and nothing records what `load` returned. Leaving every such
-variable to the worker is d808c23, where the second program was wrong.
+None. Flags that are globals or class attributes are recognised ([W81](W81-state-of-one-process.md)), and so are global sets
+([K10](K10-marks-of-one-process.md)). A dict cannot be told from data, and leaving an instance's flag behind would have its loader
+fill the driver's table a second time. Use a global flag or `functools.cache`, or do the set-up at import.
 
 ## Tests
 
-`test_a_task_runs_a_set_up_whose_flag_only_the_driver_has_set` has nine kinds of flag, and five that look like one and must travel.
-`test_a_task_runs_a_set_up_that_has_also_loaded_data_in_the_driver` is expected to fail.
+`test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail.
 
 ## Cost
 
-If a module's variable has changed, the caller parses the script and the modules whose code mentions a part of it, once each.
-With all of scikit-learn as the job's own code and one setting changed, a function's first call takes 0.25 s, and took 0.11 s.
-A block whose effect is outside the process, such as writing a file, runs again in each worker, as at d808c23.
+None.
+
+## Review
+
+We built a fix, and undid it. It parsed the job's modules for blocks that run only until they set a flag in an instance, a list or a dict.
+If nothing else that such a block may fill had changed, the worker kept its own flag and ran the block again. That mended nine kinds of
+flag, but not a set-up that also loads data. An independent review then broke eight programs that are right without it:
+
+| The block | With the fix |
+|---|---|
+| Begins a report with `open(path, "w")` | The task erased the driver's rows. |
+| Makes a folder | `FileExistsError` |
+| Sets a spread, or fills a list, which the driver then resets (two programs) | A price of 105 in place of 100, and fees of 3 in place of 0 |
+| Seeds `random` | 40 tasks drew 20 different numbers. |
+| Sets an environment variable, which the driver then changes | The task had the first value. |
+| Turns on an option that the task reads through `vars` or `**` (two programs) | The option was off. |
+
+More rules could mend some of these, but not the first two. `register(name)` must run in each process and `create(name)` must not, and
+the job's code looks the same for both. `test_a_task_does_not_repeat_a_set_up_whose_effect_it_has` keeps three of these programs.

@@ -22,3 +22,10 @@ not sent whole, which would be [W82](W82-imports-after-a-change.md).
 ## Cost
 
 If a module uses a changed one through others, its import compiles it once more and searches the code that it names.
+
+## Review
+
+An independent review tried late imports with locks, connections, loggers, a process id and a table of 600 MB. An import that only added to
+a log was sent whole, which is mended. One that reads a changing cache or setting through another module is now sent whole, as it already
+was if it imported that module itself ([W82](W82-imports-after-a-change.md)). It then has the driver's process id, and raises if its table does not fit the
+store. The fix stays, since a default rate with no error is worse.

@@ -21,7 +21,7 @@ from itertools import groupby
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach, _set_ups
+from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
 from tenure._summaries import is_data_of, registry_of, summary_of
@@ -47,7 +47,6 @@ class _Assignment(NamedTuple):
     value: object
     is_in_place: bool
     is_by_imports: bool
-    flags: list[_set_ups.Flag]
 
 
 class _Imports(NamedTuple):
@@ -100,7 +99,6 @@ class Caller:
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [])
-        self._flags: dict[Variable, list[_set_ups.Flag]] = {}
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -156,26 +154,18 @@ class Caller:
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
         imports = self._imports(changed)
-        flags = _set_ups.flags_in(self.reach, changed)
-        if (checksums, imports, flags) == (self._checksums, self._last_imports, self._flags):
+        if (checksums, imports) == (self._checksums, self._last_imports):
             return
         steps = [
-            _Assignment(
-                it,
-                _globals.file_of(it.module),
-                packed.value,
-                _is_original(it),
-                _is_by_imports(it),
-                flags.get(it, []),
-            )
+            _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
-        group = int(checksum(repr((before.group, checksums, imports, flags)).encode())[:16], 16)
+        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
         layers = *before.layers, _pickling.freeze((imports, steps), _is_original)
         self.changes = Changes(group, layers) if steps else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._last_imports, self._flags = checksums, imports, flags
+        self._checksums, self._last_imports = checksums, imports
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -438,12 +428,10 @@ def enter_group(group: int, layers: Any) -> None:
     global inherited
     if inherited is not None:
         return
-    as_sent: dict[Variable, object] = {}
     for data, handles in layers:
         loaded = set(sys.modules)
         imports, steps = unpickle(data, None, handles)
         _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
-        as_sent |= {it.variable: _globals.fingerprint_of(it.value) for it in steps if it.flags}
         for name in loaded.intersection(imports.after):
             raise RuntimeError(
                 f"This node preloads {name}, which the caller imported after it had changed a module that "
@@ -456,7 +444,7 @@ def enter_group(group: int, layers: Any) -> None:
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
         _assign_all(it for it in steps if it.is_by_imports)
     inherited = Changes(group, layers)
-    _globals.forget_imports(as_sent)
+    _globals.forget_imports()
     start_afresh()
 
 
@@ -480,8 +468,7 @@ def _can_import(module: str) -> bool:
 def _assign_all(steps: Iterable[_Assignment]) -> None:
     for step in steps:
         if _can_import(step.variable.module):
-            with _set_ups.keeping(step.variable, step.flags):
-                _assign(step)
+            _assign(step)
 
 
 def _assign(step: _Assignment) -> None:

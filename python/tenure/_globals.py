@@ -317,14 +317,9 @@ def are_equal(one: object, other: object) -> bool:
     return _is_equal(one, fingerprint_of(other))
 
 
-def forget_imports(as_sent: dict[Variable, object]) -> None:
-    """The globals as they are now count as what the imports gave.
-
-    Args:
-        as_sent: The fingerprints of the caller's values, where the worker's differ by flags of its own.
-    """
+def forget_imports() -> None:
+    """The globals as they are now count as what the imports gave."""
     _as_imported.clear()
-    _as_imported.update({(it.module, it.path[0]): as_sent[it] for it in as_sent if len(it.path) == 1})
 
 
 def unite(copy: object, variable: Variable) -> object:

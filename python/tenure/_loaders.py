@@ -34,14 +34,14 @@ def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
     for function in reach.functions.values():
         if names.isdisjoint(function.__code__.co_names):
             continue
-        uses, calls = uses_in(function.__code__), calls_of(function, by_name)
+        uses, calls = uses_in(function.__code__), _calls_of(function, by_name)
         of_classes = _attributes_written(function, changed)
         assigned = _globals_of(function, uses.assigned).union(*(_assigned_by(it, function) for it in calls))
         marks = {it for it in _globals_of(function, uses.searched & uses.filled) if type(it.read()) is set}
         if changed.isdisjoint(marks | of_classes | assigned & _globals_of(function, uses.read)):
             continue
         written = of_classes | assigned | _globals_of(function, uses.filled) | _filled_by(calls, changed)
-        given = {it for it in _globals_of(function, uses.read) - written if may_be_filled(it.read())}
+        given = {it for it in _globals_of(function, uses.read) - written if _may_be_filled(it.read())}
         counters = _globals_of(function, uses.counted)
         values = [it.read() for it in (written | given) & changed - counters - marks]
         yield Loader(written, given, _is_for_one_process(function, values))
@@ -86,7 +86,7 @@ def _attributes_written(function: FunctionType, changed: set[Variable]) -> set[V
     return written if any(it.path[-1] in uses.attributes_read for it in written) else set()
 
 
-def calls_of(function: FunctionType, by_name: dict[str, list[FunctionType]]) -> list[FunctionType]:
+def _calls_of(function: FunctionType, by_name: dict[str, list[FunctionType]]) -> list[FunctionType]:
     """Itself and all that it may call, judged by their names."""
     found, waiting = [function], by_name.copy()
     for each in found:
@@ -118,11 +118,11 @@ def _filled_by(functions: list[FunctionType], changed: set[Variable]) -> set[Var
         uses = uses_in(each.__code__)
         objects.update(id(it.read()) for it in _globals_of(each, uses.filled))
         attributes |= uses.attributes
-    tables = (it for it in changed if len(it.path) == 1 and may_be_filled(it.read()))
+    tables = (it for it in changed if len(it.path) == 1 and _may_be_filled(it.read()))
     return {it for it in tables if id(it.read()) in objects or it.path[0] in attributes}
 
 
-def may_be_filled(value: object) -> bool:
+def _may_be_filled(value: object) -> bool:
     is_code = callable(value) or issubclass(type(value), ModuleType)
     is_lock = type(value).__module__ == "_thread"
     return has_identity(value) and not (is_code or is_lock or is_output_or_input(value))

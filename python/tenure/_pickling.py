@@ -16,7 +16,7 @@ import sys
 import zlib
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType, NoneType
-from typing import Any
+from typing import Any, ParamSpec, TypeVar
 
 import cloudpickle
 
@@ -30,6 +30,11 @@ Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 """The pickle, the buffers that were left out of it, and the handles that it mentions."""
 
 GENERATOR_TYPES = {"Random", "RandomState", "MT19937"}
+
+_MOST_TRIES = 4
+_LONG_SWITCH_S = 0.5
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
 
 _CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
 _WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property}
@@ -127,6 +132,29 @@ class _PicklerWithoutGenerators(FunctionPickler):
         return super().reducer_override(obj)
 
 
+def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:
+    """Pickling fails if another thread adds to a dict. It is then repeated with fewer thread switches."""
+
+    @functools.wraps(function)
+    def attempt(*args: _P.args, **kwargs: _P.kwargs) -> _T:
+        interval_s, tries_left = sys.getswitchinterval(), _MOST_TRIES
+        try:
+            while True:
+                try:
+                    return function(*args, **kwargs)
+                except RuntimeError as error:
+                    if (tries_left := tries_left - 1) == 0 or not str(error).endswith("during iteration"):
+                        raise
+                if interval_s < _LONG_SWITCH_S:  # Otherwise another attempt has set it, and will restore it.
+                    sys.setswitchinterval(_LONG_SWITCH_S)
+        finally:
+            if tries_left < _MOST_TRIES and interval_s < _LONG_SWITCH_S:
+                sys.setswitchinterval(interval_s)
+
+    return attempt
+
+
+@despite_threads
 def measure(value: object, with_generators: bool) -> tuple[int, object]:
     """The size of its pickle, and a checksum."""
     pickler = FunctionPickler if with_generators else _PicklerWithoutGenerators
@@ -165,6 +193,7 @@ def is_token(value: object) -> bool:
     )
 
 
+@despite_threads
 def freeze(value: object, is_original: Callable[[Variable], bool]) -> tuple[bytes, list[ObjectRef[Any]]]:
     pickler = _PicklerOfChanges(file := io.BytesIO(), protocol=5)
     pickler.is_original = is_original

@@ -75,7 +75,7 @@ class Reach:
         return found[count:]
 
     def _note_names(self, function: FunctionType) -> None:
-        names, namespace = names_in(function.__code__), function.__globals__
+        names, namespace = _names_in(function.__code__), function.__globals__
         self.names |= names
         self.names.add(str(namespace.get("__name__")))
         if not _LOOKUPS.isdisjoint(names):
@@ -180,7 +180,7 @@ class Reach:
 
 
 def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
-    """Those of other modules. Defining a function reads nothing."""
+    """Those of other modules. Defining a function reads nothing, and nor does adding to a log."""
     reach, visited, count = Reach(), dict[int, object](), None
     reach.names |= _names_loaded_at_once(compile(source, "<import>", "exec", dont_inherit=True))
     while count != len(reach.names):
@@ -188,7 +188,7 @@ def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Va
         for name in reach.names & namespace.keys():
             reach._find_code(namespace[name], visited)
         reach.explore()
-    return set(reach.variables)
+    return {it for it in reach.variables if not reach.is_only_added_to(it)}
 
 
 def _names_loaded_at_once(code: CodeType) -> set[str]:
@@ -218,9 +218,9 @@ def _is_users(module: object) -> bool:
 
 
 @functools.lru_cache(maxsize=4096)
-def names_in(code: CodeType) -> frozenset[str]:
+def _names_in(code: CodeType) -> frozenset[str]:
     """Its globals, attributes and imports, and the strings that it may give to `getattr`."""
-    inner = (names_in(each) for each in code.co_consts if type(each) is CodeType)
+    inner = (_names_in(each) for each in code.co_consts if type(each) is CodeType)
     strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
     logs = _logs_of(code)
     return frozenset(f"+{it}" if it in logs else it for it in code.co_names).union(strings, *inner)

@@ -11,7 +11,7 @@ from typing import Any
 from tenure import _changes, _classes, _contents, _globals, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
-from tenure._pickling import FunctionPickler, Pickled, dump
+from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._watch import Watch, let_go_soon
 
 _LARGE_BYTES = 32 << 10
@@ -81,11 +81,13 @@ class _Loads:
         return self.function, self.args
 
 
+@despite_threads
 def dump_function(sending: object) -> Pickled:
     """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
     if not isinstance(sending, Sending):
         sending = Sending(sending)
         sending.has_changes = False
+    sending.watch = Watch()  # An earlier attempt may have begun one.
     pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
     handles = dump(pickler, sending.function)
     sending.watch.add_value(sending.function)

@@ -5,7 +5,6 @@ import contextlib
 import functools
 import sys
 from collections.abc import Iterator
-from types import FunctionType
 
 from tenure import _modules
 from tenure._reach import Variable
@@ -13,34 +12,10 @@ from tenure._reach import Variable
 _EMPTY = {"None", "0", "[]", "{}", "dict()", "list()", "set()"}
 
 
-def parse(source: str | bytes) -> ast.Module:
+def _parse(source: str | bytes) -> ast.Module:
     with contextlib.suppress(Exception):
         return ast.parse(source)
     return ast.Module([], [])
-
-
-def body_of(function: FunctionType) -> list[ast.stmt]:
-    """It is empty if the source is gone, or has been edited."""
-    record, code = _modules.records.get(function.__globals__.get("__name__", "")), function.__code__
-    return [] if record is None else _bodies_in(record).get((code.co_name, code.co_firstlineno), [])
-
-
-@functools.lru_cache(maxsize=256)
-def _bodies_in(record: _modules.Record) -> dict[tuple[str, int], list[ast.stmt]]:
-    nodes = list(ast.walk(parse(record.source())))
-    for cls in (it for it in reversed(nodes) if type(it) is ast.ClassDef):
-        for it in ast.walk(cls):
-            if type(it) is ast.Attribute and it.attr[:2] == "__" != it.attr[-2:]:
-                it.attr = f"_{cls.name.lstrip('_')}{it.attr}"  # As the compiler does.
-    functions = (it for it in nodes if type(it) is ast.FunctionDef)
-    return {
-        (it.name, (it.decorator_list[0] if it.decorator_list else it).lineno): it.body for it in functions
-    }
-
-
-def script_mentions(name: str) -> bool:
-    """As an attribute that is no method, a key or a name that it imports."""
-    return any(name in _mentioned_in(source) for source in _sources_of_the_script())
 
 
 def script_sets(variable: Variable) -> bool:
@@ -48,11 +23,14 @@ def script_sets(variable: Variable) -> bool:
     namespace, holder, name = _namespace_of_the_script(), variable.holder(), variable.path[-1]
     names = {key for key, it in namespace.copy().items() if it is holder}
     names.add(holder.__name__.rpartition(".")[2])
-    spellings = {(it, name) for it in names} | {("", name)}
+    spellings = {(it, name) for it in names}
+    if namespace.get(name) is variable.read():  # Otherwise that name means something of the script's own.
+        spellings.add(("", name))
     return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
 
 
 def script_calls(name: str) -> bool:
+    """A reset, as in `start(0)`, does not count."""
     return any(name in _called_in(source) for source in _sources_of_the_script())
 
 
@@ -73,24 +51,19 @@ def _source_at(path: str) -> bytes:
 
 
 @functools.lru_cache(maxsize=4096)
-def _mentioned_in(source: str | bytes) -> set[object]:
-    found, nodes = set[object](), list(ast.walk(parse(source)))
-    for node in {*nodes} - {it.func for it in nodes if type(it) is ast.Call}:
-        match node:
-            case ast.Attribute(_, name) | ast.alias(name) | ast.Constant(str(name)):
-                found.add(name)
-    return found
-
-
-@functools.lru_cache(maxsize=4096)
 def _called_in(source: str | bytes) -> set[str]:
-    return {_spelling_of(it.func)[1] for it in ast.walk(parse(source)) if type(it) is ast.Call}
+    calls = (it for it in ast.walk(_parse(source)) if type(it) is ast.Call)
+    return {_spelling_of(it.func)[1] for it in calls if not _is_reset(it)}
+
+
+def _is_reset(call: ast.Call) -> bool:
+    return _EMPTY.issuperset(map(ast.unparse, [*call.args, *(it.value for it in call.keywords)]))
 
 
 @functools.lru_cache(maxsize=4096)
 def _set_in(source: str | bytes) -> set[tuple[str, str]]:
     found = set[tuple[str, str]]()
-    for node in ast.walk(parse(source)):
+    for node in ast.walk(_parse(source)):
         match node:
             case ast.Assign(_, value) if (
                 ast.unparse(value) in _EMPTY and type(node.targets[0]) is ast.Attribute

@@ -1,7 +1,7 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
 It compares variables, and the parts of small plain data, arrays and frames. Large values, and the other
-objects of libraries, are left to `_contents`, so only a function that has one pays for reading it.
+objects of libraries, are left to `_contents`, which reads them whole.
 """
 
 import contextlib
@@ -206,7 +206,7 @@ def _is_taken_apart(value: Any) -> bool:
         return tuple.__len__(value) <= _MOST_PARTS
     if issubclass(kind, dict) or kind in (list, set, deque, MethodType, functools.partial):
         return True
-    return all(is_plain(it) or it in _WITHOUT_CONTENTS or it.__module__ in _MIXINS for it in kind.__mro__)
+    return all(_is_plain(it) or it in _WITHOUT_CONTENTS or it.__module__ in _MIXINS for it in kind.__mro__)
 
 
 def _size_of(value: object) -> int:
@@ -228,7 +228,7 @@ def _bytes_of(table: Any) -> bytes | None:
     return None
 
 
-def is_plain(kind: type) -> bool:
+def _is_plain(kind: type) -> bool:
     module = str(kind.__module__)
     return not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module))
 
@@ -236,7 +236,7 @@ def is_plain(kind: type) -> bool:
 def slots_of(value: object) -> list[str]:
     """Those that are set, since reading another may call `__getattr__`."""
     found = []
-    for cls in type(value).__mro__ if is_plain(type(value)) else ():
+    for cls in type(value).__mro__ if _is_plain(type(value)) else ():
         for name, slot in vars(cls).items() if "__slots__" in vars(cls) else ():
             if type(slot) is MemberDescriptorType:
                 with contextlib.suppress(AttributeError):
@@ -260,7 +260,7 @@ def _views_of(value: Any) -> list[Collection[object]]:
         return [(value.__self__,)]
     if kind is functools.partial:
         return [(value.func, value.args, value.keywords)]
-    if is_plain(kind):
+    if _is_plain(kind):
         with contextlib.suppress(AttributeError):
             return [dict.values(object.__getattribute__(value, "__dict__"))]
     return []
