@@ -455,9 +455,10 @@ def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
     ids=["a log", "W82"],
 )
 def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process(site, use):
-    case = "import os, reader\nreader.note(2)\nPID = os.getpid()\ndef check(): return PID == os.getpid()"
+    case = "import os, reader\nPID = reader.note(2)\ndef check(): return PID == os.getpid()"
     program = "import reader; reader.note(1); import case; reader.note(3); report(run(case.check))"
-    notes, reader = f"DAYS = []\ndef add(day): {use}", "import notes\ndef note(day): notes.add(day)"
+    notes = f"DAYS = []\ndef add(day): {use}"
+    reader = "import notes, os\ndef note(day): return notes.add(day) or os.getpid()"
     driver = start(site, program, case=case, notes=notes, reader=reader)
     assert driver.read() is True, driver.output()
 

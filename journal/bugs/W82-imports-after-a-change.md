@@ -15,7 +15,8 @@ An import records the changes that it found. If a worker will have made just tho
 variables travel as before. Registries are assigned after those imports.
 
 **Still open:** if the import has read a variable that the driver changes again afterwards, a worker cannot repeat it, so its variables
-travel, even a process id or a large table. Since [W87](W87-changes-read-through-another-module.md), that includes a cache which it reads
+travel, even a large table or a process id that a helper returned.
+Since [W87](W87-changes-read-through-another-module.md), that includes a cache which it reads
 through another module.
 
 ## Tests
@@ -27,3 +28,8 @@ through another module.
 ## Cost
 
 A task raises if its node preloads such a module, since that import came before the change.
+
+## Review
+
+An independent attack tried imports after a counter, a cache and a second change. Classes, enums and sentinels held, but see
+[W101](W101-modules-named-by-chance.md) and [W102](W102-more-values-of-one-process.md).
