@@ -741,3 +741,7 @@ These were read by somebody who did not make them.
 | `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |
 | `a_known_difference_from_the_standard_pool_is_gone[W96]`, `[W4d]` | As strict. Each old program is kept word for word, with the same comparison, and must now pass: "a module does not import what the initializer has set" and `does_not_lose_the_rows_of_a_database_in_memory`. The new expected failures show what is still open. |
 | `a_node_waits_for_a_head_whose_name_does_not_resolve_yet`, `node_rejoins_after_it_could_start_no_thread…` | The same checks, limits and faults. Their head is on 127.0.0.1 again, which their names resolve to. On another address the first could not pass, and the second looked up no name. |
+| `each call has a large value as it is then`, for W37's expected failure | Stricter: the same change to an array, and 13 other values, each changed three times. |
+| `the script has set what the task's code would load or count`, for W42's | Stricter: the same program, and two more. The new expected failure is a case that is still open. |
+| `an_import_has_the_change_that_it_read_through_another_module`, for W87's | Stricter: the same import and a second one, also after a later change. |
+| `a_task_runs_a_set_up_whose_flag_only_the_driver_has_set`, for W86's | It was as strict, but its fix was undone. The same program is an expected failure again, in `a_task_runs_a_set_up_that_the_driver_has_run`. |

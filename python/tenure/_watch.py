@@ -1,7 +1,7 @@
 """Tells, at every call, whether the caller has changed what a function was pickled with.
 
-It sees every assignment to a watched variable, and changes inside small plain data, arrays and frames. It
-does not see inside a large value, or any other object of a library's, which would make every call slow.
+It compares variables, and the parts of small plain data, arrays and frames. Large values, and the other
+objects of libraries, are left to `_contents`, which reads them whole.
 """
 
 import contextlib
@@ -11,6 +11,8 @@ import heapq
 import math
 import pickle
 import threading
+import time
+import warnings
 import weakref
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -21,15 +23,20 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes
+from tenure import _classes, _contents
 
 _MOST_PARTS = 1000
-"""How much of the variables' values is watched. Each part adds to the time of every call."""
+"""How much of the variables' values counts as small."""
+_SLOW_S = 10
 _CELLS_PER_PART = 8
 _LOOK_PERIOD_S = 5
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
 _WITHOUT_PARTS = {FunctionType, bool, float, int, str}
+_WITHOUT_CONTENTS = {object, float, int, str}
+_MIXINS = {"abc", "collections.abc", "enum", "typing"}
 _TABLES = {"numpy", "pandas", "polars"}
+
+_spent_s = 0.0
 
 
 class Watch:
@@ -47,6 +54,9 @@ class Watch:
         self._lengths: list[int] = []
         self._bytes: list[bytes | None] = []
         self._is_spent = False
+        self.rest: list[object] = []
+        """The values that `start` could not take apart. They are watched only after `add_rest`."""
+        self._snapshot: _contents.Snapshot | None = None
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         for name in names:
@@ -79,10 +89,18 @@ class Watch:
         self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
         self._bytes = list(map(_bytes_of, self._tables))
 
+    def add_rest(
+        self, is_wanted: Callable[[object], bool], checksum: Callable[[list[object]], object]
+    ) -> None:
+        snapshot = _contents.Snapshot(list(filter(is_wanted, self.rest)), checksum)
+        self._snapshot, self.rest = None if snapshot.is_empty() else snapshot, []
+
     def has_changed(self) -> bool:
         if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
             return True
-        return self._has_other_parts() or self._is_spent
+        if self._has_other_parts() or ((snapshot := self._snapshot) and _has_changed(snapshot)):
+            return True
+        return self._is_spent
 
     def _has_other_parts(self) -> bool:
         if self._sized and list(map(len, self._sized)) != self._lengths:
@@ -94,9 +112,10 @@ class Watch:
 
     def let_go_if_changed(self) -> bool:
         """It needs the old values only until it has seen a change. Any thread may call this."""
-        if self._has_other_parts():
+        if self._has_other_parts() or ((snapshot := self._snapshot) and snapshot.has_other_parts()):
             self._is_spent = True
             self._values, self._views, self._sized, self._objects, self._tables = [], [], [], [], []
+            self._snapshot = None
         return self._is_spent
 
     def _parts(self) -> Iterator[object]:
@@ -114,6 +133,7 @@ class Watch:
                     visited[id(value)] = value
                     heapq.heappush(waiting, (_size_of(value), len(visited), value))
             if not waiting or waiting[0][0] > room:
+                self.rest += (value for *_, value in waiting)
                 return
             size, _, value = heapq.heappop(waiting)
             room, found = room - size, self._add_parts(value)
@@ -121,11 +141,27 @@ class Watch:
     def _add_parts(self, value: object) -> list[object]:
         if _cells_in(value) is not None:
             self._tables.append(value)
+        if not _is_taken_apart(value):
+            self.rest.append(value)
         slots, views = slots_of(value), _views_of(value)
         self._objects += [value] * len(slots)
         self._attributes += slots
         self._views += [view for view in views if type(view) is not tuple]
         return [*(getattr(value, name) for name in slots), *chain(*views)]
+
+
+def _has_changed(snapshot: _contents.Snapshot) -> bool:
+    global _spent_s
+    start = time.thread_time()
+    is_changed = snapshot.has_changed()
+    before_s, _spent_s = _spent_s, _spent_s + time.thread_time() - start
+    if before_s < _SLOW_S <= _spent_s:
+        warnings.warn(
+            f"Calls have spent {_SLOW_S} s on checking whether their functions' large variables have "
+            "changed. Give such a value to tenure.put(), and pass the handle as an argument.",
+            stacklevel=1,
+        )
+    return is_changed
 
 
 _large: "weakref.WeakSet[Watch]" = weakref.WeakSet()
@@ -159,6 +195,18 @@ def _look(is_in_use: Callable[[], bool]) -> None:
         _timer = None
         if _large and is_in_use():
             _look_later(is_in_use)
+
+
+def _is_taken_apart(value: Any) -> bool:
+    """Whether its slots, its views and its bytes are all that it has."""
+    kind = type(value)
+    if _cells_in(value) is not None:
+        return kind.__name__ != "ndarray" or not value.dtype.hasobject
+    if issubclass(kind, tuple):
+        return tuple.__len__(value) <= _MOST_PARTS
+    if issubclass(kind, dict) or kind in (list, set, deque, MethodType, functools.partial):
+        return True
+    return all(_is_plain(it) or it in _WITHOUT_CONTENTS or it.__module__ in _MIXINS for it in kind.__mro__)
 
 
 def _size_of(value: object) -> int:
