@@ -311,3 +311,137 @@ def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
     site.add_nodes()
     driver.go_on()
     assert driver.read() in (before, "error"), driver.output()
+
+
+READ = "\nreport(run(read))"
+CHANGED = "import package.config, case\npackage.config.RATE = 1\n"
+LATE = "import package.config as config\nconfig.RATE = 1\nimport case\nconfig.RATE = 2\nread = case.read"
+
+# Each has the source of `case`, and a program in which `read` must return 1.
+AS_IN_ONE_PROCESS = {
+    "a library's import": (
+        "from dask.utils import import_required",
+        CHANGED + "def read(): return case.import_required('package.config', '').RATE",
+    ),
+    "an import in a string": (
+        "",
+        CHANGED + "def read():\n exec('from package import config', it := {})\n return it['config'].RATE",
+    ),
+    "a relative import in the script": (
+        "",
+        "import package.config, package.early\npackage.config.RATE, __package__ = 1, 'package'\n"
+        "def read():\n from . import config, early\n return config.RATE - early.RATE",
+    ),
+    "an import after a comment": (
+        "# Avoid a circular import\nfrom package import config\nSEEN = config.RATE\ndef read(): return SEEN",
+        LATE,
+    ),
+    "a setting beside a host's name": (
+        "import package.config, socket\nTAG = f'{package.config.RATE} {socket.gethostname()}'\n"
+        "def read(): return int(TAG[0])",
+        LATE,
+    ),
+    "a module's folder": (
+        "import os, package.config\nHERE = os.path.dirname(__file__)\n"
+        "def read(): return int(HERE == os.path.dirname(__file__))",
+        LATE,
+    ),
+    "a run's id": (
+        """
+        import uuid
+        ID, COUNT = None, 0
+        class Run:
+            def start():
+                global ID, COUNT
+                COUNT += 1
+                ID = uuid.uuid4().hex
+        def read(): return COUNT if Run and ID else 0
+        """,
+        "from case import Run, read; Run.start()",
+    ),
+    "a number from a descriptor": (
+        """
+        import os
+        SIZE = 0
+        def read(path=None):
+            global SIZE
+            if path:
+                with os.fdopen(os.open(path, os.O_RDONLY), "rb") as file: SIZE = len(file.read(1))
+            return SIZE
+        """,
+        "from case import read; read('/dev/zero')",
+    ),
+    "a word in prose": (
+        "import os\nresults = []\ndef work(model):\n 'Make the results.'\n"
+        " return model.eval() if model else os.getpid()",
+        "import case\nworkers = {case.results.append(0) or run(lambda: case.work(None)) for _ in range(6)}\n"
+        "is_reused = len(workers) < 6\ndef read(): return int(is_reused)",
+    ),
+    "a splitter's generator": (
+        """
+        import numpy, sklearn.model_selection
+        SPLITS = sklearn.model_selection.ShuffleSplit(random_state=numpy.random.RandomState())
+        def draw(): return SPLITS.random_state.rand()
+        """,
+        "import case; case.SPLITS.n_splits = 3; is_own = run(case.draw, timeout=80) != case.draw()\n"
+        "def read(): return int(is_own)",
+    ),
+    "W109-key": (
+        "COUNTS = {}\ndef read():\n COUNTS['calls'] += 1\n return 1",
+        "from case import COUNTS, read; COUNTS['calls'] = 0",
+    ),
+    "W109-alias": (
+        "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
+        "from case import LOG, read; LOG.append(1)",
+    ),
+    "W110": (
+        """
+        ADDED = []
+        class Rows(list):
+            def append(self, row): ADDED.append(row); super().append(row)
+        ROWS = Rows()
+        """,
+        "import case; case.ROWS.append(1); import later; count = len(case.ADDED)\ndef read(): return count",
+    ),
+    "W101-pickle": (
+        "class Model: SCALE = 0",
+        "import case, pickle; case.Model.SCALE = 1; SAVED = pickle.dumps(case.Model())\n"
+        "def read(): return pickle.loads(SAVED).SCALE",
+    ),
+    "W101-string": (
+        "from package.config import RATE\ndef seen(): return RATE + 1",
+        CHANGED + "from dask.utils import import_required\n"
+        "def read(): return import_required('case', '').seen() * package.config.RATE",
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "what",
+    [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in AS_IN_ONE_PROCESS],
+)
+def test_a_task_agrees_with_one_process_about(site, what):
+    case, program = AS_IN_ONE_PROCESS[what]
+    modules = {"package/__init__": "", "package/config": "RATE = 0", "later": "import case"}
+    modules["package/early"] = "from .config import RATE"
+    driver = start(site, program + READ, case=case, **modules)
+    assert driver.read(180) == 1, driver.output()
+
+
+def test_a_pool_does_not_repeat_what_one_import_did_to_a_large_value_that_another_reads(site):
+    data = "import numpy\nPRICES = numpy.zeros(100_000)"
+    first = "import data\ndata.PRICES[:] += 1"
+    case = "import data, first\ndata.PRICES[:] += 1\nSEEN = data.PRICES[0]\ndef check(): return int(SEEN)"
+    driver = start(site, "import data, first, case" + IN_A_POOL, data=data, first=first, case=case)
+    assert driver.read() == 2, driver.output()
+
+
+def test_a_task_that_has_locked_a_folder_may_write_a_file_there_that_git_ignores(site):
+    source = """
+        import fcntl, os, pathlib
+        def write():
+            fcntl.flock(os.open(folder := pathlib.Path(__file__).parent, os.O_RDONLY), fcntl.LOCK_EX)
+            return (folder / "scratch.out").write_text("x")
+        """
+    driver = with_ignored_files(site, source, ["scratch"])
+    assert driver.read() == 1, driver.output()

@@ -21,3 +21,7 @@ It also begins when a worker opens a read of a silent owner's handle (`node/pres
 ## Cost
 
 One look-up for each handle in a worker's read.
+
+## Review
+
+An independent attack polled with `get(timeout=0)`, and only every 2 s. The task was told within 10 s in both.

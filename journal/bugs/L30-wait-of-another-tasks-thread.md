@@ -19,3 +19,7 @@ Only `get` and futures told the node that the read was a stray thread's.
 ## Cost
 
 One more request to the node for each `wait` by such a thread.
+
+## Review
+
+An independent attack let the thread poll with `timeout=0`, and wait with `fetch_local=False`. The later task was right in both.

@@ -28,3 +28,11 @@ SciPy and scikit-learn. A task may still add to such a collection and remove fro
 
 All workers start from the same state of such a generator. A task raises if it goes through a set or a deque to which the driver has added
 an object that cannot be sent.
+
+## Review
+
+An independent attack tried a pipeline, an unseeded model, a splitter, and pools of connections. A `RandomState` that the program gave as
+`random_state` travelled too, so all workers drew the same splits. It stays behind again, unless the estimator also keeps it under another name.
+The test is `agrees_with_one_process` in `tests/test_sent_state.py`.
+
+Kept as a cost: a task raises if it takes from a deque of the driver's connections through a helper function. It used to find the deque empty.

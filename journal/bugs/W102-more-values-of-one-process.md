@@ -23,4 +23,13 @@ program has changed it.
 
 ## Cost
 
-These rules go by appearances. If such a global is also made from a setting, it has the setting that the worker's import saw.
+These rules go by appearances. A global that is also made from a setting is the driver's.
+
+## Review
+
+An independent attack found four values that had travelled and no longer did: a tag made from a setting and the host's name, a number computed
+in a temporary folder, a run's id beside a count of runs, and a number that was read through `os.open`. Each rule is narrower now. A global stays
+behind only if nothing else goes into it, a prefix only if it is made on first use, and a descriptor only if the function does not close it.
+
+The same rule now covers `HERE = os.path.dirname(__file__)`, which was the driver's folder in a top-level module that was imported between two
+changes. The test is `agrees_with_one_process` in `tests/test_sent_state.py`.

@@ -21,3 +21,8 @@ that is not a list's or a deque's.
 ## Cost
 
 None that was measured. A query that is kept outside the function that runs it is still missed.
+
+## Review
+
+An independent attack tried the built-in `eval`, and a function that calls `model.eval()`. There a docstring's word named a list that the driver
+added to, and every call took a new worker. In prose and SQL only a word after `@` counts now. The test is `agrees_with_one_process` in `tests/test_sent_state.py`.

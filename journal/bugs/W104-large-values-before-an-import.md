@@ -24,3 +24,9 @@ import, and a pool's worker then imports with its last state. That would need a 
 ## Cost
 
 Such an import compiles its source once more, and reads up to 64 MiB of each such value.
+
+## Review
+
+An independent attack tried large registries, views and arrays that imports change, in tasks and in a pool. What one import did to an array was
+taken for the script's change, so a pool's worker did it twice. A value that an import names is now compared after it too, which doubles the cost
+above. The test is `does_not_repeat_what_one_import_did`.

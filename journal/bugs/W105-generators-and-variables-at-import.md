@@ -24,3 +24,8 @@ imports that add to one variable would have to be repeated in order.
 ## Cost
 
 A Dask run carries up to 7 KiB for each module whose import draws or seeds.
+
+## Review
+
+An independent attack tried Dask tasks whose modules seed and draw at import. What an import draws is right. One thing has changed: a module's
+`seed(0)` no longer seeds what a Dask task draws later. Those numbers now differ from run to run, where every worker used to draw the same ones.

@@ -24,3 +24,8 @@ that the placeholder is there to refuse. Remove the file in the task first, or w
 ## Cost
 
 None.
+
+## Review
+
+An independent attack found that a task hung if it held `flock` on the folder itself. The wait for that lock now ends after 5 s, which such a task
+pays once for each file. The test is `has_locked_a_folder`.

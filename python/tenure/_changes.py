@@ -175,7 +175,8 @@ class Caller:
     def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()
         users = _inheritance._with_dependents({it.module for it in changed}, records) if changed else ()
-        reached = [name for name in records if name in users and self.reach.is_reached(name)]
+        homes = {it.module for it in changed}
+        reached = [it for it in records if it in users and (it in homes or self.reach.is_reached(it))]
         before = [name for name in reached if not records[name].follows_a_change and records[name].marks]
         after = {name for name in reached if records[name].follows_a_change}
         return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
@@ -185,7 +186,8 @@ class Caller:
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
-        if stale := _not_reproduced(packed):
+        homes = {it.module for it in packed}
+        if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
         return packed
 

@@ -11,6 +11,7 @@ import io
 import logging
 import os
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
@@ -18,8 +19,10 @@ from typing import NamedTuple
 from tenure._modules import Record
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
-_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp", "O_RDONLY", "O_RDWR", "O_WRONLY"}
+_OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
+_OPENING = {"O_RDONLY", "O_RDWR", "O_WRONLY"}
 _UNIQUE = {"token_hex", "uuid1", "uuid4"}
+_NO_SETTINGS = {"Path", "abspath", "dirname", "join", "os", "pathlib", "socket", "str", "tempfile"}
 
 
 class Loader(NamedTuple):
@@ -58,9 +61,10 @@ def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
     A counter is each process's own too, or every call would need a new worker. So is a temporary path.
     And so is a unique prefix beside a counter, or all workers would make the same names from them.
     """
-    code = function.__code__
-    makes_names = uses_in(code).counted and not _UNIQUE.isdisjoint(code.co_names)
-    if _OF_THE_PROCESS.isdisjoint(code.co_names) and not makes_names:
+    uses, names = uses_in(function.__code__), set(function.__code__.co_names)
+    makes_names = names & _UNIQUE and uses.counted and uses.read & uses.assigned - uses.counted
+    keeps_descriptor = names & _OPENING and not names & {"close", "fdopen"}
+    if not (names & _OF_THE_PROCESS or makes_names or keeps_descriptor):
         return all(type(it) is bool for it in values)
     return all(issubclass(type(it), int | str | os.PathLike) or _is_a(it, "uuid", "UUID") for it in values)
 
@@ -76,13 +80,22 @@ def is_made_for_one_process(variable: Variable, module: Record) -> bool:
 
 @functools.lru_cache(maxsize=256)
 def _made_for_one_process(module: Record) -> set[str]:
+    """Only those that nothing else goes into, since the worker's import may see other settings."""
     found = set[str]()
     with contextlib.suppress(SyntaxError, ValueError):
-        for target, value in _assignments_in(ast.parse(module.source())):
-            names = {getattr(it, "attr", None) or getattr(it, "id", "") for it in ast.walk(value)}
-            if names & {*_OF_THE_PROCESS, *found, "TemporaryDirectory"}:
-                found.update(it.id for it in ast.walk(target) if type(it) is ast.Name)
+        tree = ast.parse(module.source())
+        stores = Counter(it.id for it in _names_in(tree) if type(it.ctx) is ast.Store)
+        for target, value in _assignments_in(tree):
+            own = {*_OF_THE_PROCESS, *_OPENING, *found, "TemporaryDirectory", "__file__"}
+            names = {it.id for it in _names_in(value)}
+            attributes = {it.attr for it in ast.walk(value) if type(it) is ast.Attribute}
+            if (names | attributes) & own and names <= own | _NO_SETTINGS:
+                found.update(it.id for it in _names_in(target) if stores[it.id] == 1)
     return found
+
+
+def _names_in(tree: ast.AST) -> list[ast.Name]:
+    return [it for it in ast.walk(tree) if type(it) is ast.Name]
 
 
 def _assignments_in(module: ast.Module) -> Iterator[tuple[ast.expr, ast.expr]]:

@@ -30,7 +30,7 @@ Path = tuple[str, ...]
 Variable = tuple[str, Path]
 """A module's name, and a path in it."""
 
-_IMPORT = r"(?:from\s+([\w.]+)\s+)?\bimport(?:_module|__)?\b\s*(\([^)]*\)|(?:\\\n|[^\n;#])*)"
+_IMPORT = r"(?:from +([\w.]+) +)?\bimport(?:_module|__)?\b *(\((?:#.*\n|[^)#])*\)|(?:\\\n|[^\n;#])*)"
 _INDIRECT_BYTES = 256 << 10
 """How much an import compares of the modules that it uses only through others. The nearest come first."""
 _MODULE_BYTES = 384 << 20
@@ -196,7 +196,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     is_outermost = not vars(_importing)
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
+        _importing.large = set()
     used, old, large_before = _importing.used, records.get(name), len(_large)
+    read = _importing.large
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
@@ -208,9 +210,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         if is_outermost:
             vars(_importing).clear()
             with contextlib.suppress(Exception):
-                # Also inside the large values that it has made, such as a registry.
+                # Also inside the large values that it has made or read, such as a registry.
                 made = set(itertools.islice(_large.copy(), large_before, None))
-                look(used - {name}, importer=name, inside=made)
+                look(used - {name}, importer=name, inside=made | read)
 
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
@@ -238,7 +240,8 @@ def _note_start(name: str) -> None:
     while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
         if (each := waiting.popleft()) not in used:
             used.add(each)
-            size = look([each], inside=_large_values_read_by(name, each) if each in direct else ())
+            _importing.large |= (read := _large_values_read_by(name, each) if each in direct else set())
+            size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
     records[_importing.outermost].earlier |= _since_last_import

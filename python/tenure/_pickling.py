@@ -129,8 +129,9 @@ class _PicklerWithoutGenerators(FunctionPickler):
 
     def reducer_override(self, obj: object) -> Any:
         if str(type(obj).__module__).startswith("sklearn."):
-            for it in getattr(obj, "__dict__", {}).values():
-                if type(it).__name__ == "RandomState":
+            for name, it in getattr(obj, "__dict__", {}).items():
+                # That parameter is the program's own generator. With copies, all workers would draw alike.
+                if name != "random_state" and type(it).__name__ == "RandomState":
                     self._of_models.update((id(it), id(it._bit_generator)))
         if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")

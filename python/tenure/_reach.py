@@ -7,10 +7,11 @@ import dis
 import enum
 import functools
 import gc
+import keyword
 import re
 import sys
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice, pairwise
 from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
@@ -59,11 +60,11 @@ class Reach:
         """Those whose variables may be looked up by a name that is not in the code."""
         self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
 
-    def note(self, code: Any, is_by_value: bool) -> None:
-        """A module, a class or a function has been pickled."""
+    def note(self, code: Any, is_by_value: bool, is_needed: bool = True) -> None:
+        """A module, a class or a function has been pickled, or found in a variable."""
         is_module = issubclass(type(code), ModuleType)
         home = object.__getattribute__(code, "__dict__").get("__name__") if is_module else code.__module__
-        if _is_users(home) or str(home) in _IMPORTERS:
+        if is_needed and (_is_users(home) or str(home) in _IMPORTERS):
             self.names.add(f"import {home}")
         if issubclass(type(code), type) and _is_users(code.__module__):
             self._classes[id(code)] = code
@@ -73,7 +74,7 @@ class Reach:
             if _classes.is_of_the_job(module := str(code.__module__)):
                 self.names.update((module, code.__qualname__.partition(".")[0]))
         elif type(code) is FunctionType:
-            self._note_names(code)
+            self._note_names(code, is_needed)
 
     def subclasses(self) -> list[type]:
         """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
@@ -83,7 +84,7 @@ class Reach:
             found += type.__subclasses__(cls)
         return found[count:]
 
-    def _note_names(self, function: FunctionType) -> None:
+    def _note_names(self, function: FunctionType, is_needed: bool) -> None:
         names, namespace = _names_in(function.__code__), function.__globals__
         self.names |= names
         self.names.add(str(namespace.get("__name__")))
@@ -94,9 +95,9 @@ class Reach:
             )
         if not _EVALUATORS.isdisjoint(names):  # As in `frame.query("price > @LIMIT")`.
             self.names.update(_words_in(function.__code__))
-        self.names.update(
-            f"import {it}" for it in (namespace.get("__name__"), *_imports_in(function.__code__))
-        )
+        if is_needed:
+            imports = _imports_in(function.__code__, namespace.get("__package__") or "")
+            self.names.update(f"import {it}" for it in (namespace.get("__name__"), *imports))
 
     def explore(self) -> Watch:
         """Works out `variables` and `functions`. The watch says when to do that again."""
@@ -105,17 +106,19 @@ class Reach:
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
         visited: dict[int, object] = {}
         unnamed = {name: _names_of_variables(name) for name in modules}
-        count, new = None, list[Variable]()
-        while new or count != len(self.names):
-            count, new = len(self.names), list(self._take_named(unnamed))
-            known = len(self.functions)
-            self.variables |= dict.fromkeys(new)
-            for variable in new:
-                self._find_code(variable.read(), visited)
-            self._name_defaults(islice(self.functions.values(), known, None), modules)
+        # A library may import a module from a string, so the changes of one that is only named travel too.
+        for is_wanted in (self.is_reached, self._is_named):
+            count, new = None, list[Variable]()
+            while new or count != len(self.names):
+                count, new = len(self.names), list(self._take_named(unnamed, is_wanted))
+                known = len(self.functions)
+                self.variables |= dict.fromkeys(new)
+                for variable in new:
+                    self._find_code(variable.read(), visited, self.is_reached(variable.module))
+                self._name_defaults(islice(self.functions.values(), known, None), modules)
         watch = Watch()
         watch.add_length(sys.modules)
-        for module in filter(self.is_reached, modules):
+        for module in filter(self._is_named, modules):
             watch.add_length(vars(sys.modules[module]))
         for variable in list(self.variables):
             value = variable.read()
@@ -146,8 +149,10 @@ class Reach:
 
     def is_reached(self, module: str) -> bool:
         """A key may merely share its name. A worker that imported it for that could empty a report."""
-        is_named = module in self.names or module.rpartition(".")[2] in self.names
-        return is_named and (self._importable is None or module in self._importable)
+        return self._is_named(module) and (self._importable is None or module in self._importable)
+
+    def _is_named(self, module: str) -> bool:
+        return module in self.names or module.rpartition(".")[2] in self.names
 
     def _find_importable(self) -> set[str] | None:
         found, waiting = set(), [it[7:] for it in self.names.copy() if it.startswith("import ")]
@@ -162,9 +167,9 @@ class Reach:
         is_named = variable.path[0] in self.names or variable.module in self._whole_modules
         return not is_named and len(variable.path) == 1
 
-    def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
+    def _take_named(self, unnamed: dict[str, set[str]], is_wanted: Callable[[str], bool]) -> Iterator[Variable]:
         self._importable = self._find_importable()
-        for module in filter(self.is_reached, unnamed):
+        for module in filter(is_wanted, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
@@ -180,22 +185,22 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self.names.update(names, [module] if names else [])
 
-    def _find_code(self, value: object, visited: dict[int, object]) -> None:
+    def _find_code(self, value: object, visited: dict[int, object], is_needed: bool = True) -> None:
         waiting, room = deque[Any]([value]), _MOST_PARTS
         while waiting:
             if id(part := waiting.popleft()) in visited:
                 continue
             visited[id(part)] = part
             if issubclass(kind := type(part), ModuleType):
-                self.note(part, False)
+                self.note(part, False, is_needed)
             elif kind is FunctionType:
                 if _is_users(part.__globals__.get("__name__")):
                     self.functions[id(part)] = part
-                    self._note_names(part)
+                    self._note_names(part, is_needed)
                 waiting += part.__closure__, part.__defaults__, part.__kwdefaults__, vars(part)
             elif issubclass(kind, type):
                 if _is_users(part.__module__):
-                    self.note(part, False)
+                    self.note(part, False, is_needed)
                     waiting += *list(vars(part).values()), *part.__bases__
             elif room > 0 and (kind not in (dict, list, set, tuple) or len(part) <= _MOST_PARTS):
                 parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
@@ -232,22 +237,31 @@ def _names_in(code: CodeType) -> frozenset[str]:
 
 @functools.lru_cache(maxsize=4096)
 def _words_in(code: CodeType) -> frozenset[str]:
-    """Those of its strings."""
+    """Those of its strings, but not of prose or SQL, where a word may be a variable's name by chance."""
     inner = (_words_in(each) for each in code.co_consts if type(each) is CodeType)
-    words = (re.findall(r"\w+", each) for each in code.co_consts if type(each) is str)
+    strings = (each for each in code.co_consts if type(each) is str)
+    words = (re.findall(r"@(\w+)" if _is_prose(each) else r"\w+", each) for each in strings)
     return frozenset().union(*words, *inner)
 
 
+def _is_prose(text: str) -> bool:
+    """In an expression, one of two adjacent words is a keyword, unless they are in quotes."""
+    pairs = re.findall(r"\b(\w+) +(?=(\w+))", re.sub(r"'[^']*'|\"[^\"]*\"|`[^`]*`", "()", text))
+    return any(not any(map(keyword.iskeyword, pair)) for pair in pairs)
+
+
 @functools.lru_cache(maxsize=4096)
-def _imports_in(code: CodeType) -> frozenset[str]:
-    """What its import statements name. Some are no modules."""
-    found, module = set(), ""
+def _imports_in(code: CodeType, package: str) -> frozenset[str]:
+    """What its import statements may name, if they are relative or not. Some are no modules."""
+    found, module = set[str](), ""
     for step in dis.get_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else ():
         if step.opname == "IMPORT_NAME":
             found.add(module := step.argval)
         elif step.opname == "IMPORT_FROM":
-            found.add(f"{module}.{step.argval}")
-    return frozenset(found).union(*(_imports_in(it) for it in code.co_consts if type(it) is CodeType))
+            found.add(f"{module}.{step.argval}".lstrip("."))
+    parents = [package.rsplit(".", up)[0] for up in range(package.count(".") + 1)] if package else []
+    inner = (_imports_in(it, package) for it in code.co_consts if type(it) is CodeType)
+    return frozenset(found).union((f"{parent}.{it}" for parent in parents for it in found), *inner)
 
 
 def _logs_of(code: CodeType) -> set[str]:

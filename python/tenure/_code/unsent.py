@@ -10,6 +10,7 @@ import fcntl
 import json
 import os
 import sys
+import time
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from types import FrameType
@@ -27,6 +28,7 @@ _LISTINGS = {"glob.glob/2", "os.listdir", "os.scandir", "os.walk", "pathlib.Path
 _LISTERS = ("genericpath", "glob", "os", "pathlib")
 """The modules that list folders for their callers."""
 _MOST_NAMES = 1000
+_LOCK_WAIT_S = 5
 
 _client: Client | None = None
 _current: tuple[str, str] | None = None
@@ -110,7 +112,7 @@ def _replace_with_empty_file(path: str) -> None:
     folder = os.open(os.path.dirname(path) or ".", os.O_DIRECTORY)
     try:
         with contextlib.suppress(OSError):  # Some network file systems cannot lock a folder.
-            fcntl.flock(folder, fcntl.LOCK_EX)
+            _lock(folder)
         if is_placeholder(path):
             os.close(os.open(empty := f"{path}.{os.urandom(8).hex()}", os.O_CREAT | os.O_WRONLY, 0o644))
             os.replace(empty, path)
@@ -118,6 +120,15 @@ def _replace_with_empty_file(path: str) -> None:
         with contextlib.suppress(OSError):  # A child that was forked meanwhile would keep the lock.
             fcntl.flock(folder, fcntl.LOCK_UN)
         os.close(folder)
+
+
+def _lock(folder: int) -> None:
+    """It gives up, since the task's own code may hold that lock."""
+    deadline = time.monotonic() + _LOCK_WAIT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(0.001)
 
 
 def _is_called_by_the_job(frame: FrameType | None) -> bool:
