@@ -167,7 +167,9 @@ class Reach:
         is_named = variable.path[0] in self.names or variable.module in self._whole_modules
         return not is_named and len(variable.path) == 1
 
-    def _take_named(self, unnamed: dict[str, set[str]], is_wanted: Callable[[str], bool]) -> Iterator[Variable]:
+    def _take_named(
+        self, unnamed: dict[str, set[str]], is_wanted: Callable[[str], bool]
+    ) -> Iterator[Variable]:
         self._importable = self._find_importable()
         for module in filter(is_wanted, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
