@@ -1,5 +1,6 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
+import functools
 import io
 import pickle
 import weakref
@@ -7,10 +8,10 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _globals, _wrappers
+from tenure import _changes, _classes, _contents, _globals, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
-from tenure._pickling import FunctionPickler, Pickled, dump
+from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._watch import Watch, let_go_soon
 
 _LARGE_BYTES = 32 << 10
@@ -80,15 +81,22 @@ class _Loads:
         return self.function, self.args
 
 
+@despite_threads
 def dump_function(sending: object) -> Pickled:
     """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
     if not isinstance(sending, Sending):
         sending = Sending(sending)
         sending.has_changes = False
+    sending.watch = Watch()  # An earlier attempt may have begun one.
     pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
     handles = dump(pickler, sending.function)
     sending.watch.add_value(sending.function)
     sending.watch.start()
+    if sending.has_changes and sending.watch.rest:
+        pickled = pickler.memo.copy()  # A `__getstate__` may have left some out.
+        sending.watch.add_rest(
+            lambda it: id(it) in pickled, functools.partial(_contents.checksum_of, kept={})
+        )
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     # Only that first pickle shows what the function can reach.
