@@ -585,6 +585,5 @@ def head_is_cut_off_just_before_a_verdict():
         assert hear("outcome") == "1000", f"a value that was made after the cut gave {hear('outcome')}"
 
 
-@pytest.mark.xfail(reason="K14", strict=False)
 def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
     sandboxed(head_is_cut_off_just_before_a_verdict)

@@ -5,6 +5,7 @@
 //!
 //! The head's own view is not enough for a verdict. It asks other members to probe the silent one (SWIM's indirect
 //! probe), and gives no verdict while it is in a minority (`quorum.rs`) or the fleet is overloaded (`overload.rs`).
+//! When a verdict is due, it checks that most members would hear it (`quorum_check.rs`).
 //!
 //! A driver's verdict would cost its whole job, so it first has a grace period, in which it is only reported as silent.
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use super::arrears::Arrears;
 use super::overload::{self, Overload};
 use super::quorum::{Census, Quorum};
+use super::quorum_check::QuorumCheck;
 use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{ConnectionId, FromHead, Incarnation, Member, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
 
@@ -72,6 +74,8 @@ pub(super) struct Attendance {
     /// Whether most members have found this head, or have had their time to.
     is_established: bool,
     quorum: Quorum,
+    /// Under way for as long as a verdict is due.
+    quorum_check: Option<QuorumCheck>,
     /// By machine, since one that pauses makes all its members late.
     overload: Overload<IpAddr>,
 }
@@ -141,6 +145,7 @@ impl Attendance {
             misses_most: false,
             is_established: false,
             quorum: Quorum::default(),
+            quorum_check: None,
             overload: Overload::default(),
         }
     }
@@ -260,8 +265,14 @@ impl Attendance {
         }
     }
 
-    /// Advances the clocks, and returns those on whom a verdict is due.
-    pub fn tick(&mut self, now: Time) -> Vec<Incarnation> {
+    pub fn hear_in_touch(&mut self, sender: Incarnation, stamp: ProbeStamp) {
+        if self.life(sender).is_some() {
+            self.quorum_check.iter_mut().for_each(|check| check.on_answer(sender.node, stamp));
+        }
+    }
+
+    /// Advances the clocks.
+    pub fn tick(&mut self, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
         let is_behind = self.arrears.is_behind(now);
         if elapsed < OWN_PAUSE {
@@ -271,6 +282,8 @@ impl Attendance {
         if elapsed >= OWN_PAUSE || is_behind {
             self.lapsed = self.listened;
         }
+        // Answers that have waited out a pause do not show who hears this head now.
+        self.quorum_check.take_if(|_| elapsed >= OWN_PAUSE);
         if elapsed >= overload::WINDOW {
             self.woke = Some(self.listened);
         }
@@ -290,17 +303,47 @@ impl Attendance {
             if self.withholds_verdicts() {
                 self.restart_clocks();
             }
-            return Vec::new();
+            return;
         }
-        let mut overdue = Vec::new();
         for life in self.lives.values_mut().filter(|life| life.is_silent_for(VERDICT_AFTER, self.listened)) {
-            if life.grace == Grace::None || life.is_silent_for(DRIVER_GRACE_PERIOD, self.listened) {
-                overdue.push(life.peer.incarnation);
-            } else {
+            if life.grace == Grace::Unused {
                 life.grace = Grace::Running;
             }
         }
-        overdue
+    }
+
+    /// Call it after each tick. If a verdict is due, returns the questions to send, each with its connection.
+    pub fn check_quorum(&mut self, now: Time) -> Vec<(ConnectionId, FromHead)> {
+        // A member that came back during a long pause of the head's needs time to call.
+        let has_just_woken = self.woke.is_some_and(|woke| self.listened - woke < UNHEARD_AFTER);
+        if self.quorum.withholds_verdicts() || has_just_woken || self.overdue().next().is_none() {
+            self.quorum_check = None;
+            return Vec::new();
+        }
+        let check = self.quorum_check.get_or_insert_with(|| QuorumCheck::new(now));
+        let questions = self.lives.values().filter_map(|life| {
+            let Contact::Connected(connection) = life.contact else { return None };
+            check.ask(connection).then(|| (connection, FromHead::CheckQuorum(check.stamp())))
+        });
+        questions.collect()
+    }
+
+    /// Those on whom a verdict is due, once most members have answered or a minority has lasted longer than a cut may.
+    pub fn take_verdicts(&mut self, now: Time) -> Vec<Incarnation> {
+        let Some(check) = &self.quorum_check else { return Vec::new() };
+        // A census for each answer of a large fleet would take too long.
+        let is_worth_a_census = now == self.ticked || 2 * check.answered().len() >= self.lives.len();
+        let has_answered = |life: &Life| check.answered().contains(&life.peer.incarnation.node);
+        let has_quorum = is_worth_a_census && !self.census_of(has_answered).is_minority();
+        if !has_quorum && !self.quorum.is_lost_for_good() && !check.has_outlasted_any_cut(now) {
+            return Vec::new();
+        }
+        self.quorum_check = None;
+        self.overdue().collect()
+    }
+
+    fn overdue(&self) -> impl Iterator<Item = Incarnation> {
+        self.lives.values().filter(|life| life.is_overdue(self.listened)).map(|life| life.peer.incarnation)
     }
 
     /// A driver whose clock has been restarted is left out, since the head may be the one that cannot hear it.
@@ -376,7 +419,8 @@ impl Attendance {
     }
 
     pub fn gives_verdicts(&self, now: Time) -> bool {
-        !self.quorum.withholds_verdicts() && !self.arrears.is_behind(now)
+        let is_late = self.quorum_check.as_ref().is_some_and(|check| check.is_late(now));
+        !self.quorum.withholds_verdicts() && !self.arrears.is_behind(now) && !is_late
     }
 
     /// Whether a read may wait for this node: the head hears it, or would give its verdict on time. After a lapse that
@@ -390,7 +434,7 @@ impl Attendance {
         if life.is_in_long_step && life.grace == Grace::None {
             return false;
         }
-        if self.quorum.withholds_verdicts() {
+        if self.quorum.withholds_verdicts() || self.quorum_check.is_some() {
             return !self.arrears.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
         }
         life.silent_since() >= self.lapsed + HEARTBEAT
@@ -418,10 +462,13 @@ impl Attendance {
     }
 
     fn census(&self, heard_within: Duration) -> Census {
+        self.census_of(|life| life.is_heard_within(heard_within, self.listened))
+    }
+
+    fn census_of(&self, is_heard: impl Fn(&Life) -> bool) -> Census {
         let (mut members, mut machines_of_silent_drivers) = (Vec::new(), BTreeSet::new());
         for life in self.lives.values().filter(|life| life.grace != Grace::Running) {
-            let (machine, is_heard) =
-                (life.peer.address.ip(), life.is_heard_within(heard_within, self.listened));
+            let (machine, is_heard) = (life.peer.address.ip(), is_heard(life));
             // One machine may have any number of drivers, and its loss is no sign that the head is cut off.
             if is_heard || life.grace != Grace::Unused || machines_of_silent_drivers.insert(machine) {
                 members.push((machine, is_heard));
@@ -496,6 +543,13 @@ impl Life {
         if self.grace == Grace::Running {
             self.grace = Grace::Unused;
         }
+    }
+
+    fn is_overdue(&self, listened: Duration) -> bool {
+        self.is_silent_for(
+            if self.grace == Grace::None { VERDICT_AFTER } else { DRIVER_GRACE_PERIOD },
+            listened,
+        )
     }
 
     fn is_silent_for(&self, span: Duration, listened: Duration) -> bool {

@@ -169,6 +169,9 @@ impl Head {
         if now >= self.attendance.ticked() + TICK {
             self.tick(now);
         }
+        for incarnation in self.attendance.take_verdicts(now) {
+            self.condemn(incarnation, Verdict::Silent);
+        }
         let next_tick = self.attendance.ticked() + TICK;
         let speaks = self.stage > Stage::Listening;
         if speaks {
@@ -266,6 +269,7 @@ impl Head {
             }
             (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
+            (ToHead::InTouch(stamp), Some(sender)) => self.attendance.hear_in_touch(sender, stamp),
             (ToHead::Fence(peer), Some(sender)) => {
                 // One that is dead without knowing it has no say.
                 if self.roster.peer(sender.node).is_some_and(|live| live.incarnation == sender) {
@@ -480,7 +484,7 @@ impl Head {
     }
 
     fn tick(&mut self, now: Time) {
-        let silent = self.attendance.tick(now);
+        self.attendance.tick(now);
         // A node whose last head fell silent takes that much longer to look for another.
         let was_listening = self.stage == Stage::Listening;
         self.stage = self.stage.max(match self.attendance.awake() {
@@ -492,7 +496,9 @@ impl Head {
             if was_listening {
                 self.feeds.stir_all();
             }
-            silent.into_iter().for_each(|incarnation| self.condemn(incarnation, Verdict::Silent));
+            for (member, question) in self.attendance.check_quorum(now) {
+                self.send(member, question);
+            }
         }
         for (prober, request) in self.attendance.take_indirect_probes() {
             self.send(prober, request);

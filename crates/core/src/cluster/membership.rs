@@ -144,6 +144,7 @@ impl Membership {
                     self.verdicts_expected_until = cx.now + HEAD_SILENCE;
                 }
             }
+            FromHead::CheckQuorum(stamp) => cx.effects.push(Effect::ToHead(ToHead::InTouch(stamp))),
             FromHead::Probe(member, stamp) if cx.roster.is_alive(member) => {
                 cx.send(member.node, Message::Probe(stamp))
             }

@@ -7,7 +7,7 @@
 //! | `head` | who is admitted, and who is declared dead |
 //! | `attendance` | whom the head has heard |
 //! | `bulletin`, `changelog`, `feeds` | how the head's roster has changed, and who is told of that when |
-//! | `quorum` | whether the head hears enough members to give a verdict on silence |
+//! | `quorum`, `quorum_check` | whether the head is in touch with enough members to give a verdict on silence |
 //! | `arrears` | whether a node or the head is too far behind with its messages to judge a silence |
 //! | `overload` | whether so many members are late that a silence means nothing |
 //! | `election` | which of several heads leads |
@@ -23,6 +23,7 @@ mod isolation;
 mod membership;
 mod overload;
 mod quorum;
+mod quorum_check;
 mod roster;
 mod suspicion;
 

@@ -47,6 +47,7 @@ pub(super) struct Quorum {
     lost_at: Option<Duration>,
     /// The start of the latest overload, and its end so far. It does not use up the time that a cut is allowed.
     overload: Option<Range<Duration>>,
+    is_minority: bool,
     withholds_verdicts: bool,
 }
 
@@ -57,6 +58,7 @@ impl Quorum {
         let was_lost_at = self.lost_at;
         let unhealed = was_lost_at.filter(|&at| all_heard <= at);
         self.lost_at = if census.is_minority() { was_lost_at.or(Some(clock)) } else { unhealed };
+        self.is_minority = census.is_minority();
         // If it hears nobody at all, nobody is waiting for its verdicts.
         self.withholds_verdicts = census.is_minority()
             && self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);
@@ -69,6 +71,11 @@ impl Quorum {
 
     pub fn withholds_verdicts(&self) -> bool {
         self.withholds_verdicts
+    }
+
+    /// Whether the head has been in a minority for longer than a cut may last, and gives verdicts without a quorum.
+    pub fn is_lost_for_good(&self) -> bool {
+        self.is_minority && !self.withholds_verdicts
     }
 }
 

@@ -210,8 +210,8 @@ pub struct Unheard {
     pub outage: Duration,
 }
 
-/// When the head asked for an indirect probe, on its own clock. An answer proves life only as of then, however long it
-/// was held up.
+/// When the head asked for an indirect probe or checked its quorum, on its own clock. An answer proves life only as of
+/// then, however long it was held up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProbeStamp(pub Duration);
 
@@ -241,6 +241,8 @@ pub enum ToHead {
     /// This peer broke the protocol, and the sender no longer hears it. A verdict makes it rejoin afresh.
     Fence(Incarnation),
     Demand(DemandReport),
+    /// Answers `CheckQuorum`.
+    InTouch(ProbeStamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -268,4 +270,6 @@ pub enum FromHead {
     Status(Vec<(Member, Usage)>),
     Drain,
     Advice(Advice),
+    /// A verdict is due, and the head gives it only if most members answer this.
+    CheckQuorum(ProbeStamp),
 }

@@ -162,3 +162,46 @@ fn a_drivers_grace_period_is_spent_on_disk_if_it_follows_a_holders_slack() {
         .at(18.0, dies(0))
         .check(|report| saw(report, "disk: spilled", 1..));
 }
+
+/// Node 1 is cut off from 3 s to 10.6 s, so its verdict is due at about 9 s.
+fn node_returns_while_the_head_is_away() -> Script {
+    let node = Some(Place::Node(1));
+    Script::new(5, [sleep(60.0)])
+        .at(3.0, Fault::Cut { from: node, to: None, span: seconds(7.6) })
+        .at(3.0, Fault::Cut { from: None, to: node, span: seconds(7.6) })
+}
+
+#[test]
+fn a_head_that_is_cut_off_either_way_just_before_a_verdict_does_not_give_it() {
+    let (head, span) = (Some(Place::Head), seconds(40.0));
+    let (mute, deaf) = (Fault::Cut { from: head, to: None, span }, Fault::Cut { from: None, to: head, span });
+    for at in [6.5, 7.5, 8.4] {
+        for cuts in [&[mute, deaf][..], &[mute], &[deaf]] {
+            let script = cuts.iter().fold(node_returns_while_the_head_is_away(), |it, &cut| it.at(at, cut));
+            script.check(|report| saw(report, "verdict", ..1));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_only_a_few_members_would_hear() {
+    let mut script = node_returns_while_the_head_is_away();
+    for (near, far) in
+        [Place::Head, Place::Node(2)].into_iter().flat_map(|it| [0, 1, 3, 4, 5].map(|far| (it, far)))
+    {
+        for (from, to) in [(near, Place::Node(far)), (Place::Node(far), near)] {
+            script = script.at(8.0, Fault::Cut { from: Some(from), to: Some(to), span: seconds(40.0) });
+        }
+    }
+    script.check(|report| saw(report, "verdict", ..1));
+}
+
+#[test]
+fn a_head_that_wakes_from_a_long_pause_lets_members_call_before_it_gives_a_verdict() {
+    // The node is still dialling when the head wakes.
+    let dials = Fault::Cut { from: Some(Place::Node(1)), to: Some(Place::Head), span: seconds(2.0) };
+    node_returns_while_the_head_is_away()
+        .at(8.4, Fault::Pause(Place::Head, seconds(40.0)))
+        .at(48.0, dials)
+        .check(|report| saw(report, "verdict", ..1));
+}
