@@ -485,7 +485,6 @@ def node_is_cut_off_just_after_a_partition():
     assert (seconds := time.monotonic() - began) < 5, f"tasks waited {seconds:.1f} s beside five idle nodes"
 
 
-@pytest.mark.xfail(reason="K11", strict=False)
 def test_a_task_does_not_wait_on_a_silent_node_because_a_partition_has_just_healed(sandboxed):
     sandboxed(node_is_cut_off_just_after_a_partition)
 

@@ -166,6 +166,27 @@ impl Troubles {
         })
     }
 
+    /// Whether the node itself has been paused or behind, or at one end of a cut, since then.
+    pub fn was_silent_since(&self, node: NodeId, since: Time) -> bool {
+        let site = Site::Node(node);
+        let end = self.end_of(|trouble| match trouble {
+            Trouble::Paused(it) | Trouble::Behind(it, _) => it == site,
+            Trouble::Cut { from, to } => [from, to].contains(&Some(site)),
+            _ => false,
+        });
+        end > since
+    }
+
+    /// Whether, since then, messages could be late more than once: a node was behind, or one pause or cut began after
+    /// another had ended.
+    pub fn has_lateness_recurred(&self, since: Time) -> bool {
+        let recent = self.all.iter().filter(|entry| entry.2 > since);
+        let silences = self.all.iter().filter(|it| matches!(it.0, Trouble::Paused(_) | Trouble::Cut { .. }));
+        let first_end = silences.clone().map(|entry| entry.2).filter(|&end| end > since).min();
+        recent.clone().any(|entry| matches!(entry.0, Trouble::Behind(Site::Node(_), _)))
+            || first_end.is_some_and(|first| silences.clone().any(|entry| entry.1 >= first))
+    }
+
     /// For how long, between two times, news may have been held up on its way along this path.
     pub fn worst_delay(&self, path: &[Site], since: Time, until: Time) -> Duration {
         let parts_any =

@@ -78,6 +78,10 @@ pub(super) struct Attendance {
     quorum_check: Option<QuorumCheck>,
     /// By machine, since one that pauses makes all its members late.
     overload: Overload<IpAddr>,
+    /// When that overload began, on the clock of `listened`.
+    overload_began: Option<Duration>,
+    /// The same, but it counts only the silences that began after that.
+    lasting_overload: Overload<IpAddr>,
 }
 
 #[derive(Clone, Debug)]
@@ -147,6 +151,8 @@ impl Attendance {
             quorum: Quorum::default(),
             quorum_check: None,
             overload: Overload::default(),
+            overload_began: None,
+            lasting_overload: Overload::default(),
         }
     }
 
@@ -291,6 +297,9 @@ impl Attendance {
         self.is_established |= self.awake >= GATHERING_TAKES || (self.lives.len() > 1 && !self.misses_most);
         let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
         self.overload.review(|_| machines().len(), now);
+        self.lasting_overload.review(|_| machines().len(), now);
+        self.overload_began =
+            self.overload.is_overloaded(now).then(|| self.overload_began.unwrap_or(self.listened));
         let all_heard = self.lives.values().map(|life| life.heard).min().unwrap_or(self.listened);
         self.quorum.review(
             self.census(UNHEARD_AFTER),
@@ -418,6 +427,12 @@ impl Attendance {
         self.overload.is_overloaded(self.ticked)
     }
 
+    /// Whether members should put off their suspicions too. One cut makes many late at once, and says nothing of the next
+    /// member to fall silent. A wrong verdict costs more than a wrong suspicion, so verdicts do not wait for this.
+    pub fn is_overload_lasting(&self) -> bool {
+        self.lasting_overload.is_overloaded(self.ticked)
+    }
+
     pub fn gives_verdicts(&self, now: Time) -> bool {
         let is_late = self.quorum_check.as_ref().is_some_and(|check| check.is_late(now));
         !self.quorum.withholds_verdicts() && !self.arrears.is_behind(now) && !is_late
@@ -456,8 +471,10 @@ impl Attendance {
         let is_late = |life: &&mut Life| {
             !matches!(life.contact, Contact::Awaited(_)) && listened - life.heard >= LATE_AFTER
         };
-        if let Some(machine) = self.life(sender).filter(is_late).map(|life| life.peer.address.ip()) {
-            self.overload.on_late_answer(machine, self.heard_anybody);
+        let Some(&mut Life { peer, heard, .. }) = self.life(sender).filter(is_late) else { return };
+        self.overload.on_late_answer(peer.address.ip(), self.heard_anybody);
+        if self.overload_began.is_some_and(|began| heard >= began) {
+            self.lasting_overload.on_late_answer(peer.address.ip(), self.heard_anybody);
         }
     }
 

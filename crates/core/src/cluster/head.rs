@@ -262,7 +262,7 @@ impl Head {
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
                 let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
                 let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
-                let is_overloaded = self.attendance.is_fleet_overloaded();
+                let is_overloaded = self.attendance.is_overload_lasting();
                 let silent_drivers = self.silent_drivers.clone();
                 let ack = FromHead::Ack { gives_verdicts, is_overloaded, vouched, silent_drivers, quiet };
                 self.send(connection, ack);

@@ -256,7 +256,7 @@ pub enum FromHead {
     Ack {
         /// If not, the head is behind, in a minority or in an overload, and members act as if there were none.
         gives_verdicts: bool,
-        /// Members on many machines are late, but alive.
+        /// Members on many machines keep being late, but are alive.
         is_overloaded: bool,
         /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
         vouched: Vec<NodeId>,

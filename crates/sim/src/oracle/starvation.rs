@@ -394,10 +394,11 @@ impl Oracle {
     /// dead node that has the task nor borrowed the idle one.
     fn awaits_calm(&self, call: &Call, idle: NodeId, machines: &Machines, env: &Env) -> bool {
         let owner = call.id.owner.node;
-        let is_troubled = |node| env.troubles.late_until(node) > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
-        let has_cause = is_troubled(owner)
-            || self.history.slots.keys().filter(|&&node| is_troubled(node)).count() >= 4
-            || env.troubles.minority_until() > env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
+        let since = env.ago(WAIT_LIMIT + OVERLOAD_LINGERS);
+        let is_troubled = |node| env.troubles.late_until(node) > since;
+        let were_many_late = self.history.slots.keys().filter(|&&node| is_troubled(node)).count() >= 4;
+        let has_cause = env.troubles.was_silent_since(owner, since)
+            || (were_many_late && env.troubles.has_lateness_recurred(since));
         // If it has been sent on since the last audit, it has had no time to start.
         let had =
             1 + usize::from(call.attempts.borrow().sent.last().is_some_and(|sent| sent.at > self.audited_at));

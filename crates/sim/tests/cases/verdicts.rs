@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Folder, Manner, Place, Step};
+use tenure_sim::plan::{Fault, Folder, Manner, Place, Step, Task};
 
 use crate::script::*;
 
@@ -204,4 +204,16 @@ fn a_head_that_wakes_from_a_long_pause_lets_members_call_before_it_gives_a_verdi
         .at(8.4, Fault::Pause(Place::Head, seconds(40.0)))
         .at(48.0, dials)
         .check(|report| saw(report, "verdict", ..1));
+}
+
+#[test]
+fn a_node_that_dies_just_after_a_partition_has_healed_is_suspected_at_once() {
+    let nap = Task::new(vec![sleep(1.0)], vec![value(SMALL, &[])]);
+    let naps = (0..16).map(|_| submit(nap.clone(), &[], &[]));
+    let driver: Vec<_> = [sleep(8.5)].into_iter().chain(naps).chain((0..16).map(get)).collect();
+    let dies = Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: seconds(50.0) };
+    let near = [Place::Head, Place::Node(0), Place::Node(1), Place::Node(2), Place::Node(3)];
+    partition(Script::new(8, driver), &near, &[4, 5, 6, 7, 8].map(Place::Node), 4.0)
+        .at(8.8, dies)
+        .check(|report| assert!(report.took < seconds(14.0), "{:?}", report.took));
 }
