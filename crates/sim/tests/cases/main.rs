@@ -25,6 +25,7 @@ mod platforms;
 mod poison;
 mod quiet;
 mod read_ahead;
+mod remainders;
 mod replicas;
 mod script;
 mod seeds;

@@ -1,0 +1,80 @@
+//! What some fixes do not cover. Each case is expected to panic, and has a row in the README's known issues.
+//!
+//! Each script is first run without the circumstance that defeats the fix, to show that the case could pass.
+
+use std::time::Duration;
+
+use tenure_sim::Exemption;
+use tenure_sim::plan::{Fault, Folder, Harm, Manner, Pick, Place, Slot, Step, Task};
+
+use crate::script::*;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn cut_link(script: Script, at: f32, [one, other]: [Slot; 2], span: Duration) -> Script {
+    let (one, other) = (Some(Place::Node(one)), Some(Place::Node(other)));
+    script.at(at, Fault::Cut { from: one, to: other, span }).at(at, Fault::Cut { from: other, to: one, span })
+}
+
+#[test]
+#[should_panic(expected = "K13: the load")]
+fn a_load_waits_for_an_owner_behind_a_long_cut() {
+    let returns_early = |span| {
+        let no_head =
+            Fault::CrashHead { manner: Manner::Plain, restart_after: seconds(30), folder: Folder::Current };
+        let script = Script::new(1, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)])
+            .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
+            .at(2.0, no_head);
+        let coverage = passes(&cut_link(script, 2.0, [0, 2], seconds(span)).0).coverage;
+        coverage.total("hold: name's owner lost") > 0 && coverage.total("get: values") == 0
+    };
+    assert!(!returns_early(6));
+    assert!(!returns_early(20), "K13: the load returned, and the value was freed afterwards");
+}
+
+#[test]
+#[should_panic(expected = "T8: every read")]
+fn a_task_that_polls_its_dead_drivers_handle_is_told_in_time() {
+    let is_told = |timeout: u64| {
+        let polls = (0..10 / timeout).map(|_| Step::Peek(vec![Pick::At(0)], seconds(timeout)));
+        let steps: Vec<_> = [sleep(4.0)].into_iter().chain(polls).chain([sleep(60.0)]).collect();
+        let driver = [put(LARGE, &[]), submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]), get(1)];
+        let script = Script::new(2, [sleep(30.0)]).driver(driver).at(3.0, crash(3, Manner::Silent));
+        passes(&script.0).coverage.total("error") > 0
+    };
+    assert!(is_told(10));
+    assert!(is_told(1), "T8: every read for 10 s only timed out");
+}
+
+#[test]
+#[should_panic(expected = "T11: the read")]
+fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_died() {
+    let is_late = |span| {
+        let lender = task_on(1, [put(LARGE, &[])], value(SMALL, &[0]));
+        let script = Script::new(2, [submit(lender, &[], &[]), get(0), sleep(5.0), get(1)]);
+        let script = cut_link(script, 3.0, [0, 1], seconds(span)).at(4.0, Fault::CrashWorker(1));
+        passes(&script.0).exemptions.contains_key(&Exemption::OwnersNodeUnreachable)
+    };
+    assert!(!is_late(5));
+    assert!(!is_late(30), "T11: the read outlasted its owner by over 10 s");
+}
+
+#[test]
+#[should_panic(expected = "H9: it brought down")]
+fn a_slow_poison_task_fails_though_other_nodes_are_failing_as_often() {
+    let nodes_brought_down = |other_crashes: u16| {
+        let harm = Harm::Crash { manner: Manner::Plain, restart_after: seconds(1) };
+        let steps = [sleep(8.0), Step::BringDown { harm, after_runs: 0 }];
+        let poison = Task { max_retries: None, ..Task::new(steps, vec![value(SMALL, &[])]) };
+        let mut script = Script::new(3, [sleep(3.0), submit(poison, &[], &[]), get(0)]);
+        for turn in 0..other_crashes {
+            script = script.at(5.0 + 9.0 * f32::from(turn), crash(1 + usize::from(turn % 3), Manner::Plain));
+        }
+        passes(&script.0).coverage.total("task: brought its node down")
+    };
+    assert!(nodes_brought_down(0) <= 12);
+    let count = nodes_brought_down(100);
+    assert!(count <= 12, "H9: it brought down {count} nodes");
+}
