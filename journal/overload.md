@@ -32,6 +32,8 @@ and four at least, silence is no evidence, and everything that reacts to it stop
 machines and tells its members, since a small job has too few peers to know. Each node also counts for itself, since it may have no
 head, and since heartbeats can get through when nothing larger does.
 
+The head tells its members only once lateness has recurred ([K11](bugs/K11-partition-taken-for-overload.md)). The figures on this page are from before that.
+
 - **Considered: a timeout that follows the delays seen** (phi accrual). TCP's back-off doubles, so the longest silence among 2,300
   members is many times the common one, and one false verdict on a driver costs a job. We did not build it.
 - **Considered: freezing the allocation.** A job that started in a long overload would stay on one node. Only borrowing stops.

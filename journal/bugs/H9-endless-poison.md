@@ -16,6 +16,7 @@ Twelve confirmed strikes are enough if no other node that fits the task has fail
 not failed with it. A child that is to be isolated keeps off its ancestors' nodes for up to 5 minutes, while any other node is live or expected back.
 
 Slow poison tasks among real churn can still be retried for ever, since they show nothing that an innocent one does not.
+The simulator's `a_slow_poison_task_fails_though_other_nodes_are_failing_as_often` shows that, and is expected to panic.
 
 ## Tests
 

@@ -17,7 +17,7 @@ its owner still held the result. `loads` returned, the owner then let go, and th
 A driver's load gives up on an owner only while that driver is in touch (`node/presumption.rs`).
 
 **What is left:** a load still returns early if the loader hears others but not the owner, or is a task on a node that is cut off. Promise 4 needs that, since the owner may be dead.
-Through such a cut of over 8 s, keep the original until the other process has read it.
+Through such a cut of over 8 s, keep the original until the other process has read it. The simulator's `a_load_waits_for_an_owner_behind_a_long_cut` shows that, and is expected to panic.
 
 ## Tests
 

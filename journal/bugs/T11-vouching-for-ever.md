@@ -13,7 +13,8 @@ A read does not give up while a head vouches for the owner's node. The head vouc
 The head's word counts for 5 minutes, the longest that a cut may last. The read then fails with the provisional `OwnerLostError`.
 
 The bound is not 8 s, because the head knows that the node lives, and its readers would fail whenever one link was slow. If a worker dies on that node
-meanwhile, its readers' error is late: that is `OwnersNodeUnreachable` in the guarantees.
+meanwhile, its readers' error is late: that is `OwnersNodeUnreachable` in the guarantees. The simulator's `a_reader_that_cannot_reach_a_live_node…`
+shows that, and is expected to panic.
 
 ## Tests
 

@@ -12,7 +12,8 @@ A job's own workers never gave up on their driver during its grace period, so th
 
 That of [T1](T1-provisional-errors.md#fix). The read fails after 8 s with the provisional `OwnerLostError`. The attempt is void, and uses no retry.
 
-A task that polls with timeouts under 8 s only ever times out, since no one read has waited so long. That has no test, and was not tried again after [T21](T21-polling-missed-the-tick.md).
+A task that polls with timeouts under 8 s only ever times out, since no one read has waited so long. The simulator's
+`a_task_that_polls_its_dead_drivers_handle_is_told_in_time` shows that, and is expected to panic. No fix has been tried.
 
 ## Tests
 

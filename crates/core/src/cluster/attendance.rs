@@ -623,6 +623,52 @@ mod tests {
         assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
     }
 
+    /// Members 1 to 3 answer, and the verdicts that follow are returned.
+    fn answer(attendance: &mut Attendance, questions: &[(ConnectionId, FromHead)]) -> Vec<Incarnation> {
+        let FromHead::CheckQuorum(stamp) = questions[0].1 else { panic!("{questions:?}") };
+        (1..=3).for_each(|number| attendance.hear_in_touch(peer(number).incarnation, stamp));
+        attendance.take_verdicts(attendance.ticked)
+    }
+
+    #[test]
+    fn answers_that_have_waited_out_a_pause_of_the_head_bring_no_verdict() {
+        let mut attendance = attendance();
+        hear(&mut attendance, &[1, 2, 3], 13, false);
+        let before = attendance.check_quorum(attendance.ticked);
+        attendance.tick(attendance.ticked + OWN_PAUSE);
+        let after = attendance.check_quorum(attendance.ticked);
+        assert_eq!(answer(&mut attendance, &before), []);
+        assert_eq!(answer(&mut attendance, &after), [peer(4).incarnation]);
+    }
+
+    #[test]
+    fn members_that_are_heard_but_never_answer_put_off_a_verdict_only_as_long_as_a_cut() {
+        let mut attendance = attendance();
+        hear(&mut attendance, &[1, 2, 3], 13, false);
+        let began = attendance.ticked;
+        attendance.check_quorum(began);
+        while attendance.take_verdicts(attendance.ticked).is_empty() {
+            assert!(attendance.ticked - began < LONGEST_CUT);
+            hear(&mut attendance, &[1, 2, 3], 1, false);
+            attendance.check_quorum(attendance.ticked);
+            assert!(!attendance.gives_verdicts(attendance.ticked));
+            assert!(!attendance.vouches_for(NodeId(4), attendance.ticked));
+        }
+        assert_eq!(attendance.ticked - began, LONGEST_CUT);
+    }
+
+    #[test]
+    fn members_are_told_of_an_overload_only_when_many_are_late_again() {
+        let mut attendance = attendance();
+        hear(&mut attendance, &[1, 2, 3, 4], 2, false);
+        for is_lasting in [false, true] {
+            hear(&mut attendance, &[], 3, false);
+            hear(&mut attendance, &[1, 2, 3, 4], 6, false);
+            assert!(attendance.is_fleet_overloaded());
+            assert_eq!(attendance.is_overload_lasting(), is_lasting);
+        }
+    }
+
     #[test]
     fn repeated_heartbeats_vouch_for_a_driver_but_not_for_a_node_with_workers() {
         let mut attendance = attendance();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cluster::Cluster;
 use stepped::Stepped;
 use tenure_core::timing::{LONG_ARREARS, REMEMBRANCE, VERDICT_AFTER};
-use tenure_core::{Effect, Incarnation, RosterRecord};
+use tenure_core::{Effect, Incarnation, Member, RosterRecord, Verdict};
 
 fn seconds(count: f32) -> Duration {
     Duration::from_secs_f32(count)
@@ -44,6 +44,25 @@ fn a_new_head_carries_on_counting_a_silence() {
         let rest = cluster.wait_until(|cluster| cluster.machines[&a.node].buried == [dead]);
         assert!(head_lasts + OUTAGE + rest <= seconds(10.0), "{head_lasts:?}, and then {rest:?}");
     }
+}
+
+/// The folder is as a head leaves it that stops between saving a verdict and announcing it.
+#[test]
+#[should_panic(expected = "K14: the verdict")]
+fn a_verdict_that_was_saved_but_never_announced_spares_a_node_that_has_come_back() {
+    let (mut cluster, [a, _, back]) = Cluster::of();
+    let mut folder = cluster.folder.clone();
+    folder.extend(cluster.folder.iter().filter_map(|record| match record {
+        RosterRecord::Line(line) if line.peer.incarnation == back => {
+            Some(RosterRecord::Line(Member { verdict: Some(Verdict::Silent), ..line.clone() }))
+        }
+        _ => None,
+    }));
+    cluster.lose_head();
+    cluster.pass(seconds(40.0));
+    cluster.start_head(folder);
+    cluster.pass(seconds(10.0));
+    assert!(cluster.machine(a).buried.is_empty(), "K14: the verdict took effect 40 s late");
 }
 
 #[test]
