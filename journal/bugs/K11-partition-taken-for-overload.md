@@ -1,6 +1,6 @@
-# K11: a partition that has healed is taken for an overload (open)
+# K11: a partition that had healed was taken for an overload
 
-**Open.** It costs time only. It was there at d808c23.
+It cost time only. It was there at d808c23.
 
 ## How it showed
 
@@ -8,15 +8,24 @@
 
 ## Cause
 
-The members that come back from a partition were silent and turn out to be alive, which is how the head defines an overload (`cluster/overload.rs`). For the next 6 s it gives
-no verdict, and a submitter suspects a peer only after 20 s. So the task stays on the silent node until a late verdict. The simulator excuses that as `TaskAwaitsCalm`.
+The members that come back from a partition were silent and turn out to be alive, which is how the head defines an overload (`cluster/overload.rs`). It told its members so, and
+a submitter then suspects a peer only after 20 s. So the task stayed on the silent node until a late verdict. The simulator excused that as `TaskAwaitsCalm`.
 
-No fix has been tried.
+## Fix
 
-## What a user sees, and how to avoid it
+The head tells its members of an overload only once as many machines have been late again, in silences that began during it (`cluster/attendance.rs`). One cut cannot cause that.
+Nodes already had such a rule for what they see themselves.
 
-If a node fails within 6 s of the return of four or more machines, its tasks start again after about 11 s, where it normally takes under 2. No way to avoid it is known.
+The head still withholds its verdicts from the first sign, because a wrong verdict loses values and a wrong suspicion only repeats work. So a node that dies just after
+a partition has healed is suspected on time, and declared dead up to 6 s late.
+
+`TaskAwaitsCalm` is narrowed. It needs trouble of the submitter's own, or lateness that recurs. One cut or pause of other nodes is no longer a cause, nor is a head in a minority.
 
 ## Tests
 
-`partition_has_just_healed` in `tests/bugs/test_checked.py`, which is expected to fail. It passes without the partition.
+`partition_has_just_healed` in `tests/bugs/test_checked.py`, and the simulator's `dies_just_after_a_partition_has_healed`. Both fail without the fix.
+`told_of_an_overload_only_when` in `cluster/attendance.rs` shows that a real overload is still reported. With the fix, `check.py --theme partitions` breaks no promise on seeds 27021 and 27022.
+
+## Cost
+
+Members hear of a real overload at least 1.5 s later, and may run some work again meanwhile. That is reasoned, and was not measured on a large fleet.

@@ -1,6 +1,6 @@
-# K14: a verdict that nobody heard takes what was made long after it (open)
+# K14: a verdict that nobody heard took what was made long after it
 
-**Open.** It was there at d808c23. No value is wrong.
+It was there at d808c23. No value was wrong.
 
 ## How it showed
 
@@ -9,14 +9,31 @@ When the head returned, handles that the node's workers had made meanwhile raise
 
 ## Cause
 
-The node's 6 s ran out before the head had noticed its own cut, so it gave a verdict that reached nobody. That took effect 39 s later, when the node heard it and ended its workers.
+A head takes 3 s to notice its own cut. The node's 6 s ran out in that time, so the head gave a verdict that reached nobody. That took effect 39 s later, when the node
+heard it and ended its workers. A head that was paused just before a verdict did the same as it woke, before the node could call.
 
-No fix has been tried. A head would have to give a verdict only while it hears most members, or take back one that nobody has learned of.
+## Fix
 
-## What a user sees, and how to avoid it
+When a verdict on silence is due, the head sends `CheckQuorum` to every member, and gives the verdict once those that have answered are no minority (`cluster/quorum_check.rs`).
+Heartbeats would not do, since a head that can hear but not send gets them for 2 s more. A head that is cut off gets no answers, finds itself in a minority, and
+starts every member's 6 s again. Meanwhile it does not vouch for the silent node, so reads still give up in time.
 
-Just after the head's return, one healthy node loses its workers, and their handles with them. Let the driver own the handles that must last: its results are rebuilt.
+Answers that have waited out a pause of the head do not count. After a pause of 6 s or more, the head gives members 3 s to call.
+
+## What is left
+
+The head can still stop, or be cut off, between the last answer and its announcement. That is the time that it takes to save the verdict, and in a large fleet up to
+0.5 s more while news gathers. Before, it was 3 s. A head that finds such a verdict cannot take it back, since a member that it cannot ask may have heard it, and freed
+what the node held. And a head's pause of under 6 s still makes a verdict late by as much.
 
 ## Tests
 
-`verdict_that_nobody_heard` in `tests/bugs/test_checked.py`, which is expected to fail.
+- `verdict_that_nobody_heard` in `tests/bugs/test_checked.py`.
+- In the simulator's `cases/verdicts.rs`: `cut_off_either_way`, `only_a_few_members_would_hear` and `wakes_from_a_long_pause`. All four fail without the fix.
+- Two in `cluster/attendance.rs`, for old answers and for members that never answer.
+- What is left: `saved_but_never_announced` in `crates/sim/tests/heads`, which is expected to panic.
+
+## Cost
+
+Protocol: the messages `CheckQuorum` and `InTouch`, one of each for every member whenever a verdict on silence is due. That verdict comes one round trip later, and waits while
+most members are too busy to answer. It comes up to 3 s later after a long pause of the head. If most members fail in the 3 s before a verdict, that one now waits with theirs, for up to 5 minutes.

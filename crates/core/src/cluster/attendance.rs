@@ -607,6 +607,7 @@ mod tests {
             attendance.tick(attendance.ticked + HEARTBEAT);
             for &number in members {
                 let (sender, connection) = (peer(number).incarnation, ConnectionId(number.into()));
+                attendance.hear_somebody(attendance.ticked);
                 attendance.hear_beat(sender, connection, HEARTBEAT, Usage::default(), is_repeat);
             }
         }
