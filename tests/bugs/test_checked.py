@@ -383,6 +383,62 @@ def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
 
 
+def leaves_a_waiter(handles):
+    def wait():
+        wait_until(flag("begun").exists, 60, "the next task")
+        tenure.wait(handles)
+        flag("told").touch()
+
+    threading.Thread(target=wait, daemon=True).start()
+
+
+def thread_of_an_earlier_task_waits_for_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    tenure.get(submit(leaves_a_waiter, [pickle.loads(lender.call(lend))]))
+    time.sleep(1)
+    lender.machine.pause()
+    assert tenure.get(submit(needs_nothing), timeout=15) == "right"
+
+
+def test_a_task_is_not_failed_by_the_wait_of_an_earlier_tasks_thread(sandboxed):
+    sandboxed(thread_of_an_earlier_task_waits_for_a_paused_lender)
+
+
+def task_polls_with_no_head():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            def poll(handles):
+                tell("begun")
+                hear("headless")
+                began = time.monotonic()
+                while not tenure.wait(handles, timeout=0)[0]:
+                    time.sleep(0.5)
+                tell("seconds", str(time.monotonic() - began))
+                time.sleep(1000)
+
+            polling = tenure.remote(poll).remote([pickle.loads(bytes.fromhex(hear("name")))])
+            time.sleep(1000)
+        """)  # fmt: skip
+        hear("begun")
+        lender.pause()
+        network.unplug(network.hub)
+        (scratch() / "headless").touch()
+        assert float(hear("seconds")) < 10, f"it was told after {hear('seconds')} s"
+
+
+def test_a_task_that_polls_with_no_head_is_told_of_an_owners_loss_within_10_s(sandboxed):
+    sandboxed(task_polls_with_no_head)
+
+
 def driver_polls_with_no_head(has_verdict):
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         first, second, third = (network.add_host() for _ in range(3))
@@ -586,3 +642,73 @@ def head_is_cut_off_just_before_a_verdict():
 
 def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
     sandboxed(head_is_cut_off_just_before_a_verdict)
+
+
+def task_returns_a_silent_lenders_handle(is_lender_paused):
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put("curve")
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        reader = start_driver(cluster, second, "reader", """
+            @tenure.remote
+            def carry(handles):
+                with open(folder / "runs", "a") as runs:
+                    print(os.getpid(), file=runs)
+                return handles
+
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("call")
+            result = carry.remote([curve])
+            hear("back")
+            tell("outcome", tenure.get(tenure.get(result)[0]))
+        """)  # fmt: skip
+        hear("loaded")
+        if is_lender_paused:
+            lender.pause()
+        (scratch() / "call").touch()
+        hear("runs")
+        time.sleep(3)
+        reader.pause()
+        time.sleep(22)  # for its verdict
+        lender.resume()
+        time.sleep(3)
+        reader.resume()
+        time.sleep(3)
+        (scratch() / "back").touch()
+        assert hear("outcome") == "curve"
+        assert len(runs := hear("runs").split()) == 1, f"it ran in the workers {runs}"
+
+
+@pytest.mark.xfail(reason="K20", strict=False)
+def test_a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_absence(sandboxed):
+    sandboxed(task_returns_a_silent_lenders_handle, True)
+
+
+def driver_dies_while_the_head_is_cut_off():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(cpus=1, host=host.address, prefix=host.prefix)
+        driver = start_driver(cluster, home, "driver", """
+            napping = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000))).remote()
+            time.sleep(1000)
+        """)  # fmt: skip
+        worker = hear("worker")
+        time.sleep(5)  # A head that has only just started does not take itself for cut off.
+        heal = network.unplug(network.hub)
+        time.sleep(3)
+        driver.kill()
+        time.sleep(15)
+        heal()
+        wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
+
+
+@pytest.mark.xfail(reason="K21", strict=False)
+def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
+    sandboxed(driver_dies_while_the_head_is_cut_off)
