@@ -78,9 +78,7 @@ pub(super) struct Attendance {
     quorum_check: Option<QuorumCheck>,
     /// By machine, since one that pauses makes all its members late.
     overload: Overload<IpAddr>,
-    /// When that overload began, on the clock of `listened`.
-    overload_began: Option<Duration>,
-    /// The same, but it counts only the silences that began after that.
+    /// The same, but it counts only the silences that began after an overload had.
     lasting_overload: Overload<IpAddr>,
 }
 
@@ -151,7 +149,6 @@ impl Attendance {
             quorum: Quorum::default(),
             quorum_check: None,
             overload: Overload::default(),
-            overload_began: None,
             lasting_overload: Overload::default(),
         }
     }
@@ -298,8 +295,6 @@ impl Attendance {
         let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
         self.overload.review(|_| machines().len(), now);
         self.lasting_overload.review(|_| machines().len(), now);
-        self.overload_began =
-            self.overload.is_overloaded(now).then(|| self.overload_began.unwrap_or(self.listened));
         let all_heard = self.lives.values().map(|life| life.heard).min().unwrap_or(self.listened);
         self.quorum.review(
             self.census(UNHEARD_AFTER),
@@ -473,7 +468,7 @@ impl Attendance {
         };
         let Some(&mut Life { peer, heard, .. }) = self.life(sender).filter(is_late) else { return };
         self.overload.on_late_answer(peer.address.ip(), self.heard_anybody);
-        if self.overload_began.is_some_and(|began| heard >= began) {
+        if self.quorum.overload_began(listened).is_some_and(|began| heard >= began) {
             self.lasting_overload.on_late_answer(peer.address.ip(), self.heard_anybody);
         }
     }

@@ -63,10 +63,15 @@ impl Quorum {
         self.withholds_verdicts = census.is_minority()
             && self.lost_at.is_some_and(|at| clock - at < LONGEST_CUT || census.heard == 0);
         if is_overloaded {
-            let began = self.overload.take().filter(|it| clock - it.end < CALM).map_or(clock, |it| it.start);
+            let began = self.overload_began(clock).unwrap_or(clock);
             self.overload = Some(began..clock);
             self.withholds_verdicts |= clock - began < LONGEST_CUT;
         }
+    }
+
+    /// When the latest overload began, unless the fleet has been calm since it ended.
+    pub fn overload_began(&self, clock: Duration) -> Option<Duration> {
+        self.overload.as_ref().filter(|it| clock - it.end < CALM).map(|it| it.start)
     }
 
     pub fn withholds_verdicts(&self) -> bool {

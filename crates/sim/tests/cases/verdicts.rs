@@ -217,3 +217,18 @@ fn a_node_that_dies_just_after_a_partition_has_healed_is_suspected_at_once() {
         .at(8.8, dies)
         .check(|report| assert!(report.took < seconds(14.0), "{:?}", report.took));
 }
+
+/// Each stall begins after the overload that the last one caused has ended. Only the first two may cost any work.
+#[test]
+fn stalls_of_half_the_fleet_that_recur_every_few_seconds_stop_repeating_work() {
+    let nap = Task::new(vec![sleep(3.0)], vec![value(SMALL, &[])]);
+    let round = |first| (0..16).map(|_| submit(nap.clone(), &[], &[])).chain((first..first + 16).map(get));
+    let driver: Vec<_> = [sleep(1.0)].into_iter().chain((0..240).step_by(16).flat_map(round)).collect();
+    let mut script = Script::new(12, driver);
+    for at in [3.0, 14.0, 25.0, 36.0, 47.0, 58.0] {
+        for slot in [1, 2, 5, 6, 7, 8] {
+            script = script.at(at, Fault::Pause(Place::Node(slot), seconds(5.0)));
+        }
+    }
+    script.check(|report| saw(report, "task: run again", ..=24));
+}
