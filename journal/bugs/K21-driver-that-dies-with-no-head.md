@@ -13,7 +13,7 @@ Only a head's verdict ends a driver's workers, and three waits add up:
 
 - The head is cut off, so it does not see the driver's kernel close its connection. A refused port alone may be a firewall's (`may_be_firewalled` in `cluster/head.rs`).
   So the driver counts as silent, and not as plainly gone.
-- The head takes its own return for an overload, for 6 s. That is [K11](K11-partition-taken-for-overload.md).
+- The head takes its own return for an overload, for 6 s. The fix for [K11](K11-partition-taken-for-overload.md#fix) keeps that for verdicts.
 - While a head withholds its verdicts it restarts every member's clock (`cluster/attendance.rs`). So the driver's 19 s begin only then.
 
 Those 19 s also follow [K12](K12-workers-of-a-driver-that-died-with-most.md): with the same seed, a worker in `majority` ended 19 s after most members were back.

@@ -190,3 +190,73 @@ fn a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload() {
         script.at(start + 2.3, crash(1, Manner::Plain)).check(|_| {});
     }
 }
+
+/// Node 1 is cut off from 3 s to 10.6 s, so its verdict is due at about 9 s.
+fn node_returns_while_the_head_is_away() -> Script {
+    let node = Some(Place::Node(1));
+    Script::new(5, [sleep(60.0)])
+        .at(3.0, Fault::Cut { from: node, to: None, span: seconds(7.6) })
+        .at(3.0, Fault::Cut { from: None, to: node, span: seconds(7.6) })
+}
+
+#[test]
+fn a_head_that_is_cut_off_either_way_just_before_a_verdict_does_not_give_it() {
+    let (head, span) = (Some(Place::Head), seconds(40.0));
+    let (mute, deaf) = (Fault::Cut { from: head, to: None, span }, Fault::Cut { from: None, to: head, span });
+    for at in [6.5, 7.5, 8.4] {
+        for cuts in [&[mute, deaf][..], &[mute], &[deaf]] {
+            let script = cuts.iter().fold(node_returns_while_the_head_is_away(), |it, &cut| it.at(at, cut));
+            script.check(|report| saw(report, "verdict", ..1));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_only_a_few_members_would_hear() {
+    let mut script = node_returns_while_the_head_is_away();
+    for (near, far) in
+        [Place::Head, Place::Node(2)].into_iter().flat_map(|it| [0, 1, 3, 4, 5].map(|far| (it, far)))
+    {
+        for (from, to) in [(near, Place::Node(far)), (Place::Node(far), near)] {
+            script = script.at(8.0, Fault::Cut { from: Some(from), to: Some(to), span: seconds(40.0) });
+        }
+    }
+    script.check(|report| saw(report, "verdict", ..1));
+}
+
+#[test]
+fn a_head_that_wakes_from_a_long_pause_lets_members_call_before_it_gives_a_verdict() {
+    // The node is still dialling when the head wakes.
+    let dials = Fault::Cut { from: Some(Place::Node(1)), to: Some(Place::Head), span: seconds(2.0) };
+    node_returns_while_the_head_is_away()
+        .at(8.4, Fault::Pause(Place::Head, seconds(40.0)))
+        .at(48.0, dials)
+        .check(|report| saw(report, "verdict", ..1));
+}
+
+#[test]
+fn a_node_that_dies_just_after_a_partition_has_healed_is_suspected_at_once() {
+    let nap = Task::new(vec![sleep(1.0)], vec![value(SMALL, &[])]);
+    let naps = (0..16).map(|_| submit(nap.clone(), &[], &[]));
+    let driver: Vec<_> = [sleep(8.5)].into_iter().chain(naps).chain((0..16).map(get)).collect();
+    let dies = Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: seconds(50.0) };
+    let near = [Place::Head, Place::Node(0), Place::Node(1), Place::Node(2), Place::Node(3)];
+    partition(Script::new(8, driver), &near, &[4, 5, 6, 7, 8].map(Place::Node), 4.0)
+        .at(8.8, dies)
+        .check(|report| assert!(report.took < seconds(14.0), "{:?}", report.took));
+}
+
+/// Each stall begins after the overload that the last one caused has ended. Only the first two may cost any work.
+#[test]
+fn stalls_of_half_the_fleet_that_recur_every_few_seconds_stop_repeating_work() {
+    let nap = Task::new(vec![sleep(3.0)], vec![value(SMALL, &[])]);
+    let round = |first| (0..16).map(|_| submit(nap.clone(), &[], &[])).chain((first..first + 16).map(get));
+    let driver: Vec<_> = [sleep(1.0)].into_iter().chain((0..240).step_by(16).flat_map(round)).collect();
+    let mut script = Script::new(12, driver);
+    for at in [3.0, 14.0, 25.0, 36.0, 47.0, 58.0] {
+        for slot in [1, 2, 5, 6, 7, 8] {
+            script = script.at(at, Fault::Pause(Place::Node(slot), seconds(5.0)));
+        }
+    }
+    script.check(|report| saw(report, "task: run again", ..=24));
+}
