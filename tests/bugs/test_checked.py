@@ -319,37 +319,46 @@ def test_a_dead_nodes_attempt_is_not_spared_for_a_log_or_a_file_that_another_has
     sandboxed(an_attempt_wakes_behind_a_finished_file)
 
 
-def write_or_die(first_node):
+def write_or_die(first_node, ending):
     with open(flag("rows"), "wb", buffering=0) as file:
-        if os.environ["ACCEPTANCE_NODE"] == first_node:
+        if os.environ["ACCEPTANCE_NODE"] == first_node and not flag("begun").exists():
             file.write(b"\n" * 50)
             flag("begun").touch()
             wait_until(flag("reopened").exists, 30, "the second attempt")
         elif not flag("reopened").exists():
             flag("reopened").touch()
-            time.sleep(3)
+            time.sleep(60 if "node" in ending else 3)
+            if ending == "raises":
+                raise OSError("the second attempt")
             os._exit(1)
         else:
             file.write(b"\n" * 50)
 
 
-def a_repeat_dies_with_its_file_open():
+def a_repeat_dies_with_its_file_open(ending):
     stage = Stage(0)
     node = stage.add_node()
-    result = submit(write_or_die, node.name)
+    result = submit(write_or_die, node.name, ending, retry_exceptions=True)
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.pause()
-    stage.add_node()
+    second = stage.add_node()
     wait_until(flag("reopened").exists, 30, "the second attempt")
+    if ending == "node dies first":
+        second.kill()
     node.resume()
+    if "node" in ending and "first" not in ending:
+        time.sleep(1)
+        if "no head" in ending:
+            stage.cluster.head.kill()
+        second.kill()
     tenure.get(result, timeout=60)
     assert flag("rows").stat().st_size == 50
 
 
-@pytest.mark.xfail(reason="W9", strict=False)
-def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed):
-    """The first attempt returns after a short pause. The second has emptied the file by then, and its worker dies."""
-    sandboxed(a_repeat_dies_with_its_file_open)
+@pytest.mark.parametrize("ending", ["exits", "raises", "node dies", "node dies first", "node dies, no head"])
+def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed, ending):
+    """The first attempt returns after a short pause. The second has emptied the file by then, and never fills it."""
+    sandboxed(a_repeat_dies_with_its_file_open, ending)
 
 
 def leaves_a_reader(handles):

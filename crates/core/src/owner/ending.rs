@@ -40,12 +40,13 @@ pub(super) fn on_ended(
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(books, seq, ended.id, &outcome);
     }
-    repeats::on_ended(books, ended.id);
+    let is_spoiled = repeats::on_ended(books, ended, &outcome, services);
     let mut can_be_followed = false;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
             retries::on_returned(books, seq, runner, services);
             let is_unwanted = ended.is_void
+                || is_spoiled
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
                     && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services))

@@ -4,6 +4,9 @@
 //! would find it half written. So a result is not ready while a repeat that is within reach is still running. One that
 //! comes back within reach later is waited for when the job ends.
 //!
+//! An attempt that stops part-way may leave that file short, whatever the others return. Their outputs are then *spoiled*,
+//! and the task runs once more.
+//!
 //! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job.
 
 use std::collections::BTreeMap;
@@ -12,10 +15,11 @@ use std::time::Duration;
 use super::books::Books;
 use super::ending::{self, RunEnd};
 use super::tasks::{Phase, Run};
+use super::{securing, starting};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::policy::Scheduler;
-use crate::{AttemptId, Message, NodeId, Set, Stop, TaskSeq, Time};
+use crate::{AttemptId, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time};
 
 /// Besides its function's time, a repeat may need this long for a new worker and its imports.
 const START_ALLOWANCE: Duration = Duration::from_secs(10);
@@ -25,6 +29,8 @@ pub(super) struct Repeats {
     held: BTreeMap<TaskSeq, Held>,
     /// The attempts that have outlasted a run that succeeded.
     leftovers: Set<AttemptId>,
+    /// The attempts that were out when another of their task stopped part-way.
+    spoiled: Set<AttemptId>,
     is_driver_told: bool,
     is_job_ending: bool,
 }
@@ -35,6 +41,8 @@ struct Held {
     runner: NodeId,
     attempt: AttemptId,
     until: Time,
+    /// The attempts from this one on may have opened a file after `attempt` did, so they count even on a suspected node.
+    awaited_from: AttemptId,
     /// Whether they are kept at the owner's node. `None` until nothing but the other attempts is waited for.
     are_kept: Option<bool>,
 }
@@ -56,19 +64,36 @@ pub(super) fn on_returned(books: &mut Books, runner: NodeId, ended: Ended, servi
     }
     others.iter().for_each(|&(node, attempt)| cx.send(node, Message::Stop { attempt, how: Stop::IfQueued }));
     let until = cx.now + patience(books, seq, &placement.policy);
-    books.repeats.held.insert(seq, Held { runner, attempt: ended.id, until, are_kept: None });
+    let held = Held { runner, attempt: ended.id, until, awaited_from: ended.id, are_kept: None };
+    books.repeats.held.insert(seq, held);
 }
 
-/// Whether outputs that could now be made ready must wait for the task's other attempts.
-pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &Services) -> bool {
+/// Whether outputs that could now be made ready must wait for the task's other attempts, or have been given up.
+pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) -> bool {
     let Some(held) = books.repeats.held.get_mut(&seq) else { return false };
     let run = books.tasks.run(seq);
-    let must_wait = held.must_wait(run, &services.cx);
-    if must_wait {
-        held.are_kept = Some(are_kept);
-        run.phase = held.phase();
+    let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
+    let in_reach = run.attempts.iter().filter(|&&(node, _)| is_in_reach(node));
+    held.awaited_from = in_reach.fold(held.awaited_from, |first, &(_, attempt)| first.min(attempt));
+    let mut awaited = run.attempts.iter().filter(|&&(_, attempt)| attempt >= held.awaited_from);
+    let is_overdue = services.cx.now >= held.until;
+    if awaited.all(|&(node, _)| is_overdue && is_in_reach(node)) {
+        return false;
     }
-    must_wait
+    held.are_kept = Some(are_kept);
+    run.phase = held.phase();
+    // A node is still silent, and with no head there may never be a verdict on it.
+    if is_overdue {
+        run_again(books, seq, services);
+    }
+    true
+}
+
+/// Gives up the outputs that are held back. That uses up no retry.
+fn run_again(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    books.repeats.held.remove(&seq);
+    securing::undo(books, seq, services);
+    starting::restart(books, seq);
 }
 
 /// Makes a task's outputs ready, if they were held back and need no longer be.
@@ -86,8 +111,33 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
     }
 }
 
-pub(super) fn on_ended(books: &mut Books, attempt: AttemptId) {
-    books.repeats.leftovers.remove(&attempt);
+/// Returns whether the attempt's outputs are spoiled.
+pub(super) fn on_ended(books: &mut Books, ended: Ended, outcome: &Outcome, services: &mut Services) -> bool {
+    books.repeats.leftovers.remove(&ended.id);
+    let has_stopped_part_way = matches!(
+        outcome,
+        Outcome::WorkerDied(_) | Outcome::Raised { .. } | Outcome::TooLate(_) | Outcome::FilesChanged(_)
+    );
+    if has_stopped_part_way || ended.is_lost {
+        spoil_others(books, ended, services);
+    }
+    books.repeats.spoiled.remove(&ended.id)
+}
+
+/// The verdict on a node comes long after its tasks have started again, so a lost attempt spoils only earlier ones, and
+/// outputs that were waiting for it.
+fn spoil_others(books: &mut Books, ended: Ended, services: &mut Services) {
+    let seq = ended.task.seq;
+    let task = books.tasks.get(seq).filter(|task| !task.may_race());
+    let Some(run) = task.and_then(|task| task.run.as_ref()) else { return };
+    let others = run.attempts.iter().map(|&(_, attempt)| attempt);
+    books.repeats.spoiled.extend(others.filter(|&other| !ended.is_lost || other < ended.id));
+    if let Some(held) = books.repeats.held.get(&seq)
+        && matches!(run.phase, Phase::Securing { attempt, .. } if attempt == held.attempt)
+        && (!ended.is_lost || ended.id >= held.awaited_from)
+    {
+        run_again(books, seq, services);
+    }
 }
 
 pub(super) fn on_run_ended(books: &mut Books, seq: TaskSeq, run: &Run, end: &RunEnd, cx: &mut Context) {
@@ -134,9 +184,5 @@ fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
 impl Held {
     fn phase(&self) -> Phase {
         Phase::Securing { runner: self.runner, attempt: self.attempt, pending: 0 }
-    }
-
-    fn must_wait(&self, run: &Run, cx: &Context) -> bool {
-        cx.now < self.until && run.attempts.iter().any(|&(node, _)| !cx.suspicion.is_suspect(node))
     }
 }
