@@ -14,7 +14,7 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _changes, _companions, _digests, _output, _pool, _session, _surroundings  # noqa: F401 (the pickler is loaded before the fork)
+from tenure import _changes, _companions, _digests, _fencing, _output, _pool, _session, _surroundings  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
@@ -87,6 +87,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _trace_descent_of_threads()
     _let_children_be_terminated()
+    _fencing.install(worker.await_lease)
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()

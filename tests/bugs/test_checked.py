@@ -1,6 +1,7 @@
 """More faults that check/check.py found, cut down. Each scene comes just before its test."""
 
 import contextlib
+import ctypes
 import os
 import pickle
 import threading
@@ -233,12 +234,17 @@ def test_an_attempt_that_waited_behind_a_cut_does_not_empty_the_file_of_a_finish
     sandboxed(attempts_wait_on_a_node_that_is_cut_off, waiting)
 
 
+def open_natively(path):
+    """Empties the file as a library written in C would, unseen by Python. Returns its descriptor."""
+    return ctypes.CDLL(None).creat(bytes(path), 0o644)
+
+
 def compute_and_write(path, held_on, rows=50):
     flag("begun").touch()
     is_held = os.environ["ACCEPTANCE_NODE"] == held_on
     while is_held and not flag("go on").exists():
         time.sleep(0.01)
-    write_rows(path, rows, 0.3 if is_held else 0)
+    write_rows(open_natively(path), rows, 0.3 if is_held else 0)
 
 
 def an_attempt_opens_its_file_behind_a_cut():
@@ -287,7 +293,7 @@ def an_attempt_appends_while_its_node_is_stopped():
 
 
 @pytest.mark.xfail(reason="W70", strict=False)
-def test_a_dead_nodes_attempt_that_writes_its_file_in_parts_leaves_it_whole(sandboxed):
+def test_a_dead_nodes_attempt_whose_native_code_writes_its_file_in_parts_leaves_it_whole(sandboxed):
     """It has closed the file between two parts, so its node cannot see that it is unfinished."""
     sandboxed(an_attempt_appends_while_its_node_is_stopped)
 

@@ -203,7 +203,8 @@ impl Lanes {
         lane.len -= 1;
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
-        let ended = Ended { id, task, is_void, is_lost: false, follower, extend: last.map(|placed| placed.task) };
+        let ended =
+            Ended { id, task, is_void, is_lost: false, follower, extend: last.map(|placed| placed.task) };
         let is_last = lane.len == 0;
         Some((ended, turn, is_last.then(|| self.lanes.remove(&first).expect("a lane ends once"))))
     }

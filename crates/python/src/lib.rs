@@ -58,6 +58,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
     module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
+    module.add_function(wrap_pyfunction!(worker::add_audit_hook, module)?)?;
     module.add_function(wrap_pyfunction!(worker::die_with_node, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fix_hash_of_none, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;

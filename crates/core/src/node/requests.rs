@@ -106,12 +106,16 @@ impl Node {
                 if services.store.withdraw(process, request) {
                     services.cx.reply(process, Reply::Created { request, extent: None });
                 }
+                self.runner.expire_lease_wait(process, request, &mut services.cx);
                 self.reads.expire(ReadId { process, request }, services);
             }
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::StrayRead => self.runner.on_stray_read(process),
+            Request::AwaitLease { request, has_begun } => {
+                self.runner.on_await_lease(process, request, has_begun, &mut services.cx)
+            }
             Request::Began => self.runner.on_began(process, services.cx.now),
             Request::Importing(is_importing) => {
                 self.runner.on_importing(process, is_importing, services.cx.now)

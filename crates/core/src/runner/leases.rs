@@ -86,6 +86,7 @@ impl Runner {
         {
             self.slots.enqueue(id, &mut services.cx);
         }
+        self.review_lease_waits(&mut services.cx);
     }
 
     /// Renews the leases that attempts are yet to need, and takes back what could start without one.
@@ -126,5 +127,6 @@ impl Runner {
         let leases = &mut self.slots.leases;
         leases.by_submitter.retain(|_, lease| lease.asked.is_some() || now < lease.until);
         needed.into_iter().for_each(|submitter| leases.renew(submitter, cx));
+        self.review_lease_waits(cx);
     }
 }

@@ -146,8 +146,10 @@ impl Runner {
             return false;
         }
         self.pool.set_state(process, State::Doomed(doom), services.cx.now);
-        // A task that is blocked in a read will never be answered.
-        let is_computing = state == State::Busy && self.pool.worker(process).reads.is_empty();
+        // A task that waits for a read or a lease will never be answered.
+        let worker = self.pool.worker(process);
+        let awaits_lease = !std::mem::take(&mut worker.lease_waits).is_empty();
+        let is_computing = state == State::Busy && worker.reads.is_empty() && !awaits_lease;
         let may_write = doom == Doom::DeclaredDead && is_computing;
         services.cx.effects.push(if may_write {
             Effect::KillAfterWrites(process)

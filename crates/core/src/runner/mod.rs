@@ -5,7 +5,7 @@
 //! | `slot`, `slots`, `outputs` | an attempt, from its inputs to its outcome |
 //! | `recent`, `unsettled` | what outlasts it: outputs for a late follower, and the handles inside them |
 //! | `halting` | attempts that are no longer wanted |
-//! | `leases` | attempts whose submitters may have given them up |
+//! | `leases`, `lease_waits` | attempts whose submitters may have given them up |
 //! | `time_limits` | attempts that run for longer than they may |
 //! | `frozen` | attempts whose workers a signal has stopped |
 //! | `hangs` | attempts that do nothing at all |
@@ -29,6 +29,7 @@ mod halting;
 mod hangs;
 mod imports;
 mod isolation;
+mod lease_waits;
 mod leases;
 mod lending;
 mod lives;
@@ -347,6 +348,7 @@ impl Runner {
             || self.slots.demand.has_shortages()
             || !self.slots.shelved.is_empty()
             || !self.held_answers.is_empty()
+            || self.pool.iter().any(|worker| !worker.lease_waits.is_empty())
             || self.pool.iter().any(|worker| worker.deadline.is_some() || worker.lends_for_polling())
     }
 

@@ -28,6 +28,8 @@ impl Runner {
         let paused = if gap >= OWN_PAUSE { gap } else { Duration::ZERO };
         for worker in self.pool.iter_mut().filter(|worker| worker.state == State::Busy) {
             let Some(limit) = time_limit(worker, &self.slots) else { continue };
+            // Nor does the time count for which it waits to hear from a submitter that is paused.
+            let paused = if worker.lease_waits.is_empty() { paused } else { gap };
             let deadline = worker.deadline.map_or(cx.now + LOADING_ALLOWANCE + limit, |it| it + paused);
             worker.deadline = Some(deadline);
             if deadline <= cx.now {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::imports::ImportClock;
+use super::lease_waits::LeaseWait;
 use super::lending::Polling;
 use super::running::HurriedPage;
 use super::slot::{Slot, SlotId};
@@ -45,6 +46,7 @@ pub(super) struct Worker {
     /// Whether a read that is open during the running task may be an earlier task's.
     pub has_stray_reads: bool,
     pub polling: Option<Polling>,
+    pub lease_waits: Vec<LeaseWait>,
     /// The running task has stopped waiting for something that may still be running, with what it has lent.
     pub has_given_up: bool,
     /// When it last gave up its CPU.
@@ -136,6 +138,7 @@ impl Worker {
             watches: BTreeSet::new(),
             has_stray_reads: false,
             polling: None,
+            lease_waits: Vec::new(),
             has_given_up: false,
             blocked_since: now,
             resumed: now,

@@ -111,6 +111,13 @@ pub enum Request {
     },
     /// A thread that an earlier task started is about to read.
     StrayRead,
+    /// The running task is about to empty a file or, unless it `has_begun`, to be called after a delay. Answered by an
+    /// empty `Waited`, once its node has a lease for it or after an `Expire`. An `Interrupt` comes first if it has not
+    /// begun and is no longer wanted.
+    AwaitLease {
+        request: RequestId,
+        has_begun: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! A worker: forked by the fork server, it takes its node's orders until it is retired or killed.
 
 mod activity;
+mod audit;
 mod birth;
 mod descriptors;
 mod folder_watch;
@@ -21,6 +22,7 @@ use tenure_core::{Reply, Request};
 use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
+pub use self::audit::add_audit_hook;
 pub use self::birth::{Newborn, die_with_node, fork_workers};
 use self::descriptors::Pipes;
 pub use self::folder_watch::FolderWatch;
@@ -100,6 +102,15 @@ impl Worker {
                 py.import("gc")?.call_method0("collect")?;
             }
         }
+    }
+
+    /// Waits until the running task's submitter has lately heard from this node. A forked child cannot ask.
+    fn await_lease(&self, py: Python<'_>) -> PyResult<()> {
+        let channel = &self.client.get().session.channel;
+        if channel.is_open() {
+            channel.ask(py, None, |request| Request::AwaitLease { request, has_begun: true })?;
+        }
+        Ok(())
     }
 
     /// The turn whose task the calling thread runs, or descends from.

@@ -12,6 +12,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::PyBytes;
 use smallvec::SmallVec;
 use tenure_codec::Arguments;
+use tenure_core::timing::TICK;
 use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, StoreFull, TaskId, View};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,6 +33,7 @@ pub struct Performer<'a> {
     pipes: &'a Pipes,
     previous: Option<Previous>,
     large_functions: LargeFunctions,
+    is_new: bool,
 }
 
 /// The outputs that the next assignment may read as [`Argument::Previous`].
@@ -47,13 +49,21 @@ type Outputs = Result<SmallVec<[Unsent; 1]>, StoreFull>;
 
 impl<'a> Performer<'a> {
     pub fn new(client: &'a Client, files: &'a FolderWatch, pipes: &'a Pipes) -> Self {
-        Self { client, files, pipes, previous: None, large_functions: LargeFunctions::default() }
+        Self {
+            client,
+            files,
+            pipes,
+            previous: None,
+            large_functions: LargeFunctions::default(),
+            is_new: true,
+        }
     }
 
     /// Leaves the channel corked. An error ends the worker: the task called exit, or its files cannot be repaired.
     pub fn run(&mut self, py: Python<'_>, function: &mut Function, assignment: Assignment) -> PyResult<()> {
         let Client { session, activity, .. } = self.client;
         let Assignment { turn, task, args, inputs, .. } = assignment;
+        let (claimed, is_new) = (Instant::now(), std::mem::take(&mut self.is_new));
         let Some(inputs) = self.sources(py, turn, inputs).transpose() else {
             session.channel.post(Request::Done(Ending::Abandoned));
             return Ok(());
@@ -73,8 +83,13 @@ impl<'a> Performer<'a> {
             py.detach(|| session.channel.send(Request::Began));
         }
         let began = Instant::now();
-        let outcome = loaded
-            .and_then(|(loaded, inputs)| execute(session, function, loaded, &args, inputs, &mut litter));
+        // A worker's start and its imports may have waited for the driver's code, for as long as a cut has lasted.
+        let client = self.client;
+        let confirm =
+            || if is_new || claimed.elapsed() >= TICK { check_still_wanted(py, client) } else { Ok(()) };
+        let outcome = loaded.and_then(|(loaded, inputs)| {
+            execute(session, function, loaded, &args, inputs, confirm, &mut litter)
+        });
         let ran_us = began.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
         if session.channel.is_open() {
             self.pipes.finish();
@@ -182,18 +197,30 @@ fn await_kill(channel: &Channel) -> PyResult<()> {
     }
 }
 
+/// Fails as an interrupt does, if the task's submitter has given up this attempt.
+fn check_still_wanted(py: Python<'_>, Client { session, activity, .. }: &Client) -> PyResult<()> {
+    session.channel.check_open()?;
+    session.channel.ask(py, None, |request| Request::AwaitLease { request, has_begun: false })?;
+    if activity.take_interrupt(session.channel.mailbox()) {
+        return Err(PyKeyboardInterrupt::new_err(()));
+    }
+    Ok(())
+}
+
 fn execute<'py>(
     session: &Session,
     function: &mut Function,
     loaded: Bound<'py, PyAny>,
     args: &[u8],
     inputs: Vec<Source>,
+    before_call: impl FnOnce() -> PyResult<()>,
     litter: &mut Litter<'py>,
 ) -> PyResult<Outputs> {
     let py = loaded.py();
     loaded.call_method1(intern!(py, "enter"), (function.time,))?;
     let before_inputs = || loaded.call_method0(intern!(py, "before_inputs")).map(drop);
     let Decoded { args, kwargs } = arguments::decode(py, session, args, inputs, before_inputs)?;
+    before_call()?;
     let callable = loaded.call_method0(intern!(py, "start"))?;
     let returned = callable.call(&args, kwargs.as_ref());
     litter.extend([callable, args.into_any()].into_iter().chain(kwargs.map(Bound::into_any)));

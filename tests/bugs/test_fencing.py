@@ -1,0 +1,175 @@
+"""An attempt that a worker has taken waits for a lease before it can harm a finished task's file (W70, K5)."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from cluster import wait_until
+from harness.calls import in_background, submit
+from harness.stage import Stage
+
+import tenure
+
+from .test_checked import open_natively, write_rows
+from .test_lost_work import flag
+
+
+def hold_on(node):
+    if os.environ["ACCEPTANCE_NODE"] == node:
+        flag("held").touch()
+        wait_until(flag("go on").exists, 100, "the word to go on")
+
+
+def write_in_parts(path, way, held_on):
+    hold_on(held_on)
+    if way == "subprocess":
+        subprocess.run(["truncate", "--size=0", path], check=True)
+    elif way == "remove":
+        path.unlink(missing_ok=True)
+    else:
+        path.write_bytes(b"")
+    for _ in range(50):
+        with open(path, "ab") as file:
+            file.write(b"\n")
+        time.sleep(0.1 if os.environ["ACCEPTANCE_NODE"] == held_on else 0)
+
+
+def have_a_child_write(path, way, held_on):
+    tenure.get(submit(write_in_parts, path, way, held_on))
+
+
+def stays_whole(path, seconds):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        assert (rows := path.stat().st_size) == 50, f"a finished file has {rows} rows"
+        time.sleep(0.01)
+
+
+def cut_off(stage, node):
+    """Adds another node in its place, and returns what heals the cut."""
+    host = stage.network.add_host()  # A later one would be outside the cut, and would relay.
+    heal = stage.unplug(node)
+    stage.cluster.add_node(2, host=host.address, prefix=host.prefix)
+    return heal
+
+
+def an_attempt_is_about_to_write_on_a_dead_node(fault, way):
+    stage = Stage(0, networked=fault == "cut")
+    node, path = stage.add_node(), flag("rows")
+    result = submit(have_a_child_write if way == "child" else write_in_parts, path, way, node.name)
+    wait_until(flag("held").exists, 30, "the first attempt")
+    if fault == "cut":
+        heal = cut_off(stage, node)
+    else:  # Only the node's own process is stopped, so its worker runs on.
+        node.process.suspend()
+        heal = node.process.resume
+        stage.add_node()
+    tenure.get(result, timeout=60)
+    wait_until(lambda: stage.live_nodes() == 1, 30, "the verdict")
+    flag("go on").touch()
+    stays_whole(path, 1)
+    heal()
+    tenure.get(submit(os.getpid, num_cpus=2, **node.pin), timeout=25)  # Its old worker is dead by then.
+    stays_whole(path, 1)
+
+
+@pytest.mark.parametrize(
+    ("fault", "way"),
+    [("stop", "open"), ("stop", "remove"), ("stop", "subprocess"), ("cut", "open"), ("cut", "child")],
+)
+def test_a_dead_nodes_attempt_does_not_empty_the_file_of_a_finished_task(sandboxed, fault, way):
+    sandboxed(an_attempt_is_about_to_write_on_a_dead_node, fault, way)
+
+
+class SlowToLoad:
+    def __init__(self, node):
+        self.node = node
+
+    def __reduce__(self):
+        return hold_on, (self.node,)
+
+
+SLOW_START = """
+import os, sys, time
+
+def hold_before_the_first_order(frame, event, function):
+    if event == "c_call" and function.__name__ == "serve":
+        sys.setprofile(None)
+        open({held!r}, "a").close()
+        while not os.path.exists({go_on!r}):
+            time.sleep(0.01)
+
+os.register_at_fork(after_in_child=lambda: sys.setprofile(hold_before_the_first_order))
+"""
+
+
+def write_natively(path, _):
+    flag(f"ran on {os.environ['ACCEPTANCE_NODE']}").touch()
+    write_rows(open_natively(path), 50, 0)
+
+
+def a_worker_is_slow_to_begin(delay):
+    """The delay stands for a wait for the driver's code, which a cut holds up."""
+    stage, path = Stage(0, networked=True), flag("rows")
+    if delay == "start":
+        (folder := flag("site")).mkdir()
+        text = SLOW_START.format(held=str(flag("held")), go_on=str(flag("go on")))
+        (folder / "sitecustomize.py").write_text(text)
+        usual = os.environ["PYTHONPATH"]
+        os.environ["PYTHONPATH"] = f"{folder}:{usual}"
+    host, other = stage.network.add_host(), stage.network.add_host()
+    node = stage.cluster.add_node(1, host=host.address, prefix=host.prefix)
+    if delay == "start":
+        os.environ["PYTHONPATH"] = usual
+    else:
+        tenure.get(submit(os.getpid))
+    result = submit(write_natively, path, SlowToLoad(node.name) if delay == "load" else None)
+    wait_until(flag("held").exists, 30, "the first attempt")
+    time.sleep(0.2)  # for the node to assign it
+    heal = stage.network.cut([host], [stage.network.hub, other])
+    stage.cluster.add_node(1, host=other.address, prefix=other.prefix)
+    tenure.get(result, timeout=60)
+    flag("go on").touch()
+    time.sleep(0.5)
+    heal()
+    tenure.get(submit(os.getpid, **node.pin), timeout=40)
+    assert not flag(f"ran on {node.name}").exists(), "a task began after it had succeeded elsewhere"
+
+
+@pytest.mark.parametrize("delay", ["start", "load"])
+def test_an_attempt_whose_worker_was_held_up_does_not_begin_after_its_task_has_succeeded(sandboxed, delay):
+    sandboxed(a_worker_is_slow_to_begin, delay)
+
+
+def rewrite_when_told():
+    with open(flag("runs"), "ab") as runs:
+        runs.write(b"\n")
+    flag("rows").write_bytes(b"old")
+    hold_on(os.environ["ACCEPTANCE_NODE"])
+    flag("computed").touch()
+    write_rows(flag("rows"), 50, 0)
+
+
+def read_a_task_with_a_time_limit():
+    return tenure.get(submit(rewrite_when_told, timeout=8, max_retries=0))
+
+
+def a_driver_is_paused_as_its_task_rewrites_a_file():
+    stage = Stage(0)
+    stage.add_node()
+    driver = stage.add_driver()
+    outcome = in_background(driver.call, read_a_task_with_a_time_limit)
+    wait_until(flag("held").exists, 30, "the task")
+    driver.machine.pause()
+    time.sleep(1.5)
+    flag("go on").touch()
+    wait_until(flag("computed").exists, 5, "the task to run on")
+    time.sleep(10)
+    driver.machine.resume()
+    outcome.result(30)
+    assert (flag("runs").stat().st_size, flag("rows").stat().st_size) == (1, 50)
+
+
+def test_a_task_that_waits_for_its_paused_driver_keeps_its_work_and_does_not_time_out(sandboxed):
+    sandboxed(a_driver_is_paused_as_its_task_rewrites_a_file)
