@@ -24,6 +24,10 @@ use crate::{AttemptId, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time};
 /// Besides its function's time, a repeat may need this long for a new worker and its imports.
 const START_ALLOWANCE: Duration = Duration::from_secs(10);
 
+/// A run gives up outputs this often for an attempt on a suspected node. After that it waits for the node or its verdict, or
+/// a long task would never finish on nodes that keep falling silent for a moment.
+const DOUBTS_LIMIT: u8 = 3;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Repeats {
     held: BTreeMap<TaskSeq, Held>,
@@ -75,18 +79,24 @@ pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, service
     let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
     let in_reach = run.attempts.iter().filter(|&&(node, _)| is_in_reach(node));
     held.awaited_from = in_reach.fold(held.awaited_from, |first, &(_, attempt)| first.min(attempt));
-    let mut awaited = run.attempts.iter().filter(|&&(_, attempt)| attempt >= held.awaited_from);
+    let awaited = || run.attempts.iter().filter(|&&(_, attempt)| attempt >= held.awaited_from);
+    let is_any_silent = awaited().any(|&(node, _)| !is_in_reach(node));
     let is_overdue = services.cx.now >= held.until;
-    if awaited.all(|&(node, _)| is_overdue && is_in_reach(node)) {
+    if awaited().next().is_none() || (is_overdue && !is_any_silent) {
         return false;
     }
     held.are_kept = Some(are_kept);
     run.phase = held.phase();
-    // A node is still silent, and with no head there may never be a verdict on it.
-    if is_overdue {
+    // With no head, there may never be a verdict.
+    if is_any_silent && (is_overdue || take_doubt(run)) {
         run_again(books, seq, services);
     }
     true
+}
+
+fn take_doubt(run: &mut Run) -> bool {
+    run.times_doubted = run.times_doubted.saturating_add(1);
+    run.times_doubted <= DOUBTS_LIMIT
 }
 
 /// Gives up the outputs that are held back. That uses up no retry.
@@ -122,6 +132,19 @@ pub(super) fn on_ended(books: &mut Books, ended: Ended, outcome: &Outcome, servi
         spoil_others(books, ended, services);
     }
     books.repeats.spoiled.remove(&ended.id)
+        || (matches!(outcome, Outcome::Returned { .. }) && is_in_doubt(books, ended, &services.cx))
+}
+
+/// Whether a later attempt is on a suspected node, and so may have died with the file open.
+fn is_in_doubt(books: &mut Books, ended: Ended, cx: &Context) -> bool {
+    let seq = ended.task.seq;
+    let is_awaited = !matches!(books.tasks.phase(seq), None | Some(Phase::Securing { .. }));
+    if !is_awaited || books.tasks.task(seq).may_race() {
+        return false;
+    }
+    let run = books.tasks.run(seq);
+    run.attempts.iter().any(|&(node, attempt)| attempt > ended.id && cx.suspicion.is_suspect(node))
+        && take_doubt(run)
 }
 
 /// The verdict on a node comes long after its tasks have started again, so a lost attempt spoils only earlier ones, and

@@ -112,6 +112,8 @@ pub(super) struct Run {
     pub times_files_changed: u32,
     pub times_too_late: u8,
     pub times_input_missing: u8,
+    /// How often outputs were given up because another attempt's node was silent.
+    pub times_doubted: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
     /// Its current attempt is void, and waits on its runner for a silent owner.
@@ -430,6 +432,7 @@ impl Tasks {
             times_files_changed: 0,
             times_too_late: 0,
             times_input_missing: 0,
+            times_doubted: 0,
             is_acknowledged: false,
             is_shelved: false,
             attempts: SmallVec::new(),
