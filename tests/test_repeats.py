@@ -69,7 +69,7 @@ def test_a_task_that_hangs_is_dead_before_it_starts_on_another_node(pair, trace)
 
 
 WRITER = """
-    import pathlib
+    import ctypes, pathlib
     path = pathlib.Path(sys.argv[1], "out")
 
     def rows():
@@ -78,7 +78,8 @@ WRITER = """
     def write(delay_s=0, runs_awaited=1):
         with open(path.with_suffix(".runs"), "a") as runs: print(os.environ["ACCEPTANCE_NODE"], file=runs)
         for _ in range(int(100 * delay_s)): time.sleep(0.01)
-        with open(path, "w") as file:
+        # A run that is late opens it as native code would, since Python's own open would be its end.
+        with open(ctypes.CDLL(None).creat(bytes(path), 0o644) if delay_s else path, "w") as file:
             for row in range(300):
                 print(row, file=file, flush=True)
                 while row == 250 and len(path.with_suffix(".runs").read_text().split()) < runs_awaited:

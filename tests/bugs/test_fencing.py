@@ -35,10 +35,6 @@ def write_in_parts(path, way, held_on):
         time.sleep(0.1 if os.environ["ACCEPTANCE_NODE"] == held_on else 0)
 
 
-def have_a_child_write(path, way, held_on):
-    tenure.get(submit(write_in_parts, path, way, held_on))
-
-
 def stays_whole(path, seconds):
     until = time.monotonic() + seconds
     while time.monotonic() < until:
@@ -54,10 +50,10 @@ def cut_off(stage, node):
     return heal
 
 
-def an_attempt_is_about_to_write_on_a_dead_node(fault, way):
+def an_attempt_is_about_to_write_on_a_silent_node(fault, way):
     stage = Stage(0, networked=fault == "cut")
     node, path = stage.add_node(), flag("rows")
-    result = submit(have_a_child_write if way == "child" else write_in_parts, path, way, node.name)
+    result = submit(write_in_parts, path, way, node.name)
     wait_until(flag("held").exists, 30, "the first attempt")
     if fault == "cut":
         heal = cut_off(stage, node)
@@ -66,20 +62,22 @@ def an_attempt_is_about_to_write_on_a_dead_node(fault, way):
         heal = node.process.resume
         stage.add_node()
     tenure.get(result, timeout=60)
-    wait_until(lambda: stage.live_nodes() == 1, 30, "the verdict")
+    if fault != "short stop":
+        wait_until(lambda: stage.live_nodes() == 1, 30, "the verdict")
     flag("go on").touch()
     stays_whole(path, 1)
     heal()
+    stays_whole(path, 1)
     tenure.get(submit(os.getpid, num_cpus=2, **node.pin), timeout=25)  # Its old worker is dead by then.
     stays_whole(path, 1)
 
 
 @pytest.mark.parametrize(
     ("fault", "way"),
-    [("stop", "open"), ("stop", "remove"), ("stop", "subprocess"), ("cut", "open"), ("cut", "child")],
+    [("stop", "open"), ("stop", "remove"), ("stop", "subprocess"), ("cut", "open"), ("short stop", "open")],
 )
-def test_a_dead_nodes_attempt_does_not_empty_the_file_of_a_finished_task(sandboxed, fault, way):
-    sandboxed(an_attempt_is_about_to_write_on_a_dead_node, fault, way)
+def test_a_silent_nodes_attempt_does_not_empty_the_file_of_a_finished_task(sandboxed, fault, way):
+    sandboxed(an_attempt_is_about_to_write_on_a_silent_node, fault, way)
 
 
 class SlowToLoad:

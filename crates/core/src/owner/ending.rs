@@ -290,6 +290,9 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
     };
     repeats::on_run_ended(books, seq, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
+        // One that is within reach may be in the middle of its files, and must finish them.
+        let is_obsolete = matches!(end, RunEnd::Succeeded) && services.cx.suspicion.is_suspect(node);
+        let how = if is_obsolete { Stop::BeforeItWrites } else { how };
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a value that is ready.
         if matches!(end, RunEnd::Succeeded) {

@@ -14,6 +14,8 @@ use crate::{Cancellation, Outcome, OwnerId, ProcessId, Reply, Stop};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Halt {
     Superseded,
+    /// Its task has succeeded, and somebody may be reading the files.
+    Obsolete,
     /// It may be stuck, and another attempt has made it unnecessary.
     Redundant,
     Cancelled(Cancellation),
@@ -26,6 +28,7 @@ impl Runner {
     pub fn on_stop(&mut self, id: SlotId, how: Stop, services: &mut Services) {
         let halt = match how {
             Stop::IfQueued => Halt::Superseded,
+            Stop::BeforeItWrites => Halt::Obsolete,
             Stop::EvenIfRunning => Halt::Redundant,
             Stop::Cancel(how) => Halt::Cancelled(how),
             Stop::IfStalled { for_ms } => return self.limit_stall(id, for_ms),
@@ -67,7 +70,7 @@ impl Runner {
         };
         let interrupt = Reply::Interrupt { turn: turn.number };
         match self.slots.slot(turn.slot).halt {
-            None | Some(Halt::Superseded) => {}
+            None | Some(Halt::Superseded | Halt::Obsolete) => {}
             // If the worker has claimed the next turn, this one has ended already.
             Some(Halt::Redundant | Halt::Cancelled(Cancellation { force: true, .. }))
                 if worker.line.len() > 1 => {}

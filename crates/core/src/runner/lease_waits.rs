@@ -2,15 +2,15 @@
 //!
 //! Behind a cut, the task may have succeeded elsewhere. So its worker asks for a [lease](super::leases) before it empties a
 //! file or starts a subprocess, and before it calls a function that was slow to load. Everything else runs on, so a
-//! submitter that is only paused loses no work.
+//! submitter that is only paused loses no work. If the task turns out to have succeeded, the worker is killed instead.
 //!
 //! Invariant: a wait ends only under a lease, or because its task has been interrupted or has ended.
 
 use super::Runner;
 use super::halting::Halt;
-use super::slot::SlotId;
-use crate::context::Context;
-use crate::{NodeId, ProcessId, Reply, RequestId};
+use super::worker::Doom;
+use crate::context::{Context, Signal};
+use crate::{ProcessId, Reply, RequestId};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LeaseWait {
@@ -53,28 +53,24 @@ impl Runner {
     fn review_waits_of(&mut self, process: ProcessId, cx: &mut Context) {
         let worker = self.pool.worker(process);
         let turn = worker.line.front().map(|turn| (turn.number, turn.slot));
-        for wait in std::mem::take(&mut worker.lease_waits) {
+        worker.lease_waits.retain(|wait| {
             if let Some((turn, id)) = turn {
-                let submitter = if wait.has_begun { self.remote_submitter(id, cx) } else { id.submitter };
-                if !wait.has_begun && self.slots.get(id).is_some_and(|slot| slot.halt.is_some()) {
-                    cx.reply(process, Reply::Interrupt { turn });
-                } else if !self.slots.leases.has(submitter, cx) {
-                    self.slots.leases.renew(submitter, cx);
-                    self.pool.worker(process).lease_waits.push(wait);
-                    continue;
+                match self.slots.get(id).and_then(|slot| slot.halt) {
+                    Some(_) if !wait.has_begun => cx.reply(process, Reply::Interrupt { turn }),
+                    Some(Halt::Obsolete) => {
+                        cx.signal(Signal::Kill(process, Doom::Stopped));
+                        return true;
+                    }
+                    _ if !self.slots.leases.has(id.submitter, cx) => {
+                        self.slots.leases.renew(id.submitter, cx);
+                        return true;
+                    }
+                    _ => {}
                 }
             }
             answer(process, wait.request, cx);
-        }
-    }
-
-    /// The first other node among the submitters of an attempt, of its parent here, and so on. If that has given up the
-    /// ancestor, the attempt's task is run again too. With no such node, it is this one.
-    fn remote_submitter(&self, id: SlotId, cx: &Context) -> NodeId {
-        let parent = |&id: &SlotId| self.pool.get(self.slots.get(id)?.attempt.task.owner.process)?.running();
-        // A worker may be running a task that it submitted itself, which makes a cycle.
-        let ancestry = std::iter::successors(Some(id), parent).take(self.pool.len());
-        ancestry.map(|id| id.submitter).find(|&node| node != cx.me.node).unwrap_or(cx.me.node)
+            false
+        });
     }
 }
 

@@ -470,6 +470,8 @@ pub enum Stop {
     IfStalled {
         for_ms: u32,
     },
+    /// Its task has succeeded while its node was silent. As `IfQueued`, but it is killed rather than let empty a file.
+    BeforeItWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
