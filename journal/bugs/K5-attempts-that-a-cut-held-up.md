@@ -48,5 +48,11 @@ No hang, rerun or false timeout was found under resets, one-way cuts, pauses and
 ## Seen once more
 
 At 0b10be32, in `audit_jobs.py --theme churn --seed 2702107`, a task's code began on a node as that node's cut of 5 s healed, 4 s after the task had returned elsewhere.
-The cause was not found, and it has no test. Either a late answer gave a lease, or a worker had taken the attempt before the cut and was waiting for its
-driver's code, which would be a case of [W70](W70-running-attempt-behind-a-cut.md).
+Its worker had been started as the cut began.
+
+The lease was checked when a worker was given the attempt, and not when it called the function. In between, a worker may wait for its driver's code, for as
+long as a cut lasts. That fits the record, and a test reproduces it, though the audit's own run cannot be replayed.
+
+A worker now asks its node again just before the call, if this is its first task or loading took over 50 ms (`runner/lease_waits.rs`). The node answers
+under a lease, and hands the attempt back if it has been stopped. That costs such a task one exchange with its node, and a round trip to its submitter if the
+lease has ended. `whose_worker_was_held_up` in `tests/bugs/test_fencing.py` shows both delays, and failed without the fix.

@@ -1,6 +1,7 @@
 # W70: an attempt that was running when its node was cut off may leave its file short (open)
 
-It is what remained of [W9](W9-repeat-cut-short.md) after K5. **A file that is opened once and written within 30 s now ends whole. Others may not.**
+It is what remained of [W9](W9-repeat-cut-short.md) after K5. **It is fixed for files that the task's Python code opens, and for subprocesses that it has yet to start.
+A file that native code opens ends whole only if it is opened once and written within 30 s.**
 
 ## How it showed
 
@@ -14,7 +15,13 @@ Nobody can reach the attempt, and a node that hears its own verdict ends all its
 
 ## Fix
 
-Such a worker is given up at once, as before. It is never heard again and starts no other task, and what it has pinned stays until it exits. But it is
+An attempt is stopped where it would do the harm. Before Python code empties, truncates or removes a file that has data, or starts a subprocess, an
+audit hook (`_fencing.py`) waits until the node has a lease from the task's submitter (`runner/lease_waits.rs`). Behind a cut it gets none. If the task
+has succeeded meanwhile, or the node has had its verdict, the worker is killed there, and the file is never touched. Other work runs on, and the wait
+does not count against a time limit, so a paused driver loses nothing.
+
+For native code there is a second defence. A dead node's worker is given up at once, as before. It is never heard again and starts no other task,
+and what it has pinned stays until it exits. But it is
 not killed while it has a file open for writing that ends where it has got to (`workers/writes.rs` in the node). It is killed when it has none left, when
 its task ends, when memory is low, or after 30 s. A file that it appends to does not count, nor does one that another attempt has written further.
 
@@ -23,25 +30,36 @@ Three other fixes were weighed, and not built:
 - Letting every running attempt finish. One that had not opened its file would then do so, perhaps hours after its job had ended.
 - Killing a running attempt when its lease ends. Every pause of a driver for 1.2 s would cost all its running work, and every value that its workers own.
 - Stopping it with a signal until the lease is renewed. That loses no work, and would keep most attempts from reopening the file. But nothing would run
-  while a driver is paused, and the runner would have to tell its own stops from frozen workers. It is the fix that is left to try.
+  while a driver is paused, and the runner would have to tell its own stops from frozen workers. It would also keep the attempt's file locks from its replacement, and do nothing
+  when the node's own process is what has stalled, as in the test. It is still the fix that is left to try for native code.
 
 ## What a user still sees, and how to avoid it
 
-After a cut, a file that a finished task wrote is short while the other attempt writes it again. It stays short if that attempt:
+After a cut, the other attempt may still reopen a finished task's file: in native code, in a subprocess that was already running, or in a child task
+on its own side of the cut. The file is short while it is written again. It stays short if that attempt:
 
 - closes it between parts, appends to it, or writes at chosen offsets, as HDF5 does;
 - has a subprocess open it;
-- waits in `get` before it has closed it, or needs over 30 s more;
+- waits in `get` or for a lease before it has closed it, or needs over 30 s more;
 - dies with its machine.
 
-Have the task write under another name, and rename the file when it is whole.
+It may also append to a file, as any repeat does. Have the task write under another name, and rename the file when it is whole.
 
 ## Tests
 
 In `tests/bugs/test_checked.py`: `was_running_when_its_node_was_cut_off`, which was expected to fail, and `not_spared_for_a_log`.
-`writes_its_file_in_parts` shows what is left, and is expected to fail. None was replaced.
+`writes_its_file_in_parts` shows what is left, and is expected to fail.
+
+In `tests/bugs/test_fencing.py`: `a_silent_nodes_attempt`, which demands that the file is never short, and `waits_for_its_paused_driver`.
+
+Changed: `was_running_when_its_node_was_cut_off`, `writes_its_file_in_parts`, and `comes_back_after_its_task_has_returned` in `tests/test_repeats.py`.
+Each waits for the old attempt to empty the file, which Python's `open` no longer does. They now call the C library's `creat`. Their faults and checks are the same.
 
 ## Cost
 
 A node that has rejoined may lack such a worker's CPU for up to 30 s, and the task's side effects go on for as long. Any file that it has open for
-writing has that effect, even an empty lock file or a log that was opened with `"w"`. No message has changed.
+writing has that effect, even an empty lock file or a log that was opened with `"w"`.
+
+Each wait for a lease costs an exchange with the node, and a round trip to the submitter if the lease has ended. While a driver is paused or cut off, its
+tasks stop at the first such step. The hook is native, since one in Python made `copy.deepcopy` 2.6 times as slow. It adds about 30 ns to each
+audited call, such as `id`, measured on a busy machine. It uses `PySys_AddAuditHook`, which is outside the stable ABI. The protocol has a new kind of `Stop`.

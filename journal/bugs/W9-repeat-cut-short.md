@@ -1,6 +1,6 @@
-# W9: a job that succeeded left a truncated file (open)
+# W9: a job that succeeded left a truncated file
 
-It is fixed, but for the cases under "What is left".
+It is fixed, but for the cases under [What is left](#what-is-left).
 
 ## How it showed
 
@@ -21,16 +21,34 @@ rebuild that was begun for a silent node, if that came back.
 
 Each wait is bounded by 10 s plus three times the function's longest run, so a repeat that hangs cannot hang the job.
 
-What is left: a repeat whose own node or worker dies after it has reopened the file leaves it short, and so does one that outlasts
-the bound. An attempt that was out of reach when the result became ready may reopen the file under a reader.
-`a_repeat_that_dies` in `tests/bugs/test_checked.py` shows the first of these, and is expected to fail.
+A repeat that died after it had reopened the file still left it short, since its end released the other attempt's outputs. Now:
+
+- An attempt whose worker dies, or that raises, spoils the outputs of every other attempt that is out or held back. The task runs once more,
+  which uses up no retry.
+- An attempt that is lost with its node spoils the earlier ones, and outputs that were waiting for it.
+- Outputs are given up too if a later attempt is on a suspected node. After three such times, they wait for that node or its verdict, so that
+  nodes which keep falling silent cannot keep a long task from finishing. Always waiting was built first, and left CPUs idle in the simulator (seed 3890).
+
+## What is left
+
+These are reasoned, and have no test. The file may stay short if:
+
+- the repeat outlasts the bound, and the job then ends;
+- the repeat was not waited for (`backup=True`, or a chain that had gone on), and dies;
+- the earlier attempt's node comes back, reopens the file, and is lost before the later attempt returns.
+
+An attempt that was out of reach when the result became ready is [W70](W70-running-attempt-behind-a-cut.md).
 
 ## Tests
 
 `job_that_succeeded_is_whole` in `tests/bugs`; the last three of `tests/test_repeats.py`; and the simulator's
-`a_repeat_that_hangs_delays_its_result_only_for_a_while`.
+`a_repeat_that_hangs_delays_its_result_only_for_a_while`. `a_repeat_that_dies` in `tests/bugs/test_checked.py` was expected to fail. It now has
+five endings, and each was seen to fail without the fix. Its task writes the file whole on a third run, on whichever node.
 
 ## Cost
 
 Reasoned, not measured: after a short pause of a node, a result is ready when the later attempt ends and not the earlier, which is up
 to one run later. `shutdown` may wait as long. With no fault it costs one exchange with the driver's own node. There are three new messages.
+
+A second fault during an overlap costs one more run, even if the lost attempt had not begun. A task that cannot be repeated, such as one that
+opens its file with `"x"`, may raise where its first result would have stood.
