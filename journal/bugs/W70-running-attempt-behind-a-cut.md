@@ -63,3 +63,7 @@ writing has that effect, even an empty lock file or a log that was opened with `
 Each wait for a lease costs an exchange with the node, and a round trip to the submitter if the lease has ended. While a driver is paused or cut off, its
 tasks stop at the first such step. The hook is native, since one in Python made `copy.deepcopy` 2.6 times as slow. It adds about 30 ns to each
 audited call, such as `id`, measured on a busy machine. It uses `PySys_AddAuditHook`, which is outside the stable ABI. The protocol has a new kind of `Stop`.
+
+## Review
+
+Before the wait for a lease was added, an independent attack wrote the file with `numpy.savez`, and with pandas in chunks, plain and compressed. Each ended whole.

@@ -16,6 +16,7 @@ __all__ = [
     "Template",
     "Worker",
     "__version__",
+    "add_audit_hook",
     "checksum",
     "die_with_node",
     "digest",
