@@ -47,18 +47,19 @@ def test_a_job_finishes_beside_a_node_that_gets_only_small_packets(sandboxed):
     sandboxed(job_beside_a_node_with_a_wrong_mtu, 60)
 
 
-def drop_large_packets(host) -> None:
-    rule = "type filter hook input priority 0; iifname != lo meta length gt 1400 drop;"
+def drop_large_packets(host, as_they_leave: bool = False) -> None:
+    hook = "output priority 0; oifname" if as_they_leave else "input priority 0; iifname"
+    rule = f"type filter hook {hook} != lo meta length gt 1400 drop;"
     host.nft(f"table ip faults {{\nchain input {{ {rule} }}\n}}")
 
 
-def exchange_through_a_black_hole(sides: list[str]) -> None:
+def exchange_through_a_black_hole(sides: list[str], as_they_leave: bool = False) -> None:
     stage = Stage(seed=0, networked=True)
     stage.add_nodes(1)
     size = tenure.remote(len)
     assert tenure.get(size.remote(b""), timeout=60) == 0
     for side in sides:
-        drop_large_packets(stage.network.hosts[1] if side == "node" else stage.network.hub)
+        drop_large_packets(stage.network.hosts[1] if side == "node" else stage.network.hub, as_they_leave)
     echo = tenure.remote(lambda data: data)
     # These travel in control messages, on the small lane, and on the wide ones.
     for data in [os.urandom(size) for size in (5000, 300_000, 20 * MIB)]:
@@ -91,10 +92,14 @@ def send_through_own_firewall() -> None:
     assert len(tenure.get(tenure.remote(os.urandom).remote(MIB), timeout=10)) == MIB
 
 
-@pytest.mark.xfail(reason="H51", strict=False)
 def test_a_node_still_works_if_its_own_firewall_drops_its_large_packets(sandboxed):
-    """Its kernel counts no retransmissions, so the node never takes to small packets."""
+    """Its kernel counts no retransmissions."""
     sandboxed(send_through_own_firewall)
+
+
+@pytest.mark.parametrize("sides", [["node"], ["driver"]], ids="_and_".join)
+def test_values_of_every_size_get_past_a_senders_own_firewall(sandboxed, sides):
+    sandboxed(exchange_through_a_black_hole, sides, True)
 
 
 def join_through_a_black_hole() -> None:

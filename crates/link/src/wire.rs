@@ -108,7 +108,15 @@ impl Wire {
 
     /// Whether the kernel keeps sending the same packet. If the host can be reached meanwhile, it is in a black hole.
     pub(crate) fn is_retransmitting(&self) -> bool {
-        delivery::retransmissions(self.stream.get_ref().0.socket()) >= delivery::TIMEOUTS_IN_A_ROW
+        let socket = self.stream.get_ref().0.socket();
+        delivery::retransmissions(socket) >= delivery::TIMEOUTS_IN_A_ROW
+            || delivery::held_back_at(socket).is_some()
+    }
+
+    /// Whether this machine drops its packets as they leave, and has let no large one through since the handshake.
+    pub(crate) fn is_held_back_from_the_start(&self) -> bool {
+        let acknowledged = delivery::held_back_at(self.stream.get_ref().0.socket());
+        acknowledged.is_some_and(|bytes| bytes <= black_holes::SMALL_PACKET_BYTES as u64)
     }
 
     /// Later packets to its host will be small. Dropping this wire resets it, since a goodbye would never arrive.

@@ -26,6 +26,9 @@ use crate::wire::{Turn, Wire};
 /// How often a downloader is reassured while the core holds its requests back.
 const REASSURE: Duration = Duration::from_millis(400);
 const STALL: Duration = Duration::from_secs(10);
+/// When a new connection is checked for a firewall on this machine that drops large packets. Acknowledgements are lost
+/// with those, so nothing more is read, and the downloader hangs up after two seconds.
+const FIREWALL_CHECK: Duration = Duration::from_secs(1);
 
 /// Carries the core's answers. There are no more of them than the window has requests.
 pub(crate) type Grants = mpsc::UnboundedSender<(TransferId, Option<Extent>)>;
@@ -81,7 +84,12 @@ impl Session {
         let mut alarm = Alarm::new();
         // When the downloader last had reason to think that all is well.
         let mut reassured = Instant::now();
+        let mut check_at = Some(reassured + FIREWALL_CHECK);
         loop {
+            if check_at.take_if(|at| *at <= Instant::now()).is_some() && wire.is_held_back_from_the_start() {
+                wire.note_black_hole();
+                return Err(io::Error::other("large packets are dropped as they leave"));
+            }
             self.fill(&mut wire);
             let deadline = match wire.blocked_since() {
                 Some(since) => since + STALL,
@@ -103,7 +111,8 @@ impl Session {
                     Turn::Drained => reassured = Instant::now(),
                     Turn::Closed => return Ok(()),
                 },
-                () = alarm.at(Some(deadline)) => match wire.blocked_since() {
+                () = alarm.at(Some(check_at.map_or(deadline, |at| at.min(deadline)))) => match wire.blocked_since() {
+                    _ if check_at.is_some_and(|at| at < deadline) => {}
                     Some(since) if since + STALL > deadline => {}
                     None if !self.waiting.is_empty() => wire.queue(&Response::Working),
                     _ => return Err(io::ErrorKind::TimedOut.into()),
