@@ -26,7 +26,7 @@ In `tests/bugs/test_links.py`: `only_small_packets`, which now takes 10 s in all
 One `getsockopt` for each connection that reads, at most twice a second. Sending to a host that is marked takes a system call for each 1,200 bytes. A very lossy or
 flapping link may be marked by mistake, which costs only that. Large packets are tried again every ten minutes, with a stall of 2 to 3 s.
 
-Not detected: a firewall on the sender's own machine that drops large packets as they leave ([H51](H51-own-firewall.md)). Losses only on the way to the head are [H50](H50-large-hello.md).
+A firewall on the sender's own machine that drops large packets as they leave is [H51](H51-own-firewall.md). Losses only on the way to the head are [H50](H50-large-hello.md).
 
 ## Review
 

@@ -1,6 +1,6 @@
-# H51: a node whose own firewall drops its large packets cannot send values (open)
+# H51: a node whose own firewall dropped its large packets could not send values
 
-**Open.** [H17](H17-only-small-packets.md) had left this case.
+[H17](H17-only-small-packets.md) had left this case.
 
 ## How it showed
 
@@ -8,16 +8,21 @@ A rule on a node's output dropped packets over 1,400 bytes. Reads of the values 
 
 ## Cause
 
-Such a packet never leaves, so the kernel counts no retransmissions, which is all that the search for black holes looks at.
+Such a packet never leaves, so the kernel counts no retransmissions, which was all that the search for black holes looked at.
 
-## What was tried
+## Fix
 
-Nothing was changed. The kernel counts probes instead, but any acknowledgement that arrives resets that count, so it would need a rule of its own.
+The kernel shows it in another way: bytes wait to be sent, none are in flight, and the peer's window is open (`held_back_at` in `link/delivery.rs`).
+That now counts as retransmitting for control links and for the `Hello`. An upload connection is checked once, a second after its handshake. If
+it is held back and no large packet has got through, the host is marked, and gets small packets.
 
-## What a user sees, and how to avoid it
-
-Reads of that node's values wait. Remove the rule, or lower the interface's MTU to the size that it allows.
+A first attempt sampled that state whenever bytes arrived, as H17 does, and never fired. Acknowledgements ride on the dropped packets, so nothing new arrives.
 
 ## Tests
 
-`own_firewall` in `tests/bugs/test_links.py`, which is expected to fail.
+`own_firewall` in `tests/bugs/test_links.py`: a node's result, and values of three sizes from a node and from a driver.
+
+## Cost
+
+One timer and one `getsockopt` for each upload connection. A firewall that starts to drop everything just after a handshake may get a host
+marked by mistake, which costs only speed. It needs Linux 5.4.

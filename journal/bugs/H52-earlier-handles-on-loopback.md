@@ -12,13 +12,16 @@ Only the owner's node can answer, and no other machine can reach it.
 
 ## What was tried
 
-Nothing more. A relay would have to open its loopback to other machines, which H15 rejected. Stopping the node would lose the values.
+The wait is fixed. A node that is not on loopback no longer takes the head's word for a peer that is, and that it has never heard
+(`is_behind_loopback` in `cluster/membership.rs`). The cost: on one machine, such a first read also gives up if the peer takes over 8 s to answer.
+
+The read cannot be made to succeed. A relay would have to open its loopback to other machines, which H15 rejected. Stopping the node would lose the values.
 
 ## What a user sees, and how to avoid it
 
-The driver warns, and names the node. The read waits, and by [T11](T11-vouching-for-ever.md) gives up after 5 minutes. Start every node with an address
+The driver warns, and names the node. The read raises the provisional `OwnerLostError` after 8 s, where it took 5 minutes. Start every node with an address
 that the other machines can use.
 
 ## Tests
 
-`owned_before_it_joined` in `tests/bugs/test_head_and_access.py`, which is expected to fail.
+`owned_before_it_joined` in `tests/bugs/test_head_and_access.py`, which is expected to fail. `does_not_wait_for_minutes` shows the error.

@@ -370,7 +370,7 @@ def test_a_node_on_loopback_leaves_a_cluster_of_several_machines_and_says_why(sa
     sandboxed(join_on_loopback, comes_first)
 
 
-def read_from_afar_what_a_loopback_node_owns():
+def read_from_afar_what_a_loopback_node_owns(may_fail=False):
     os.environ.setdefault("TENURE_TOKEN", os.urandom(32).hex())
     with Network() as network:
         address = f"{network.hub.address}:7411"
@@ -381,12 +381,21 @@ def read_from_afar_what_a_loopback_node_owns():
         far = [TENURE, "node", f"--address={address}", "--cpus=1", '--resources={"far": 1}']
         Machine("far", [*network.add_host().prefix, *far], scratch() / "far")
         read = tenure.remote(lambda box: tenure.get(box[0])).options(resources={"far": 1})
-        assert tenure.get(read.remote(box), timeout=10) == "kept"
+        if may_fail:
+            with pytest.raises(tenure.exceptions.OwnerLostError, match="not confirmed"):
+                tenure.get(read.remote(box), timeout=60)
+            assert tenure.get(box[0], timeout=60) == "kept"
+        else:
+            assert tenure.get(read.remote(box), timeout=10) == "kept"
+
+
+def test_a_read_of_what_a_node_on_another_machines_loopback_owns_does_not_wait_for_minutes(sandboxed):
+    sandboxed(read_from_afar_what_a_loopback_node_owns, True)
 
 
 @pytest.mark.xfail(reason="H52")
 def test_another_machine_reads_what_a_node_on_loopback_owned_before_it_joined(sandboxed):
-    """The read waits, and the driver warns."""
+    """The read fails, and the driver warns."""
     sandboxed(read_from_afar_what_a_loopback_node_owns)
 
 

@@ -123,6 +123,13 @@ impl Membership {
         self.say_hello(self.version, cx);
     }
 
+    /// Whether it seems to listen on another machine's loopback. It will never answer, though the head hears it.
+    fn is_behind_loopback(&self, node: NodeId, cx: &Context) -> bool {
+        !self.host().is_loopback()
+            && cx.roster.peer(node).is_some_and(|peer| peer.address.ip().is_loopback())
+            && !cx.suspicion.has_heard(node)
+    }
+
     pub fn on_message(&mut self, message: &FromHead, cx: &mut Context) {
         self.connection.iter_mut().for_each(|connection| connection.unanswered = 0);
         // Until it is admitted it sends its peers nothing, so it is as good as cut off.
@@ -139,7 +146,11 @@ impl Membership {
                 }
                 self.quiet = (quiet.clone(), cx.now);
                 self.silent_drivers.clone_from(silent_drivers);
-                vouched.iter().for_each(|&node| cx.suspicion.on_vouched(node, cx.now));
+                for &node in vouched {
+                    if !self.is_behind_loopback(node, cx) {
+                        cx.suspicion.on_vouched(node, cx.now);
+                    }
+                }
                 if gives_verdicts {
                     self.verdicts_expected_until = cx.now + HEAD_SILENCE;
                 }

@@ -125,6 +125,10 @@ impl Suspicion {
         !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= KNOWN_FOR)
     }
 
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        self.last_heard.contains_key(&node)
+    }
+
     pub fn is_late(&self, node: NodeId, now: Time) -> bool {
         self.is_suspect(node) || self.silence(node, now) >= LATE_AFTER
     }
