@@ -773,11 +773,6 @@ STILL_DIFFERENT = {
         config.CURVE = [0.5, bytes(17 << 20)]
         see(call(lambda: config.curve()[0]))
     """,
-    "W40": """
-        import os
-        open("override.csv", "w").close()
-        see(call(lambda: os.path.exists("override.csv")))
-    """,
 }
 
 

@@ -30,3 +30,9 @@ The audit hook, as for [W20](W20-data-outside-packages.md).
 
 An independent review found that writing such a file failed: see [W84](W84-writes-to-ignored-files.md). It also checked the
 changed test, which is as strict as before: a placeholder has no content, and a file that was sent is no link.
+
+## Native code that trusts the size
+
+Arrow's `memory_map` took the placeholder for an empty file, and so did a task that skipped files of size 0. It now links to a write-only file
+of sysfs, whose size is 4,096 and which not even root can open for reading. The test is `native_code_that_trusts_its_size`, and there is no cost.
+A node without `/sys/bus` keeps the old placeholder. On any node, a task that asks only for the size gets the placeholder's.

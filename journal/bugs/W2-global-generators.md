@@ -32,3 +32,14 @@ The global generators of other libraries, such as PyTorch's, are not recognised.
 An independent search tried a script's own SciPy distribution, a frozen multivariate one and a seeded random forest, the
 last with a node killed. All agreed with one process. A generator that a script imports from its own module did not
 (W22).
+
+## PyTorch
+
+Its global generator cannot be sent by name. `torch.manual_seed` returns it, and a script that keeps that for its tasks means its state, which
+they get today. So a function keeps its copy, and a task fails if it seeds the worker's generator and draws from a copy that it has not seeded
+(`_torch.py`). The cost, by reasoning, is two reads of the generator's state in each task of such a function.
+
+The test is `seeds_pytorch` in `tests/test_remainders.py`. It uses a stand-in with the interface of `torch.Generator`, and nothing was run against PyTorch itself.
+
+Still open: the generator as an argument or in a pool, the generators of other libraries, and a task that sets the very seed which its worker
+already has. `test_the_remainder_of_a_bug_is_gone[W2]` is expected to fail.

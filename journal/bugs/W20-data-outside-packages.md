@@ -16,8 +16,8 @@ for an empty one.
 A worker that lacks the driver's folders installs an audit hook (`_code/unsent.py`). When the job's own code lists a folder that
 stands for one of the driver's, with `glob`, `pathlib`, `listdir`, `scandir` or `walk`, the worker asks the driver what it would
 find, and raises if any of that is missing. Such folders are the current directory, the one beside a module, and paths within the
-driver's own folders that the node lacks. Listings by installed libraries are left alone, since they search `sys.path`. Asking
-whether one file exists is not covered: see [W40](W40-files-that-seem-absent.md).
+driver's own folders that the node lacks. Listings by installed libraries are left alone, since they search `sys.path`. For
+asking whether one file exists, see [W40](W40-files-that-seem-absent.md).
 
 ## Tests
 

@@ -28,3 +28,17 @@ the node's copy.
 
 An independent review kept the rule: it moves only a path that leads to something that was sent, and does nothing where the node
 shares the driver's folder, which a task that writes there confirmed. It now also applies to the driver's changes (W17).
+
+## Paths that cannot be moved
+
+A path in a default argument, an object, an argument or the script's globals still read the node's old file. A worker whose machine has another
+checkout at one of the driver's folders now watches what Python opens there (`_check_reading` in `_code/unsent.py`). The read raises if the
+driver's file at that path differs, unless the node's was written after the job began. A listing raises if the driver would find more. An equal
+file, a hidden one and one that only the node has are read as before.
+
+The test is `no_path_of_the_drivers_reads_other_data`. The cost, by reasoning, is a round trip to the driver for each such file in each task,
+and a checksum on both sides for each version of it. A job that kept different data under one name inside each machine's checkout now fails.
+Jobs with `working_dir` get the audit hook too, and the check of listings under the driver's absolute paths.
+
+Still open: native code and subprocesses raise no audit event, and a file of over 64 MiB is compared only by its size. Nor is a `working_dir`
+watched that is outside the driver's directory and import paths. `native_code_does_not_read_other_data` is expected to fail.

@@ -23,6 +23,9 @@ is not recognised.
 "a module's table is loaded once" and "a table that the driver has loaded is not loaded again" in
 `tests/test_one_process.py`.
 
+What is left is shown by `test_the_remainder_of_a_bug_is_gone[W24]`, which is expected to fail:
+two functions mention a list that differs at each import, and a loader adds to an array.
+
 ## Cost
 
 By reasoning: two more passes over the module's namespace for each task that has values of the driver's.

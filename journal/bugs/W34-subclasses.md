@@ -11,15 +11,17 @@ Nothing in the function's pickle referred to them.
 ## Fix
 
 If the code that a caller has sent mentions `__subclasses__`, its functions bring along the subclasses of the user's classes that
-it can reach. One that is defined after a function was last pickled is not among them.
+it can reach. The function is pickled again when there is one that it did not bring along.
 
 ## Tests
 
-"a script's classes and wrappers are whole" in `tests/test_one_process.py`.
+"a script's classes and wrappers are whole" in `tests/test_one_process.py`, and `subclass_that_was_defined_after` in
+`tests/test_remainders.py`.
 
 ## Cost
 
-By reasoning: such a job's functions are larger, and fail if a subclass cannot be pickled.
+By reasoning: such a job's functions are larger, and fail if a subclass cannot be pickled. Each of its calls goes
+through those classes.
 
 ## Review
 

@@ -17,6 +17,9 @@ keys other than strings and integers are still passed over.
 
 `test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent`.
 
+What is left is shown by `test_the_remainder_of_a_bug_is_gone[W83]`, which is expected to fail:
+the key is a tuple.
+
 ## Cost
 
 A task that goes through a module's list of listeners raises if the driver has added one with a lock that is not callable.

@@ -20,6 +20,9 @@ driver warns at the 100th value.
 
 `test_logs_that_the_driver_and_its_tasks_only_add_to_need_no_new_workers`.
 
+What is left is shown by `test_the_remainder_of_a_bug_is_gone[W88]`, which is expected to fail:
+the loop and its tasks fill one cache.
+
 ## Cost
 
 With such a cache in a module that imports SciPy, 40 calls take 11 s, and took 1.5 s at d808c23. And with 160 MB and a dict

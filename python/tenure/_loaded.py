@@ -3,12 +3,13 @@
 The worker's classes and modules are shared by all its functions. So each function keeps its own class
 attributes and module globals, and puts them in place for its tasks. Native code takes the steps in this
 order: `begin`, `Loaded.__init__` and `finish_loading` if need be, `enter`, the loading of the call's own
-arguments, `before_inputs`, the loading of its inputs, `start`, the call, and `end`.
+arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confirm` if that succeeded, and `end`.
 """
 
 from collections.abc import Callable
 
-from tenure import _arguments, _classes, _globals
+from tenure import _arguments, _classes, _globals, _torch
+from tenure._code import unsent
 
 
 class Loaded:
@@ -21,11 +22,15 @@ class Loaded:
         self._in_use: list[type] = []
         """The classes that have this function's attributes, and not those of an argument."""
         self._script: _arguments.Script | None = None
-        _globals.loading, _globals.of_the_script = {}, []
+        self._missed: dict[str, str] = {}
+        """The driver's files that its tasks went on without. Later ones may use what those have cached."""
+        self._generators: list[_torch.Copy] = []
+        _globals.loading, _globals.of_the_script, _torch.loading = {}, [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert _classes.running is not None and _globals.loading is not None
         self._function = function
+        self._generators, _torch.loading = _torch.loading, []
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
@@ -64,7 +69,17 @@ class Loaded:
         task.has_started = True
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
+        for generator in self._generators:
+            generator.note_start()
         return self._function
+
+    def confirm(self) -> None:
+        """Raises if the task's result must not count."""
+        for generator in self._generators:
+            generator.confirm()
+        if unsent.missed or self._missed:
+            self._missed.update(unsent.missed)
+            unsent.check_missed(self._missed)
 
     def leave(self) -> None:
         """The function's later tasks see what this one did to its classes, as they do with its globals."""
@@ -87,6 +102,7 @@ at_end: list[Callable[[], object]] = []
 def begin(lineage: int) -> None:
     global is_worker
     is_worker, _classes.running = True, _classes.Task(lineage)
+    unsent.begin_task()
 
 
 def end() -> None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _globals, _wrappers
+from tenure import _changes, _classes, _globals, _torch, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, dump
@@ -27,6 +27,8 @@ class _TaskPickler(FunctionPickler):
         self._homes: dict[int, str | None] = {}
 
     def reducer_override(self, obj: object) -> Any:
+        if type(obj).__name__ == "Generator" and (watched := _torch.reduce(obj)) is not NotImplemented:
+            return watched
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
@@ -56,6 +58,8 @@ class Sending:
         self.caller: Callable[[], _changes.Caller | None] = lambda: None
         self.unreached: set[str] = set()
         """The modules whose objects it has copies of, since no task's code could reach them."""
+        self.subclasses: weakref.WeakValueDictionary[int, type] = weakref.WeakValueDictionary()
+        """Those that it brings along for `__subclasses__` to find, by their ids."""
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
 
@@ -66,6 +70,10 @@ class Sending:
         if (caller := _changes.caller) is None:
             return self.changes is _changes.inherited
         if self.unreached and any(map(caller.reach.is_reached, self.unreached)):
+            return False
+        if "__subclasses__" in caller.reach.names and any(
+            id(it) not in self.subclasses for it in caller.reach.subclasses()
+        ):
             return False
         return self.caller() is caller and caller.is_explored() and self.changes is caller.changes
 
@@ -109,7 +117,9 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
-    steps += [] if reach is None else reach.subclasses()
+    subclasses = [] if reach is None else reach.subclasses()
+    sending.subclasses.update({id(it): it for it in subclasses})
+    steps += subclasses
     pickled = pickler.memo.copy() if pickler.has_script and _classes.modules_of_the_job() else {}
     for key, variables in _globals.objects_of_modules(pickled).items() if pickled else ():
         if reach is None or any(reach.is_reached(it.module) for it in variables):

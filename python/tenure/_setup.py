@@ -101,7 +101,7 @@ class Setup(NamedTuple):
         _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
         sys.meta_path.insert(0, importer)
         importer.note_start()
-        unsent.watch(client, None if self.working_dir else self.folder, self.import_paths)
+        unsent.watch(client, self.folder, self.import_paths, self.working_dir is not None)
         return guard.watch
 
 

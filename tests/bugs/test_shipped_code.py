@@ -242,6 +242,158 @@ def test_no_reader_takes_a_file_that_git_ignores_for_an_empty_one(site):
     assert driver.read() == [[True], "error", "error", "error"], driver.output()
 
 
+def test_native_code_that_trusts_its_size_does_not_take_a_file_that_git_ignores_for_an_empty_one(site):
+    if not os.path.exists("/sys/bus/clocksource"):
+        pytest.skip("Without sysfs a placeholder's size is 0.")
+    write_risk(site)
+    site.write("home/job/risk/.gitignore", "*.csv")
+    site.add_nodes()
+    driver = site.start("""
+        import pyarrow, risk
+        def path(): return os.path.dirname(risk.__file__) + "/scenarios/crash.csv"
+        report([
+            run(lambda: pyarrow.memory_map(path()).read().decode()),
+            run(lambda: os.path.getsize(path()) and open(path()).read()),
+        ])
+        """)
+    assert driver.read() == ["error", "error"], driver.output()
+
+
+@pytest.mark.parametrize("has_checkout", [False, True])
+def test_task_does_not_go_on_without_a_file_that_only_the_driver_has(site, has_checkout):
+    site.write("home/job/overrides/rate.csv", "5")
+    site.write(
+        "home/job/model.py", "import os\ndef beside(): return os.path.exists(__file__[:-8] + 'overrides')"
+    )
+    if has_checkout:
+        site.write("node/home/job/model.py")
+    site.add_nodes()
+    driver = site.start("""
+        import functools, model, pathlib
+        HERE, FILE = pathlib.Path(__file__).parent, "overrides/rate.csv"
+        def read():
+            try: return pathlib.Path(FILE).read_text()
+            except FileNotFoundError: return "0"
+        lookups = [
+            lambda: os.path.exists(FILE),
+            lambda: os.path.lexists(FILE),
+            lambda: os.path.isdir("overrides"),
+            lambda: os.access(FILE, os.R_OK),
+            lambda: (HERE / FILE).is_file(),
+            model.beside,
+            read,
+        ]
+        report([run(each) for each in lookups])
+        cached = functools.cache(read)
+        report(run(lambda: cached(), retry_exceptions=True))
+        with tenure.Executor(1) as pool:
+            report(outcome(pool.submit(read).result))
+        """)
+    assert [driver.read() for _ in range(3)] == [["error"] * 7, "error", "error"], driver.output()
+    assert "job/overrides/rate.csv. That was not sent" in driver.finish()
+
+
+def test_file_that_the_driver_makes_after_a_task_has_looked_for_it_is_not_passed_over(site):
+    site.add_nodes()
+    driver = site.start("""
+        import glob
+        for _ in range(2):
+            report([run(lambda: os.path.exists("late.csv")), run(lambda: glob.glob("*.csv"))])
+            open("late.csv", "w").close()
+        """)
+    assert [driver.read(), driver.read()] == [[False, []], ["error", "error"]], driver.output()
+
+
+def test_task_may_look_for_an_output_or_a_cache_that_it_then_makes(site):
+    for name in ("out/old.csv", "cache.txt", "book.csv", ".env"):
+        site.write(f"home/job/{name}", "the driver's")
+    site.write("home/job/model.py", "import os\nHAS_BOOK = os.path.exists('book.csv')\ndef one(): return 1")
+    site.add_nodes()
+    driver = site.start("""
+        import model, pathlib, pickle, shutil
+        HERE = pathlib.Path(__file__).parent
+        def make():
+            if not os.path.exists(HERE / "out"):
+                os.makedirs(HERE / "out")
+            if not (cache := HERE / "cache.txt").exists():
+                cache.write_text("made")
+            return cache.read_text()
+        def others():
+            pathlib.Path("book.csv").resolve()
+            shutil.copytree(HERE / "out", HERE / "copy", symlinks=True, ignore=lambda *_: [])
+            shutil.rmtree(HERE / "copy")
+            assert pickle.loads(pickle.dumps(os.stat)) is os.stat and os.stat in os.supports_dir_fd
+            return [os.path.exists(it) for it in ("nobody.csv", ".env", "/book.csv", "\\0", "")]
+        report([run(make), run(make), run(others), run(model.one)])
+        """)
+    assert driver.read() == ["made", "made", [False] * 5, 1], driver.output()
+
+
+@pytest.mark.xfail(reason="W40", raises=AssertionError)
+def test_import_does_not_go_on_without_a_file_that_only_the_driver_has(site):
+    site.write("home/job/override.csv")
+    site.write(
+        "home/job/model.py", "import os\nFOUND = os.path.exists('override.csv')\ndef found(): return FOUND"
+    )
+    site.add_nodes()
+    assert site.start("import model; report(run(model.found))").read() in (True, "error")
+
+
+def write_checkouts(site):
+    for home, rate in (("home", "new"), ("node/home", "old")):
+        site.write(f"{home}/job/risk/__init__.py")
+        site.write(f"{home}/job/same.csv", "same")
+        for name in ("rate.csv", "risk/rate.csv", "out.csv", ".env"):
+            site.write(f"{home}/job/{name}", rate)
+    site.write("home/job/scenarios/crash.csv")
+    site.write("node/home/job/scenarios/boom.csv")
+    site.write("node/home/job/own.csv", "own")
+
+
+@pytest.mark.parametrize("runtime_env", [{}, {"working_dir": "."}], ids=str)
+def test_no_path_of_the_drivers_reads_other_data_in_the_nodes_old_checkout(site, runtime_env):
+    write_checkouts(site)
+    source = """
+        import pathlib, tenure
+        @tenure.remote
+        def rate(file=pathlib.Path(__file__).with_name("rate.csv")): return file.read_text()
+        """
+    site.write("home/job/risk/model.py", source)
+    site.add_nodes()
+    driver = site.start(f"""
+        import numpy, pathlib, types, risk.model
+        tenure.init(runtime_env={runtime_env})
+        HERE = pathlib.Path(__file__).parent
+        settings = types.SimpleNamespace(file=str(HERE / "risk/rate.csv"))
+        def read(name): return (HERE / name).read_text()
+        report([
+            outcome(lambda: tenure.get(risk.model.rate.remote(), timeout=30)),
+            run(read, "rate.csv"),
+            run(lambda it: open(it.file).read(), settings),
+            run(lambda: str(numpy.loadtxt(HERE / "rate.csv", dtype=str))),
+            run(lambda: os.listdir(HERE / "scenarios")),
+        ])
+        run(lambda: (HERE / "out.csv").write_text("written"))
+        report([run(read, name) for name in ("same.csv", "own.csv", "out.csv", ".env")])
+        (HERE / "same.csv").write_text("edited")
+        report(run(read, "same.csv"))
+        """)
+    expected = [["error"] * 5, ["same", "own", "written", "old"], "error"]
+    assert [driver.read() for _ in expected] == expected, driver.output()
+    assert "has another checkout there" in driver.finish()
+
+
+@pytest.mark.xfail(reason="W23", raises=AssertionError)
+def test_native_code_does_not_read_other_data_in_the_nodes_old_checkout(site):
+    write_checkouts(site)
+    site.add_nodes()
+    driver = site.start("""
+        import pyarrow
+        report(run(lambda path: pyarrow.memory_map(path).read().decode(), os.path.abspath("rate.csv")))
+        """)
+    assert driver.read() in ("new", "error")
+
+
 def test_a_task_may_write_a_file_that_git_ignores_and_a_new_worker_does_not_take_it_for_the_drivers(site):
     site.write("home/job/desk/.gitignore", "*.log\n*.txt")
     site.write("home/job/desk/cache.txt", "the driver's")

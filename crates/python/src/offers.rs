@@ -11,6 +11,8 @@ use tenure_node::Requests;
 
 /// A key with this prefix only tells the driver something. The worker does not wait for the driver's GIL.
 const REPORT_PREFIX: &str = "report/";
+/// A key with this prefix is wanted only once, so its answer is not kept.
+const QUESTION_PREFIX: &str = "question/";
 
 #[derive(Default)]
 pub struct Offers {
@@ -31,7 +33,13 @@ impl Offers {
 
     /// Replaces whatever was offered under this key.
     pub fn add(&self, key: String, blob: Blob) {
-        if let Some(Entry::Wanted(wanters)) = self.entries.lock().insert(key, Entry::Offered(blob.clone())) {
+        let mut entries = self.entries.lock();
+        let before = if key.starts_with(QUESTION_PREFIX) {
+            entries.remove(&key)
+        } else {
+            entries.insert(key, Entry::Offered(blob.clone()))
+        };
+        if let Some(Entry::Wanted(wanters)) = before {
             wanters.into_iter().for_each(|wanter| self.supply(wanter, &blob));
         }
     }

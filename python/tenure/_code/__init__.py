@@ -14,7 +14,8 @@
 | `unpacked` | a worker | One parcel's files there, verified and repaired |
 | `guard` | a worker | Keeps those files right while the worker lives |
 | `writes` | a worker | Tells a task's own writes from damage |
-| `unsent` | both | Refuses to let a task pass over data files that only the driver has |
+| `questions` | both | What a worker asks about the driver's files |
+| `unsent` | a worker | Refuses to let a task pass over data files that only the driver has |
 | `importer` | a worker | Imports a module from its parcel |
 
 **A job has one version of each module.** The driver packs it once, and never sends another.

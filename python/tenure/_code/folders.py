@@ -29,14 +29,14 @@ def enter(drivers: Current | None) -> None:
         path, owner, drivers_identity = drivers
         with contextlib.suppress(OSError):
             # Anybody might have made it here.
-            if os.stat(path).st_uid == owner and (is_same(path, drivers_identity) or not _has_code(path)):
+            if os.stat(path).st_uid == owner and (is_same(path, drivers_identity) or not has_code(path)):
                 os.chdir(path)
                 return
-    if _has_code("."):
+    if has_code("."):
         os.chdir("/")
 
 
-def _has_code(folder: str) -> bool:
+def has_code(folder: str) -> bool:
     """Whether it has modules, or packages. It looks no deeper."""
     names = _names_in(folder)
     packages = (os.path.join(folder, name) for name in names if name.isidentifier())

@@ -10,7 +10,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `packages` | The versions of the driver's installed packages |
-| `listing/...` | What the driver finds in a folder, or with a pattern |
+| `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
 | `report/...` | Nothing. The key says which versions differ on a node. |
 """
@@ -21,11 +21,12 @@ import json
 import os
 import sys
 import threading
+import time
 import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure._code import local, packages, reloads, unsent
+from tenure._code import local, packages, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -48,6 +49,7 @@ class Sender:
 
     def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
+        self._start = time.monotonic()
         # These names, and the modules in these folders, are left to `runtime_env`.
         self._names_sent = env.module_names() | local.NEVER_SENT
         self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
@@ -211,8 +213,8 @@ class Sender:
 
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
-            if key.startswith(unsent.LISTING_PREFIX):
-                self._client.offer(key, unsent.answer(key))
+            if key.startswith(questions.PREFIX):
+                self._client.offer(key, questions.answer(key, self._start))
             elif not key.startswith(packages.REPORT_PREFIX):
                 self._serve_module(key)
             elif key.startswith(LOADED_PREFIX):

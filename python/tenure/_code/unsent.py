@@ -1,57 +1,89 @@
 """Data files that the driver has, and did not send. A task must not take them for files that do not exist.
 
-One inside a package has a placeholder. For those elsewhere, an audit hook asks the driver whenever the job's
-own code lists a folder that stands for one of the driver's, and raises if the driver would find more.
+One inside a package has a placeholder. For those elsewhere the worker asks the driver, and the task fails if:
+
+- the job's own code lists a folder that stands for one of the driver's, and the driver would find more;
+- that code looks for a file that only the driver has, and the task ends without having made it;
+- it reads a file in the node's own checkout, and the driver's at that path differs.
 """
 
 import contextlib
 import errno
-import json
 import os
 import sys
-from collections.abc import Iterable, Iterator
-from itertools import islice
+import time
+from collections.abc import Callable, Iterable
 from types import FrameType
 from typing import Any
 
-from tenure._code import folders, local
+from tenure._code import folders, local, questions
 from tenure._native import Client
 
-PLACEHOLDER = "/proc/self/clear_refs" if os.path.exists("/proc/self/clear_refs") else "/proc/self/mem"
-"""What a placeholder links to: a regular file that not even root can read or map. Writing data fails too."""
+_UNREADABLE = ("/sys/bus/clocksource/uevent", "/proc/self/clear_refs", "/proc/self/mem")
+PLACEHOLDER = next(filter(os.path.exists, _UNREADABLE), _UNREADABLE[-1])
+"""What a placeholder links to: a regular file that not even root can read or map. Writing data fails too.
 
-LISTING_PREFIX = "listing/"
+The first is the best, since it cannot even be opened for reading, and its size is not 0.
+"""
 
 _LISTINGS = {"glob.glob/2", "os.listdir", "os.scandir", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _LISTERS = ("genericpath", "glob", "os", "pathlib")
 """The modules that list folders for their callers."""
-_MOST_NAMES = 1000
+_LOOKUPS = {
+    "exists",
+    "getmtime",
+    "getsize",
+    "is_dir",
+    "is_file",
+    "isdir",
+    "isfile",
+    "lexists",
+    "lstat",
+    "stat",
+}
+_READS = {"open", "read_bytes", "read_text"}
+_PATHS_PER_QUESTION = 100
 
 _client: Client | None = None
 _current: tuple[str, str] | None = None
 """The folder in which this worker started and the driver's, unless they are one."""
 _others: list[str] = []
 """The driver's folders of code that this machine does not have."""
+_checkouts: list[str] = []
+"""Those of them at whose paths this machine has other folders of code."""
 _modules: dict[str, str] = {}
 """The driver's location of a module, by the folder that has this worker's copy."""
 _withheld: set[str] = set()
 """The base names of placeholders."""
 _is_hooked = False
 
+_compared: set[str] = set()
+"""The files of a checkout that the running task may read."""
+missed: dict[str, str] = {}
+"""The files that the running task has looked for in vain, each with the path that it has for the driver."""
+
 
 class UnsentDataError(RuntimeError):
     """It is no `OSError`, since `glob` and `os.walk` ignore those."""
 
 
-def watch(client: Client, current: folders.Current | None, paths: list[tuple[str, str | None]]) -> None:
-    """Takes the driver's directory, unless a copy of it was sent, and its import paths."""
+def watch(
+    client: Client,
+    current: folders.Current | None,
+    paths: list[tuple[str, str | None]],
+    has_working_dir: bool,
+) -> None:
+    """Takes the driver's directory and its import paths."""
     global _client, _current
     _client = client
-    if current is not None and not folders.is_same(".", current[2]):
+    if current is not None and has_working_dir:
+        paths = [*paths, (current[0], current[2])] if current[0] != "/" else paths
+    elif current is not None and not folders.is_same(".", current[2]):
         with contextlib.suppress(OSError):
             _current = os.getcwd(), current[0]
         _others.append(current[0])
     _others.extend(path for path, it in paths if os.path.isabs(path) and it and not folders.is_same(path, it))
+    _checkouts.extend(path for path in _others if path != "/" and folders.has_code(path))
     if _others:
         _hook()
 
@@ -63,12 +95,12 @@ def note_module(folder: str, location: str) -> None:
 
 def is_placeholder(path: Any) -> bool:
     with contextlib.suppress(OSError):
-        return os.fsdecode(os.readlink(path)) == PLACEHOLDER
+        return os.fsdecode(os.readlink(path)) in _UNREADABLE
     return False
 
 
 def refuse_to_open(names: Iterable[str]) -> None:
-    """Some readers would trust a placeholder's size, which is 0, and never try to read."""
+    """Gives a better error than the kernel's. And a reader might trust a size of 0, and never try to read."""
     _withheld.update(map(os.path.basename, names))
     if _withheld:
         _hook()
@@ -79,6 +111,34 @@ def _hook() -> None:
     if not _is_hooked:
         _is_hooked = True
         sys.addaudithook(_on_audit_event)
+        for name in ("access", "lstat", "stat"):
+            setattr(os, name, _Lookup(getattr(os, name)))
+
+
+class _Lookup:
+    """Stands in for a function such as `os.stat`, which raises no audit event. Like that, it binds to no class."""
+
+    def __init__(self, function: Callable[..., object]) -> None:
+        self.__wrapped__, self.__name__, self.__module__ = function, function.__name__, "os"
+        for able in (
+            os.supports_dir_fd,
+            os.supports_effective_ids,
+            os.supports_fd,
+            os.supports_follow_symlinks,
+        ):
+            if function in able:
+                able.add(self)
+
+    def __call__(self, path: object, *args: object, **options: object) -> object:
+        found: object = False
+        try:
+            return (found := self.__wrapped__(path, *args, **options))
+        finally:
+            if found is False and options.get("dir_fd") is None:
+                _note_if_missed(path, sys._getframe().f_back)
+
+    def __reduce__(self) -> str:
+        return self.__name__
 
 
 def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
@@ -87,6 +147,11 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
             _check_opening(path, args[2])
         elif _withheld and path and path.endswith("/clear_refs") and args[2] & os.O_ACCMODE == os.O_RDONLY:
             raise OSError(errno.ENXIO, "A file that was not sent links here", path)  # As after `resolve()`.
+        if args[2] & os.O_ACCMODE != os.O_WRONLY and not args[2] & (os.O_TRUNC | os.O_DIRECTORY):
+            if _checkouts:
+                _check_reading(args[0])
+            if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
+                _note_if_missed(args[0], sys._getframe().f_back)
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
         _check_listing(*_pattern_of(event, args))
 
@@ -112,8 +177,10 @@ def _is_called_by_the_job(frame: FrameType | None) -> bool:
             return False
         while frame is not None and _is_lister(frame):
             frame = frame.f_back
-    if frame is None:
-        return False
+    return frame is not None and _is_of_the_job(frame)
+
+
+def _is_of_the_job(frame: FrameType) -> bool:
     name, file = str(frame.f_globals.get("__name__")), frame.f_code.co_filename
     return name == "__main__" or (not name.startswith("tenure") and file[:1] != "<" and local.is_local(file))
 
@@ -136,18 +203,105 @@ def _pattern_of(event: str, args: tuple[Any, ...]) -> tuple[str | None, str]:
 
 
 def _check_listing(folder: str | None, pattern: str) -> None:
-    if folder is None or _client is None or not _client.is_open:
+    if folder is None or _client is None:
         return
     if (drivers := _drivers_folder(folder, pattern)) is None:
         return
-    for name in json.loads(_client.want(LISTING_PREFIX + json.dumps([drivers, pattern]))):
+    for name in questions.ask(_client, "listing", drivers, pattern) or ():
         if not os.path.lexists(os.path.join(folder, name)):
             raise UnsentDataError(
                 f"This task lists {os.path.join(folder, pattern)}, where the driver would find "
-                f"{os.path.join(drivers, name)}. That was not sent to {os.uname().nodename}, since only "
-                "files inside a package travel with it. Send it with runtime_env['working_dir'], keep it on "
-                "a shared file system, or give its content to the task."
+                f"{os.path.join(drivers, name)}. {_not_sent()}"
             )
+
+
+def _not_sent() -> str:
+    return (
+        f"That was not sent to {os.uname().nodename}, since only files inside a package travel with it. Send it "
+        "with runtime_env['working_dir'] and use a relative path, keep it on a shared file system, or give its "
+        "content to the task."
+    )
+
+
+def _is_data(path: str, folder: str) -> bool:
+    """Hidden files are taken to be those of tools, or each machine's own."""
+    is_code = path.endswith((*local.CODE_SUFFIXES, ".pyc"))
+    return not is_code and "/." not in path.removeprefix(folder) and local.is_local(os.path.dirname(path))
+
+
+def _check_reading(file: object) -> None:
+    """A path that the driver made from a `__file__` may be anywhere in what it sends, and so cannot be moved."""
+    if _client is None or not (path := _text(file)) or not os.path.isabs(path):
+        return
+    path = os.path.normpath(path)
+    if path in _compared or not any(_is_within(path, it) and _is_data(path, it) for it in _checkouts):
+        return
+    if _is_within(path, os.environ["TENURE_CODE_FOLDER"]) or not os.path.isfile(path):
+        return
+    drivers, age_of_job_s = questions.ask(_client, "content", path) or (None, 0)
+    # The job's own tasks may have written one that is newer than the job.
+    is_older = os.stat(path).st_ctime < time.time() - age_of_job_s
+    if drivers is not None and is_older and questions.content_of(path) not in (drivers, None):
+        raise UnsentDataError(
+            f"This task reads {path}, but {os.uname().nodename} has another checkout there, whose file differs "
+            "from the driver's. Make the path in the task, from the __file__ of a package that has the file. Or "
+            "send it with runtime_env['working_dir'] and use a relative path, or give its content to the task."
+        )
+    _compared.add(path)
+
+
+def _note_if_missed(file: object, frame: FrameType | None) -> None:
+    """It does not raise, since a task also looks for an output or a cache that it is about to make."""
+    if not _is_asked_by_a_task(frame) or not (path := _text(file)):
+        return
+    if path not in missed and not os.path.exists(path) and (drivers := _drivers_file(path)) is not None:
+        missed[os.path.abspath(path)] = drivers
+
+
+def _is_asked_by_a_task(frame: FrameType | None) -> bool:
+    """Not by an import, whose answer may matter to no task. Nor on the way to something else, as by `resolve`."""
+    function = "stat"
+    while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
+        function, frame = frame.f_code.co_name, frame.f_back
+    if frame is None or function not in _LOOKUPS | _READS or not _is_of_the_job(frame):
+        return False
+    if frame.f_code.co_name == "<module>":
+        return False
+    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+        frame = frame.f_back
+    return frame is None
+
+
+def _drivers_file(path: str) -> str | None:
+    if (drivers := _drivers_folder(path, "")) is None:
+        return None
+    if os.path.isabs(path):  # That it is within the root says nothing: it may well mean this machine's file.
+        heres = (*_others, *map(os.path.dirname, _modules), *(_current or ()))
+        if not any(_is_within(os.path.normpath(path), it) for it in heres if it != "/"):
+            return None
+    theres = (*_others, *map(os.path.dirname, _modules.values()))
+    common = max((os.path.commonpath([drivers, it]) for it in theres), key=len, default="")
+    return drivers if _is_data(drivers, common) else None
+
+
+def begin_task() -> None:
+    missed.clear()
+    _compared.clear()
+
+
+def check_missed(files: dict[str, str]) -> None:
+    """Raises if the driver has any of these that is still missing here. Removes the others."""
+    assert _client is not None
+    absent = [drivers for path, drivers in files.items() if not os.path.lexists(path)]
+    batches = (absent[at : at + _PATHS_PER_QUESTION] for at in range(0, len(absent), _PATHS_PER_QUESTION))
+    existing = {path for batch in batches for path in questions.ask(_client, "existing", batch) or ()}
+    for path in [path for path, drivers in files.items() if drivers not in existing]:
+        del files[path]
+    for path, drivers in files.items():
+        raise UnsentDataError(
+            f"This task, or an earlier call of its function in this worker, went on without {path}, where the "
+            f"driver would find {drivers}. {_not_sent()}"
+        )
 
 
 def _drivers_folder(folder: str, pattern: str) -> str | None:
@@ -166,7 +320,9 @@ def _drivers_folder(folder: str, pattern: str) -> str | None:
         return os.path.normpath(os.path.join(_current[1], folder))
     if _current is not None and path == _current[0]:
         return _current[1]
-    if os.path.exists(path):  # An absolute path means this machine's folder, if it has one.
+    if any(_is_within(path, each) and _is_data(path, each) for each in _checkouts):
+        return path
+    if os.path.exists(path):  # Any other absolute path means this machine's folder, if it has one.
         return None
     if any(_is_within(path, each) for each in _others):
         return path
@@ -179,20 +335,3 @@ def _is_within(path: str, folder: str) -> bool:
 
 def _moved(path: str, old: str, new: str) -> str:
     return os.path.normpath(os.path.join(new, os.path.relpath(path, old)))
-
-
-def answer(key: str) -> bytes:
-    """The driver's side: the first of the data files and folders that match."""
-    with contextlib.suppress(Exception):
-        return json.dumps(
-            list(islice(_data_in(*json.loads(key.removeprefix(LISTING_PREFIX))), _MOST_NAMES))
-        ).encode()
-    return b"[]"
-
-
-def _data_in(folder: str, pattern: str) -> Iterator[str]:
-    import glob
-
-    for name in glob.iglob(pattern, root_dir=folder, recursive=True):
-        if "__pycache__" not in name and (pattern.endswith(".py") or not name.endswith(local.CODE_SUFFIXES)):
-            yield name

@@ -212,6 +212,7 @@ fn execute<'py>(
             Err(full) => return Ok(Err(full)),
         }
     }
+    loaded.call_method0(intern!(py, "confirm"))?;
     Ok(Ok(sealed))
 }
 

@@ -1,0 +1,61 @@
+"""What a worker asks its driver about the driver's files, as they are now. No answer is kept."""
+
+import contextlib
+import functools
+import json
+import os
+import stat
+import time
+from collections.abc import Callable, Iterator
+from itertools import islice
+from typing import Any
+
+from tenure._code import local
+from tenure._native import Client, file_checksum
+
+PREFIX = "question/"
+
+_MOST_NAMES = 1000
+_MOST_COMPARED_BYTES = 64 << 20
+
+
+def ask(client: Client, subject: str, *arguments: object) -> Any:
+    """`None` if the driver cannot tell. Each key is unique, so that no question gets an earlier one's answer."""
+    if not client.is_open:
+        return None
+    return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))
+
+
+def answer(key: str, job_start: float) -> bytes:
+    """The driver's side. `job_start` is a reading of `time.monotonic`."""
+    subjects: dict[str, Callable[..., object]] = {
+        "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
+        "existing": lambda paths: list(filter(os.path.exists, paths)),
+        "content": lambda path: (content_of(path), time.monotonic() - job_start),
+    }
+    with contextlib.suppress(Exception):
+        _, subject, arguments = json.loads(key.removeprefix(PREFIX))
+        return json.dumps(subjects[subject](*arguments)).encode()
+    return b"null"
+
+
+def _data_in(folder: str, pattern: str) -> Iterator[str]:
+    import glob
+
+    for name in glob.iglob(pattern, root_dir=folder, recursive=True):
+        if "__pycache__" not in name and (pattern.endswith(".py") or not name.endswith(local.CODE_SUFFIXES)):
+            yield name
+
+
+def content_of(path: str) -> str | None:
+    """Equal for equal files, and `None` for anything else. A large file is known only by its size."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((status := os.stat(path)).st_mode):
+            is_large = status.st_size > _MOST_COMPARED_BYTES
+            return str(status.st_size) if is_large else _checksum(path, status.st_size, status.st_ctime_ns)
+    return None
+
+
+@functools.lru_cache(maxsize=4096)
+def _checksum(path: str, size: int, change_time_ns: int) -> str | None:
+    return file_checksum(path)

@@ -1,0 +1,123 @@
+"""Cases that the first fixes of some bugs did not cover. The README's known issues have those that are left."""
+
+import textwrap
+
+import pytest
+
+# It has as much of PyTorch's interface as the runtime uses.
+TORCH = """
+    import array
+    class Generator:
+        seed = state = 1000
+        def manual_seed(self, seed):
+            self.seed = self.state = seed
+            return self
+        def initial_seed(self): return self.seed
+        def get_state(self): return array.array("q", [self.state])
+        def draw(self):
+            self.state += 1
+            return self.state
+    default_generator = Generator()
+    def manual_seed(seed): return default_generator.manual_seed(seed)
+"""
+
+# For each bug: a module called `book`, a driver's program, and what that would report in one process.
+CASES = {
+    "W2": (
+        "",
+        """
+        import torch
+        report(run(lambda it: torch.manual_seed(5) and it.draw(), torch.default_generator) in (6, "error"))
+        """,
+        True,
+    ),
+    "W24": (
+        """
+        import tenure, uuid, numpy as np
+        RUN, TOTALS, LOADS = [uuid.uuid4().hex], np.zeros(1), 0
+        def load():
+            global LOADS
+            if not LOADS: TOTALS[0], LOADS = TOTALS[0] + 7, 1
+            return TOTALS[0]
+        one, other = (tenure.remote(lambda: RUN and load()) for _ in range(2))
+        """,
+        "report([tenure.get(each.remote(), timeout=60) for each in (book.one, book.other)])",
+        [7, 7],
+    ),
+    "W83": (
+        """
+        import threading
+        class Trade:
+            def __init__(self): self.lock, self.size = threading.Lock(), 5
+        NAMED = {}
+        def total(): return sum(it.size for it in NAMED.values())
+        """,
+        """
+        book.NAMED["rates", "swap"] = book.Trade()
+        report(run(book.total) in (5, "error"))
+        """,
+        True,
+    ),
+    "W88": (
+        """
+        import os
+        MEMO = {}
+        def price(trade):
+            if trade not in MEMO: MEMO[trade] = trade * trade
+            return MEMO[trade], os.getpid()
+        """,
+        "report(len({book.price(trade) and run(book.price, -trade)[1] for trade in range(1, 7)}) <= 3)",
+        True,
+    ),
+}
+
+
+def install_torch(site):
+    for side in ("driver", "node"):
+        site.write(f"{side}/site-packages/torch.py", TORCH)
+
+
+def test_a_task_that_seeds_pytorch_does_not_draw_from_the_scripts_copy_of_its_generator(site):
+    install_torch(site)
+    site.add_nodes()
+    driver = site.start("""
+        import torch
+        kept = torch.manual_seed(0)
+        seeded = tenure.remote(lambda: torch.manual_seed(5) and kept.draw())
+        report([outcome(lambda: tenure.get(seeded.remote(), timeout=60)) for _ in range(3)])
+        report([
+            run(lambda: torch.default_generator.draw() and kept.draw()),
+            run(lambda: kept and torch.manual_seed(7).draw()),
+            run(lambda: torch.manual_seed(8) and kept.manual_seed(8).draw()),
+        ])
+        """)
+    assert [driver.read(), driver.read()] == [["error"] * 3, [1, 8, 9]], driver.output()
+
+
+def test_a_task_finds_a_subclass_that_was_defined_after_its_functions_first_call(site):
+    site.add_nodes()
+    driver = site.start("""
+        class Product: pass
+        count = tenure.remote(lambda: len(Product.__subclasses__()))
+        kinds = []
+        for number in range(3):
+            report(tenure.get(count.remote(), timeout=60))
+            kinds.append(type(f"Kind{number}", (Product,), {}))
+        """)
+    assert [driver.read() for _ in range(3)] == [0, 1, 2], driver.output()
+
+
+class WrongAnswerError(Exception):
+    """The only way in which these tests are expected to fail."""
+
+
+@pytest.mark.parametrize(
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=WrongAnswerError)) for it in CASES]
+)
+def test_the_remainder_of_a_bug_is_gone(site, bug):
+    module, program, expected = CASES[bug]
+    site.write("home/job/book.py", module)
+    install_torch(site)
+    site.add_nodes()
+    if (found := site.start("import book\n" + textwrap.dedent(program)).read()) != expected:
+        raise WrongAnswerError(found)
