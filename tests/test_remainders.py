@@ -1,4 +1,4 @@
-"""Cases that the first fixes of some bugs did not cover. The README's known issues have those that are left."""
+"""Cases that the first fixes of some bugs did not cover. The README lists those that are left."""
 
 import textwrap
 

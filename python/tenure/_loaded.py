@@ -3,7 +3,8 @@
 The worker's classes and modules are shared by all its functions. So each function keeps its own class
 attributes and module globals, and puts them in place for its tasks. Native code takes the steps in this
 order: `begin`, `Loaded.__init__` and `finish_loading` if need be, `enter`, the loading of the call's own
-arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confirm` if that succeeded, and `end`.
+arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confirm` if that succeeded, and
+`end`.
 """
 
 from collections.abc import Callable

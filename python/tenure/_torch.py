@@ -1,6 +1,7 @@
-"""A function's copy of PyTorch's global generator. A task that seeds the worker's, and draws from the copy, fails.
+"""A function's copy of PyTorch's global generator. No task may seed the worker's and draw from that.
 
-It cannot be sent by name, as NumPy's is. `torch.manual_seed` returns it, and a script that keeps that means its state.
+It cannot be sent by name, as NumPy's is. `torch.manual_seed` returns it, and a script that keeps that
+means its state.
 """
 
 import copy
@@ -43,6 +44,6 @@ class Copy:
         if self._is_seed_ignored or _global_generator().initial_seed() != self._workers_seed:
             self._is_seed_ignored = True
             raise RuntimeError(
-                "This task seeded PyTorch, but drew from a copy of its caller's torch.default_generator, which "
-                "ignores that seed. Use the generator that torch.manual_seed returns in the task."
+                "This task seeded PyTorch, but drew from a copy of its caller's torch.default_generator, "
+                "which ignores that seed. Use the generator that torch.manual_seed returns in the task."
             )

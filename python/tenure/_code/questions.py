@@ -20,7 +20,7 @@ _MOST_COMPARED_BYTES = 64 << 20
 
 
 def ask(client: Client, subject: str, *arguments: object) -> Any:
-    """`None` if the driver cannot tell. Each key is unique, so that no question gets an earlier one's answer."""
+    """`None` if the driver cannot tell. Each key is unique, so that no old answer is given."""
     if not client.is_open:
         return None
     return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))

@@ -116,7 +116,7 @@ def _hook() -> None:
 
 
 class _Lookup:
-    """Stands in for a function such as `os.stat`, which raises no audit event. Like that, it binds to no class."""
+    """Wraps `os.stat` or the like, which raise no audit event. Like them, it never becomes a method."""
 
     def __init__(self, function: Callable[..., object]) -> None:
         self.__wrapped__, self.__name__, self.__module__ = function, function.__name__, "os"
@@ -217,9 +217,9 @@ def _check_listing(folder: str | None, pattern: str) -> None:
 
 def _not_sent() -> str:
     return (
-        f"That was not sent to {os.uname().nodename}, since only files inside a package travel with it. Send it "
-        "with runtime_env['working_dir'] and use a relative path, keep it on a shared file system, or give its "
-        "content to the task."
+        f"That was not sent to {os.uname().nodename}, since only files inside a package travel with it. "
+        "Send it with runtime_env['working_dir'] and use a relative path, keep it on a shared file system, "
+        "or give its content to the task."
     )
 
 
@@ -230,7 +230,7 @@ def _is_data(path: str, folder: str) -> bool:
 
 
 def _check_reading(file: object) -> None:
-    """A path that the driver made from a `__file__` may be anywhere in what it sends, and so cannot be moved."""
+    """A path of the driver's may be anywhere in what it sends, so not all lead to the worker's copy."""
     if _client is None or not (path := _text(file)) or not os.path.isabs(path):
         return
     path = os.path.normpath(path)
@@ -243,9 +243,10 @@ def _check_reading(file: object) -> None:
     is_older = os.stat(path).st_ctime < time.time() - age_of_job_s
     if drivers is not None and is_older and questions.content_of(path) not in (drivers, None):
         raise UnsentDataError(
-            f"This task reads {path}, but {os.uname().nodename} has another checkout there, whose file differs "
-            "from the driver's. Make the path in the task, from the __file__ of a package that has the file. Or "
-            "send it with runtime_env['working_dir'] and use a relative path, or give its content to the task."
+            f"This task reads {path}, but {os.uname().nodename} has another checkout there, whose file "
+            "differs from the driver's. Make the path in the task, from the __file__ of a package that has "
+            "the file. Or send it with runtime_env['working_dir'] and use a relative path, or give its "
+            "content to the task."
         )
     _compared.add(path)
 
@@ -259,7 +260,7 @@ def _note_if_missed(file: object, frame: FrameType | None) -> None:
 
 
 def _is_asked_by_a_task(frame: FrameType | None) -> bool:
-    """Not by an import, whose answer may matter to no task. Nor on the way to something else, as by `resolve`."""
+    """Not by an import, whose answer may matter to no task. Nor in passing, as by `resolve`."""
     function = "stat"
     while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
         function, frame = frame.f_code.co_name, frame.f_back
@@ -299,8 +300,8 @@ def check_missed(files: dict[str, str]) -> None:
         del files[path]
     for path, drivers in files.items():
         raise UnsentDataError(
-            f"This task, or an earlier call of its function in this worker, went on without {path}, where the "
-            f"driver would find {drivers}. {_not_sent()}"
+            f"This task, or an earlier call of its function in this worker, went on without {path}, where "
+            f"the driver would find {drivers}. {_not_sent()}"
         )
 
 
