@@ -17,7 +17,7 @@ its owner still held the result. `loads` returned, the owner then let go, and th
 A driver's load gives up on an owner only while that driver is in touch (`node/presumption.rs`).
 
 **What is left:** a load still returns early if the loader hears others but not the owner, or is a task on a node that is cut off. Promise 4 needs that, since the owner may be dead.
-Through such a cut of over 8 s, keep the original until the other process has read it.
+Through such a cut of over 8 s, keep the original until the other process has read it. The simulator's `a_load_waits_for_an_owner_behind_a_long_cut` shows that, and is expected to panic.
 
 ## Tests
 
@@ -29,3 +29,8 @@ Through such a cut of over 8 s, keep the original until the other process has re
 ## Cost
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
+
+## Review
+
+An independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
+lost.

@@ -23,3 +23,8 @@ the key is a tuple.
 ## Cost
 
 A task that goes through a module's list of listeners raises if the driver has added one with a lock that is not callable.
+
+## Review
+
+An independent attack tried sets, deques, pairs, fitted models and objects that register themselves: see
+[W100](W100-models-with-a-generator.md).

@@ -28,10 +28,11 @@ from tenure._summaries import is_data_of, registry_of, summary_of
 from tenure._watch import Watch, slots_of
 
 _LARGEST_LOADED_BYTES = 16 << 20
-"""A larger value is left to the worker, if the task's own code would load it."""
+"""A larger value is left to the worker if the task's code would load it, unless the script has set it."""
 _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
+_COLLECTIONS = list, set, deque
 
 
 class Changes(NamedTuple):
@@ -65,7 +66,16 @@ class _Entries(NamedTuple):
     is_needed: bool = False
     """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
     length: int | None = None
-    """If it stands for a list."""
+    """If it stands for a list, a set or a deque."""
+
+
+class _Incomplete(_inheritance._Unusable):
+    """Stands for a collection that lacks the caller's objects. A task's own may enter and leave it."""
+
+    def _ignore(self, item: object) -> None:
+        pass
+
+    add = append = discard = remove = _ignore
 
 
 class _Deleted:
@@ -99,6 +109,10 @@ class Caller:
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [])
+        self._large: set[int] = set()
+        """By `id`, the values that are costly to watch."""
+        self._behind: set[int] = set()
+        """The logs and the caches that do not travel, and so need no watching."""
         self._versions = 0
         self._will_forget = False
 
@@ -106,20 +120,29 @@ class Caller:
         return len(self.reach.names) == self._explored
 
     def update(self, is_thorough: bool = False) -> None:
-        """Sets `changes`. Only a thorough update sees changes inside large values."""
+        """Sets `changes`. Unless `is_thorough`, it trusts the watch."""
         if not is_thorough and self._is_current():
             return
         with self._lock:
             if not is_thorough and self._is_current():  # Another thread has done it.
                 return
-            watch, explored, count = self._watch, self._explored, None
+            watch, explored, count, is_first = self._watch, self._explored, None, True
             while count != len(self.reach.names):  # Pickling a changed value may add names.
                 if explored != len(self.reach.names) or watch.has_changed():
-                    watch = self.reach.explore()
-                count = len(self.reach.names)
+                    watch = self._explore()
+                count, behind = len(self.reach.names), self._behind
                 self._publish(self._changed())
+                if is_first and not self._large.isdisjoint(behind ^ self._behind):
+                    explored, count, is_first = -1, None, False  # The watch has the wrong large values.
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
+
+    def _explore(self) -> Watch:
+        watch = self.reach.explore()
+        self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
+        wanted = self._large - self._behind
+        watch.add_rest(lambda it: id(it) in wanted, _summary_of)
+        return watch
 
     def _is_current(self) -> bool:
         return self.is_explored() and not self._watch.has_changed()
@@ -165,7 +188,8 @@ class Caller:
     def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()
         users = _inheritance._with_dependents({it.module for it in changed}, records) if changed else ()
-        reached = [name for name in records if name in users and self.reach.is_reached(name)]
+        homes = {it.module for it in changed}
+        reached = [it for it in records if it in users and (it in homes or self.reach.is_reached(it))]
         before = [name for name in reached if not records[name].follows_a_change and records[name].marks]
         after = {name for name in reached if records[name].follows_a_change}
         return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
@@ -175,8 +199,11 @@ class Caller:
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
-        if stale := _not_reproduced(packed):
+        homes = {it.module for it in packed}
+        if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
+        behind = self.reach.variables.keys() - variables | changed - packed.keys()
+        self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
         return packed
 
     def _is_log(self, variable: Variable) -> bool:
@@ -186,7 +213,11 @@ class Caller:
         if type(variable.read()) in (int, float):
             return True
         self._forget_soon()
-        return type(variable.read()) in (list, dict, deque, Counter, defaultdict) and _is_original(variable)
+        if type(log := variable.read()) not in (list, dict, deque, Counter, defaultdict):
+            return False
+        # In `TABLES[key].append(x)`, the method of any other class may return something that depends on it.
+        kinds = set(map(type, log.values() if isinstance(log, dict) else log)) - {list, deque}
+        return _is_original(variable) and not any(hasattr(it, "append") for it in kinds)
 
     def _pack_all(self, changed: set[Variable]) -> dict[Variable, _Packed]:
         if not changed:
@@ -197,9 +228,8 @@ class Caller:
             sizes = {it: _size_if_whole(it.read()) for it in loader.written | loader.given}
             if self._is_task:
                 left.update(sizes)
-            elif loader.is_for_one_process or sum(sizes.values()) > _LARGEST_LOADED_BYTES:
-                large = (it for it in loader.given if _LARGEST_LOADED_BYTES < sizes[it] < math.inf)
-                left.update(loader.written, large)
+            elif (behind := _left_by(loader, sizes, changed)) is not None:
+                left.update(behind)
             else:
                 changed.update(sizes)
         objects, attributes = self._caches()
@@ -208,6 +238,7 @@ class Caller:
         left.update(it for it in caches if self._is_task or _may_have_handles(it.read()))
         order = {name: index for index, name in enumerate(sys.modules.copy())}
         in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
+        in_order = [it for it in in_order if not _is_for_one_process(it)]
         packer = _Packer(self.reach, self._is_task, attributes if self._is_task else set())
         return {it: packed for it in in_order if (packed := packer.pack(it)) is not None}
 
@@ -232,6 +263,32 @@ caller: Caller | None = None
 def _forget(reference: "weakref.ref[Caller]") -> None:
     if (known := reference()) is not None:
         known.forget()
+
+
+def _left_by(
+    loader: _loaders.Loader, sizes: dict[Variable, float], changed: set[Variable]
+) -> set[Variable] | None:
+    """The variables that a worker is to load for itself, or `None` if all the loader's travel together."""
+    size = sum(sizes.values())
+    if not loader.is_for_one_process and size <= _LARGEST_LOADED_BYTES:
+        return None
+    left = loader.written | {it for it in loader.given if _LARGEST_LOADED_BYTES < sizes[it] < math.inf}
+    # A flag or a set may stand for an effect that the script has had by itself.
+    data = (it for it in left & changed if size < math.inf and type(it.read()) not in (bool, set))
+    chosen = set(filter(_loaders.is_set_by_the_script, data))
+    return left - chosen if loader.is_for_one_process or not chosen else None
+
+
+def _summary_of(values: list[object]) -> object:
+    """It sees what `_is_changed` does. A generator would stay behind."""
+    return [summary_of(it, _modules.records) for it in values if not _pickling.is_generator(it)]
+
+
+def _is_data(value: object) -> bool:
+    module = str(type(value).__module__)
+    return (module == "builtins" or is_data_of(module, _modules.records)) and not _pickling.is_generator(
+        value
+    )
 
 
 def _may_have_handles(value: object) -> bool:
@@ -271,6 +328,14 @@ def _is_original(variable: Variable) -> bool:
         return False
     mark, change = (record.marks or {}).get(variable.path), record.changes.get(variable.path)
     return mark is not None and mark.id == id(variable.read()) and (change is None or change.is_in_place)
+
+
+def _is_for_one_process(variable: Variable) -> bool:
+    """Such as `PID = os.getpid()`, which stays behind even if the rest of its module travels."""
+    record = _modules.records.get(variable.module)
+    if record is None or not record.follows_a_change:
+        return False
+    return _loaders.is_made_for_one_process(variable, record) and not _is_changed(variable, is_thorough=False)
 
 
 def _is_by_imports(variable: Variable) -> bool:
@@ -340,7 +405,7 @@ class _Packer:
         entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
         left_out = self._caches & entries.keys() if entries and entries is not value else set()
         whole = None if left_out else _pack_value(value)
-        if whole is None and type(value) is list and not is_cache and any(map(_is_jobs_data, value)):
+        if whole is None and type(value) in _COLLECTIONS and not is_cache and any(map(_is_jobs_data, value)):
             return _Packed(_Entries({}, True, len(value)), 0, len(value))
         if whole is not None or not depth or not entries or _is_machinery(value):
             return whole
@@ -357,8 +422,12 @@ class _Packer:
 
 
 def _is_jobs_data(value: object) -> bool:
+    """An object of the job's own, a model such as a distribution, or a pair that has one."""
+    if type(value) is tuple:
+        return any(map(_is_jobs_data, value))
     module = str(type(value).__module__)
-    return (module == "__main__" or _classes.is_of_the_job(module)) and not callable(value)
+    is_jobs = module == "__main__" or _classes.is_of_the_job(module)
+    return (is_jobs or module.startswith(("scipy.", "sklearn."))) and not callable(value)
 
 
 def _is_machinery(value: object) -> bool:
@@ -467,8 +536,10 @@ def _refill_slots(own: object, value: object) -> bool:
 
 def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
     """Returns what is to take the place of `own`, if that lacks objects which the caller has added."""
-    if sent.is_needed and (own is _Deleted or (type(own) is list and sent.length not in (None, len(own)))):
-        return _inheritance._Unusable(name, "it has a part such as a lock or a random generator", "the task")
+    is_incomplete = type(own) in _COLLECTIONS and sent.length not in (None, len(own))
+    if sent.is_needed and (own is _Deleted or is_incomplete):
+        kind = _Incomplete if is_incomplete else _inheritance._Unusable
+        return kind(name, "it has a part such as a lock or a random generator", "the task")
     if own is not _Deleted and (entries := _inheritance._entries_of(own)) is not None:
         for key, value in sent.entries.items():
             if type(value) is not _Entries:

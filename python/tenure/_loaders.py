@@ -4,16 +4,26 @@ What one has written travels all together or not at all. Otherwise a flag might 
 loaded, or a worker might fill the driver's table a second time.
 """
 
+import ast
+import contextlib
+import functools
 import io
 import logging
 import os
+import sys
+from collections import Counter
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tenure import _sources
+from tenure._modules import Record
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
 _OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
+_OPENING = {"O_RDONLY", "O_RDWR", "O_WRONLY"}
+_UNIQUE = {"token_hex", "uuid1", "uuid4"}
+_NO_SETTINGS = {"Path", "abspath", "dirname", "join", "os", "pathlib", "socket", "str", "tempfile"}
 
 
 class Loader(NamedTuple):
@@ -45,15 +55,73 @@ def among(reach: Reach, changed: set[Variable]) -> Iterator[Loader]:
         yield Loader(written, given, _is_for_one_process(function, values))
 
 
+def is_set_by_the_script(variable: Variable) -> bool:
+    """Directly, or through a function of the module that only assigns to it. Then it is no mere cache."""
+    setters = (
+        name
+        for name, it in vars(sys.modules[variable.module]).copy().items()
+        if type(it) is FunctionType and it.__code__.co_argcount
+        if variable.path[0] in uses_in(it.__code__).assigned - uses_in(it.__code__).read
+    )
+    return _sources.script_sets(variable) or any(map(_sources.script_calls, setters))
+
+
 def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
     """A flag alone stands for an effect elsewhere, which the worker's own loader must have too.
 
     The same goes for the set in `if name not in DONE: DONE.add(name)`.
     A counter is each process's own too, or every call would need a new worker. So is a temporary path.
+    And so is a unique prefix beside a counter, or all workers would make the same names from them.
     """
-    if _OF_THE_PROCESS.isdisjoint(function.__code__.co_names):
+    uses, names = uses_in(function.__code__), set(function.__code__.co_names)
+    makes_names = names & _UNIQUE and uses.counted and uses.read & uses.assigned - uses.counted
+    keeps_descriptor = names & _OPENING and not names & {"close", "fdopen"}
+    if not (names & _OF_THE_PROCESS or makes_names or keeps_descriptor):
         return all(type(it) is bool for it in values)
-    return all(issubclass(type(it), int | str | os.PathLike) for it in values)
+    return all(issubclass(type(it), int | str | os.PathLike) or _is_a(it, "uuid", "UUID") for it in values)
+
+
+def is_made_for_one_process(variable: Variable, module: Record) -> bool:
+    """As by `PID = os.getpid()`. A table that was merely loaded through a temporary path is not."""
+    value = variable.read()
+    is_name = issubclass(type(value), int | str | os.PathLike) or _is_a(
+        value, "tempfile", "TemporaryDirectory"
+    )
+    return is_name and variable.path[0] in _made_for_one_process(module)
+
+
+@functools.lru_cache(maxsize=256)
+def _made_for_one_process(module: Record) -> set[str]:
+    """Only those that nothing else goes into, since the worker's import may see other settings."""
+    found = set[str]()
+    with contextlib.suppress(SyntaxError, ValueError):
+        tree = ast.parse(module.source())
+        stores = Counter(it.id for it in _names_in(tree) if type(it.ctx) is ast.Store)
+        for target, value in _assignments_in(tree):
+            own = {*_OF_THE_PROCESS, *_OPENING, *found, "TemporaryDirectory", "__file__"}
+            names = {it.id for it in _names_in(value)}
+            attributes = {it.attr for it in ast.walk(value) if type(it) is ast.Attribute}
+            if (names | attributes) & own and names <= own | _NO_SETTINGS:
+                found.update(it.id for it in _names_in(target) if stores[it.id] == 1)
+    return found
+
+
+def _names_in(tree: ast.AST) -> list[ast.Name]:
+    return [it for it in ast.walk(tree) if type(it) is ast.Name]
+
+
+def _assignments_in(module: ast.Module) -> Iterator[tuple[ast.expr, ast.expr]]:
+    for statement in module.body:
+        match statement:
+            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
+                yield from zip(targets, values, strict=False)
+            case ast.Assign([target], value) | ast.AnnAssign(target, _, ast.expr() as value):
+                yield target, value
+
+
+def _is_a(value: object, module: str, name: str) -> bool:
+    """It imports nothing."""
+    return issubclass(type(value), getattr(sys.modules.get(module), name, ()))
 
 
 def _globals_of(function: FunctionType, names: set[str]) -> set[Variable]:
@@ -116,6 +184,11 @@ def _may_be_filled(value: object) -> bool:
 
 
 def is_output_or_input(value: object) -> bool:
-    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text."""
+    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text.
+
+    A temporary directory is on the caller's machine.
+    """
+    if _is_a(value, "tempfile", "TemporaryDirectory"):
+        return True
     each = list(value.values()) if type(value) is dict and value else [value]
     return all(issubclass(type(it), logging.Logger | logging.LoggerAdapter | io.TextIOWrapper) for it in each)

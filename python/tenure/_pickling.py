@@ -16,7 +16,7 @@ import sys
 import zlib
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType, NoneType
-from typing import Any
+from typing import Any, ParamSpec, TypeVar
 
 import cloudpickle
 
@@ -31,8 +31,13 @@ Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 
 GENERATOR_TYPES = {"Random", "RandomState", "MT19937"}
 
+_MOST_TRIES = 4
+_LONG_SWITCH_S = 0.5
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
+
 _CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
-_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property}
+_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property, functools.singledispatchmethod}
 
 reach: Reach | None = None
 """That of the driver or the task that is making calls. It is told of all code that is pickled."""
@@ -121,12 +126,46 @@ def is_generator(value: object) -> bool:
 
 
 class _PicklerWithoutGenerators(FunctionPickler):
+    """The generator that fitting has left in an estimator of scikit-learn's is only part of that model."""
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._of_models: set[int] = set()
+
     def reducer_override(self, obj: object) -> Any:
-        if is_generator(obj):
+        if str(type(obj).__module__).startswith("sklearn."):
+            for name, it in getattr(obj, "__dict__", {}).items():
+                # That parameter is the program's own generator. With copies, all workers would draw alike.
+                if name != "random_state" and type(it).__name__ == "RandomState":
+                    self._of_models.update((id(it), id(it._bit_generator)))
+        if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")
         return super().reducer_override(obj)
 
 
+def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:
+    """Pickling fails if another thread adds to a dict. It is then repeated with fewer thread switches."""
+
+    @functools.wraps(function)
+    def attempt(*args: _P.args, **kwargs: _P.kwargs) -> _T:
+        interval_s, tries_left = sys.getswitchinterval(), _MOST_TRIES
+        try:
+            while True:
+                try:
+                    return function(*args, **kwargs)
+                except RuntimeError as error:
+                    if (tries_left := tries_left - 1) == 0 or not str(error).endswith("during iteration"):
+                        raise
+                if interval_s < _LONG_SWITCH_S:  # Otherwise another attempt has set it, and will restore it.
+                    sys.setswitchinterval(_LONG_SWITCH_S)
+        finally:
+            if tries_left < _MOST_TRIES and interval_s < _LONG_SWITCH_S:
+                sys.setswitchinterval(interval_s)
+
+    return attempt
+
+
+@despite_threads
 def measure(value: object, with_generators: bool) -> tuple[int, object]:
     """The size of its pickle, and a checksum."""
     pickler = FunctionPickler if with_generators else _PicklerWithoutGenerators
@@ -165,6 +204,7 @@ def is_token(value: object) -> bool:
     )
 
 
+@despite_threads
 def freeze(value: object, is_original: Callable[[Variable], bool]) -> tuple[bytes, list[ObjectRef[Any]]]:
     pickler = _PicklerOfChanges(file := io.BytesIO(), protocol=5)
     pickler.is_original = is_original

@@ -7,9 +7,12 @@ import dis
 import enum
 import functools
 import gc
+import inspect
+import keyword
+import re
 import sys
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice, pairwise
 from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
@@ -21,6 +24,8 @@ from tenure._watch import Watch
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
 _ADD_IN_PLACE = bytes((dis.opmap["BINARY_OP"], 13))
+_EVALUATORS = {"eval", "query"}
+_IMPORTERS = {"__import__", "importlib", "lazy_loader", "modules", "pkgutil", "pydoc", "runpy"}
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
@@ -45,7 +50,10 @@ class Reach:
 
     def __init__(self) -> None:
         self.names: set[str] = set()
-        """Of modules and of variables. A global that some code only adds to has a `+` before its name."""
+        """Of modules and of variables. A global that some code only adds to has a `+` before its name, and a
+        module that a worker may need has `import ` before it."""
+        self._importable: set[str] | None = set()
+        """Those modules and all that they import. `None` if some code may import a module by any name."""
         self.variables: dict[Variable, None] = {}
         self.functions: dict[int, FunctionType] = {}
         """The modules' own."""
@@ -53,8 +61,12 @@ class Reach:
         """Those whose variables may be looked up by a name that is not in the code."""
         self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
 
-    def note(self, code: Any, is_by_value: bool) -> None:
-        """A module, a class or a function has been pickled."""
+    def note(self, code: Any, is_by_value: bool, is_needed: bool = True) -> None:
+        """A module, a class or a function has been pickled, or found in a variable."""
+        is_module = issubclass(type(code), ModuleType)
+        home = object.__getattribute__(code, "__dict__").get("__name__") if is_module else code.__module__
+        if is_needed and (_is_users(home) or str(home) in _IMPORTERS):
+            self.names.add(f"import {home}")
         if issubclass(type(code), type) and _is_users(code.__module__):
             self._classes[id(code)] = code
         if issubclass(type(code), ModuleType):
@@ -63,7 +75,7 @@ class Reach:
             if _classes.is_of_the_job(module := str(code.__module__)):
                 self.names.update((module, code.__qualname__.partition(".")[0]))
         elif type(code) is FunctionType:
-            self._note_names(code)
+            self._note_names(code, is_needed)
 
     def subclasses(self) -> list[type]:
         """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
@@ -73,7 +85,7 @@ class Reach:
             found += type.__subclasses__(cls)
         return found[count:]
 
-    def _note_names(self, function: FunctionType) -> None:
+    def _note_names(self, function: FunctionType, is_needed: bool) -> None:
         names, namespace = _names_in(function.__code__), function.__globals__
         self.names |= names
         self.names.add(str(namespace.get("__name__")))
@@ -82,6 +94,11 @@ class Reach:
             self._whole_modules.update(
                 modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
             )
+        if not _EVALUATORS.isdisjoint(names):  # As in `frame.query("price > @LIMIT")`.
+            self.names.update(_words_in(function.__code__))
+        if is_needed:
+            imports = _imports_in(function.__code__, namespace.get("__package__") or "")
+            self.names.update(f"import {it}" for it in (namespace.get("__name__"), *imports))
 
     def explore(self) -> Watch:
         """Works out `variables` and `functions`. The watch says when to do that again."""
@@ -90,17 +107,19 @@ class Reach:
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
         visited: dict[int, object] = {}
         unnamed = {name: _names_of_variables(name) for name in modules}
-        count, new = None, list[Variable]()
-        while new or count != len(self.names):
-            count, new = len(self.names), list(self._take_named(unnamed))
-            known = len(self.functions)
-            self.variables |= dict.fromkeys(new)
-            for variable in new:
-                self._find_code(variable.read(), visited)
-            self._name_defaults(islice(self.functions.values(), known, None), modules)
+        # A library may import a module from a string, so the changes of one that is only named travel too.
+        for is_wanted in (self.is_reached, self._is_named):
+            count, new = None, list[Variable]()
+            while new or count != len(self.names):
+                count, new = len(self.names), list(self._take_named(unnamed, is_wanted))
+                known = len(self.functions)
+                self.variables |= dict.fromkeys(new)
+                for variable in new:
+                    self._find_code(variable.read(), visited, self.is_reached(variable.module))
+                self._name_defaults(islice(self.functions.values(), known, None), modules)
         watch = Watch()
         watch.add_length(sys.modules)
-        for module in filter(self.is_reached, modules):
+        for module in filter(self._is_named, modules):
             watch.add_length(vars(sys.modules[module]))
         for variable in list(self.variables):
             value = variable.read()
@@ -130,17 +149,35 @@ class Reach:
         self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}
 
     def is_reached(self, module: str) -> bool:
+        """A key may merely share its name. A worker that imported it for that could empty a report."""
+        return self._is_named(module) and (self._importable is None or module in self._importable)
+
+    def _is_named(self, module: str) -> bool:
         return module in self.names or module.rpartition(".")[2] in self.names
+
+    def _find_importable(self) -> set[str] | None:
+        found, waiting = set(), [it[7:] for it in self.names.copy() if it.startswith("import ")]
+        while waiting:
+            if (module := waiting.pop()) not in found:
+                found.add(module)
+                waiting.append(module.rpartition(".")[0])
+                waiting += record.imported_names() if (record := _modules.records.get(module)) else ()
+        return found if found.isdisjoint(_IMPORTERS) and self.names.isdisjoint(_IMPORTERS) else None
 
     def is_only_added_to(self, variable: Variable) -> bool:
         is_named = variable.path[0] in self.names or variable.module in self._whole_modules
         return not is_named and len(variable.path) == 1
 
-    def _take_named(self, unnamed: dict[str, set[str]]) -> Iterator[Variable]:
-        for module in filter(self.is_reached, unnamed):
+    def _take_named(
+        self, unnamed: dict[str, set[str]], is_wanted: Callable[[str], bool]
+    ) -> Iterator[Variable]:
+        self._importable = self._find_importable()
+        for module in filter(is_wanted, unnamed):
             if _modules.records[module].follows_a_change:  # It may have made a default or a closure of one.
                 for used in _modules.uses_of(module) & _modules.records.keys():
                     self.names.update([used], (path[0] for path in _modules.records[used].changes))
+                for used, path in _modules.records[module].changes_found:
+                    self.names.update((used, path[0]))
             named = {it for it in unnamed[module] if it in self.names or f"+{it}" in self.names}
             named = set(unnamed[module]) if module in self._whole_modules else named
             unnamed[module] -= named
@@ -153,27 +190,47 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self.names.update(names, [module] if names else [])
 
-    def _find_code(self, value: object, visited: dict[int, object]) -> None:
+    def _find_code(self, value: object, visited: dict[int, object], is_needed: bool = True) -> None:
         waiting, room = deque[Any]([value]), _MOST_PARTS
         while waiting:
             if id(part := waiting.popleft()) in visited:
                 continue
             visited[id(part)] = part
             if issubclass(kind := type(part), ModuleType):
-                self.note(part, False)
+                self.note(part, False, is_needed)
             elif kind is FunctionType:
                 if _is_users(part.__globals__.get("__name__")):
                     self.functions[id(part)] = part
-                    self._note_names(part)
+                    self._note_names(part, is_needed)
                 waiting += part.__closure__, part.__defaults__, part.__kwdefaults__, vars(part)
             elif issubclass(kind, type):
                 if _is_users(part.__module__):
-                    self.note(part, False)
+                    self.note(part, False, is_needed)
                     waiting += *list(vars(part).values()), *part.__bases__
             elif room > 0 and (kind not in (dict, list, set, tuple) or len(part) <= _MOST_PARTS):
                 parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
                 waiting += kind, *parts
                 room -= len(parts)
+
+
+def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
+    """Those of other modules. Defining a function reads nothing, and nor does adding to a log."""
+    reach, visited, count = Reach(), dict[int, object](), None
+    reach.names |= _names_loaded_at_once(compile(source, "<import>", "exec", dont_inherit=True))
+    while count != len(reach.names):
+        count = len(reach.names)
+        for name in reach.names & namespace.keys():
+            reach._find_code(namespace[name], visited)
+        reach.explore()
+    return {it for it in reach.variables if not reach.is_only_added_to(it)}
+
+
+def _names_loaded_at_once(code: CodeType) -> set[str]:
+    """By a module's statements, with its classes' bodies, its comprehensions and its lambdas."""
+    loads = (it for it in dis.get_instructions(code) if it.opcode in dis.hasname and "LOAD" in it.opname)
+    inner = (it for it in code.co_consts if type(it) is CodeType)
+    at_once = (it for it in inner if it.co_name[0] == "<" or not it.co_flags & inspect.CO_OPTIMIZED)
+    return {it.argval for it in loads if it.argval[:2] != "__"}.union(*map(_names_loaded_at_once, at_once))
 
 
 def has_identity(value: object) -> bool:
@@ -201,6 +258,35 @@ def _names_in(code: CodeType) -> frozenset[str]:
     strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
     logs = _logs_of(code)
     return frozenset(f"+{it}" if it in logs else it for it in code.co_names).union(strings, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def _words_in(code: CodeType) -> frozenset[str]:
+    """Those of its strings, but not of prose or SQL, where a word may be a variable's name by chance."""
+    inner = (_words_in(each) for each in code.co_consts if type(each) is CodeType)
+    strings = (each for each in code.co_consts if type(each) is str)
+    words = (re.findall(r"@(\w+)" if _is_prose(each) else r"\w+", each) for each in strings)
+    return frozenset().union(*words, *inner)
+
+
+def _is_prose(text: str) -> bool:
+    """In an expression, one of two adjacent words is a keyword, unless they are in quotes."""
+    pairs = re.findall(r"\b(\w+) +(?=(\w+))", re.sub(r"'[^']*'|\"[^\"]*\"|`[^`]*`", "()", text))
+    return any(not any(map(keyword.iskeyword, pair)) for pair in pairs)
+
+
+@functools.lru_cache(maxsize=4096)
+def _imports_in(code: CodeType, package: str) -> frozenset[str]:
+    """What its import statements may name, if they are relative or not. Some are no modules."""
+    found, module = set[str](), ""
+    for step in dis.get_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else ():
+        if step.opname == "IMPORT_NAME":
+            found.add(module := step.argval)
+        elif step.opname == "IMPORT_FROM":
+            found.add(f"{module}.{step.argval}".lstrip("."))
+    parents = [package.rsplit(".", up)[0] for up in range(package.count(".") + 1)] if package else []
+    inner = (_imports_in(it, package) for it in code.co_consts if type(it) is CodeType)
+    return frozenset(found).union((f"{parent}.{it}" for parent in parents for it in found), *inner)
 
 
 def _logs_of(code: CodeType) -> set[str]:

@@ -1,6 +1,7 @@
 """More faults that check/check.py found, cut down. Each scene comes just before its test."""
 
 import contextlib
+import ctypes
 import os
 import pickle
 import threading
@@ -233,12 +234,17 @@ def test_an_attempt_that_waited_behind_a_cut_does_not_empty_the_file_of_a_finish
     sandboxed(attempts_wait_on_a_node_that_is_cut_off, waiting)
 
 
+def open_natively(path):
+    """Empties the file as a library written in C would, unseen by Python. Returns its descriptor."""
+    return ctypes.CDLL(None).creat(bytes(path), 0o644)
+
+
 def compute_and_write(path, held_on, rows=50):
     flag("begun").touch()
     is_held = os.environ["ACCEPTANCE_NODE"] == held_on
     while is_held and not flag("go on").exists():
         time.sleep(0.01)
-    write_rows(path, rows, 0.3 if is_held else 0)
+    write_rows(open_natively(path), rows, 0.3 if is_held else 0)
 
 
 def an_attempt_opens_its_file_behind_a_cut():
@@ -287,7 +293,7 @@ def an_attempt_appends_while_its_node_is_stopped():
 
 
 @pytest.mark.xfail(reason="W70", strict=False)
-def test_a_dead_nodes_attempt_that_writes_its_file_in_parts_leaves_it_whole(sandboxed):
+def test_a_dead_nodes_attempt_whose_native_code_writes_its_file_in_parts_leaves_it_whole(sandboxed):
     """It has closed the file between two parts, so its node cannot see that it is unfinished."""
     sandboxed(an_attempt_appends_while_its_node_is_stopped)
 
@@ -319,37 +325,46 @@ def test_a_dead_nodes_attempt_is_not_spared_for_a_log_or_a_file_that_another_has
     sandboxed(an_attempt_wakes_behind_a_finished_file)
 
 
-def write_or_die(first_node):
+def write_or_die(first_node, ending):
     with open(flag("rows"), "wb", buffering=0) as file:
-        if os.environ["ACCEPTANCE_NODE"] == first_node:
+        if os.environ["ACCEPTANCE_NODE"] == first_node and not flag("begun").exists():
             file.write(b"\n" * 50)
             flag("begun").touch()
             wait_until(flag("reopened").exists, 30, "the second attempt")
         elif not flag("reopened").exists():
             flag("reopened").touch()
-            time.sleep(3)
+            time.sleep(60 if "node" in ending else 3)
+            if ending == "raises":
+                raise OSError("the second attempt")
             os._exit(1)
         else:
             file.write(b"\n" * 50)
 
 
-def a_repeat_dies_with_its_file_open():
+def a_repeat_dies_with_its_file_open(ending):
     stage = Stage(0)
     node = stage.add_node()
-    result = submit(write_or_die, node.name)
+    result = submit(write_or_die, node.name, ending, retry_exceptions=True)
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.pause()
-    stage.add_node()
+    second = stage.add_node()
     wait_until(flag("reopened").exists, 30, "the second attempt")
+    if ending == "node dies first":
+        second.kill()
     node.resume()
+    if "node" in ending and "first" not in ending:
+        time.sleep(1)
+        if "no head" in ending:
+            stage.cluster.head.kill()
+        second.kill()
     tenure.get(result, timeout=60)
     assert flag("rows").stat().st_size == 50
 
 
-@pytest.mark.xfail(reason="W9", strict=False)
-def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed):
-    """The first attempt returns after a short pause. The second has emptied the file by then, and its worker dies."""
-    sandboxed(a_repeat_dies_with_its_file_open)
+@pytest.mark.parametrize("ending", ["exits", "raises", "node dies", "node dies first", "node dies, no head"])
+def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed, ending):
+    """The first attempt returns after a short pause. The second has emptied the file by then, and never fills it."""
+    sandboxed(a_repeat_dies_with_its_file_open, ending)
 
 
 def leaves_a_reader(handles):
@@ -381,6 +396,62 @@ def thread_of_an_earlier_task_reads_from_a_paused_lender():
 def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
     """It needs nothing of the silent driver's. Its attempt is void, but its reader must not be shown the thread's error."""
     sandboxed(thread_of_an_earlier_task_reads_from_a_paused_lender)
+
+
+def leaves_a_waiter(handles):
+    def wait():
+        wait_until(flag("begun").exists, 60, "the next task")
+        tenure.wait(handles)
+        flag("told").touch()
+
+    threading.Thread(target=wait, daemon=True).start()
+
+
+def thread_of_an_earlier_task_waits_for_a_paused_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    tenure.get(submit(leaves_a_waiter, [pickle.loads(lender.call(lend))]))
+    time.sleep(1)
+    lender.machine.pause()
+    assert tenure.get(submit(needs_nothing), timeout=15) == "right"
+
+
+def test_a_task_is_not_failed_by_the_wait_of_an_earlier_tasks_thread(sandboxed):
+    sandboxed(thread_of_an_earlier_task_waits_for_a_paused_lender)
+
+
+def task_polls_with_no_head():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, third = (network.add_host() for _ in range(3))
+        cluster.add_node(store_bytes=64 * MIB, host=third.address, prefix=third.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put(bytes(1_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "reader", """
+            def poll(handles):
+                tell("begun")
+                hear("headless")
+                began = time.monotonic()
+                while not tenure.wait(handles, timeout=0)[0]:
+                    time.sleep(0.5)
+                tell("seconds", str(time.monotonic() - began))
+                time.sleep(1000)
+
+            polling = tenure.remote(poll).remote([pickle.loads(bytes.fromhex(hear("name")))])
+            time.sleep(1000)
+        """)  # fmt: skip
+        hear("begun")
+        lender.pause()
+        network.unplug(network.hub)
+        (scratch() / "headless").touch()
+        assert float(hear("seconds")) < 10, f"it was told after {hear('seconds')} s"
+
+
+def test_a_task_that_polls_with_no_head_is_told_of_an_owners_loss_within_10_s(sandboxed):
+    sandboxed(task_polls_with_no_head)
 
 
 def driver_polls_with_no_head(has_verdict):
@@ -485,7 +556,6 @@ def node_is_cut_off_just_after_a_partition():
     assert (seconds := time.monotonic() - began) < 5, f"tasks waited {seconds:.1f} s beside five idle nodes"
 
 
-@pytest.mark.xfail(reason="K11", strict=False)
 def test_a_task_does_not_wait_on_a_silent_node_because_a_partition_has_just_healed(sandboxed):
     sandboxed(node_is_cut_off_just_after_a_partition)
 
@@ -585,6 +655,75 @@ def head_is_cut_off_just_before_a_verdict():
         assert hear("outcome") == "1000", f"a value that was made after the cut gave {hear('outcome')}"
 
 
-@pytest.mark.xfail(reason="K14", strict=False)
 def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
     sandboxed(head_is_cut_off_just_before_a_verdict)
+
+
+def task_returns_a_silent_lenders_handle(is_lender_paused):
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        lender = start_driver(cluster, first, "lender", """
+            curve = tenure.put("curve")
+            tell("name", pickle.dumps(curve).hex())
+            time.sleep(1000)
+        """)  # fmt: skip
+        reader = start_driver(cluster, second, "reader", """
+            @tenure.remote
+            def carry(handles):
+                with open(folder / "runs", "a") as runs:
+                    print(os.getpid(), file=runs)
+                return handles
+
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("call")
+            result = carry.remote([curve])
+            hear("back")
+            tell("outcome", tenure.get(tenure.get(result)[0]))
+        """)  # fmt: skip
+        hear("loaded")
+        if is_lender_paused:
+            lender.pause()
+        (scratch() / "call").touch()
+        hear("runs")
+        time.sleep(3)
+        reader.pause()
+        time.sleep(22)  # for its verdict
+        lender.resume()
+        time.sleep(3)
+        reader.resume()
+        time.sleep(3)
+        (scratch() / "back").touch()
+        assert hear("outcome") == "curve"
+        assert len(runs := hear("runs").split()) == 1, f"it ran in the workers {runs}"
+
+
+@pytest.mark.xfail(reason="K20", strict=False)
+def test_a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_absence(sandboxed):
+    sandboxed(task_returns_a_silent_lenders_handle, True)
+
+
+def driver_dies_while_the_head_is_cut_off():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(cpus=1, host=host.address, prefix=host.prefix)
+        driver = start_driver(cluster, home, "driver", """
+            napping = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000))).remote()
+            time.sleep(1000)
+        """)  # fmt: skip
+        worker = hear("worker")
+        time.sleep(5)  # A head that has only just started does not take itself for cut off.
+        heal = network.unplug(network.hub)
+        time.sleep(3)
+        driver.kill()
+        time.sleep(15)
+        heal()
+        wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
+
+
+@pytest.mark.xfail(reason="K21", strict=False)
+def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
+    sandboxed(driver_dies_while_the_head_is_cut_off)

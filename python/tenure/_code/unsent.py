@@ -9,6 +9,7 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 
 import contextlib
 import errno
+import fcntl
 import os
 import sys
 import time
@@ -43,6 +44,7 @@ _LOOKUPS = {
 }
 _READS = {"open", "read_bytes", "read_text"}
 _PATHS_PER_QUESTION = 100
+_LOCK_WAIT_S = 5
 
 _client: Client | None = None
 _current: tuple[str, str] | None = None
@@ -165,9 +167,32 @@ def _check_opening(path: str, flags: int) -> None:
     if not is_placeholder(path):
         return
     if flags & os.O_TRUNC or (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
-        os.close(os.open(empty := f"{path}.{os.getpid()}", os.O_CREAT | os.O_WRONLY, 0o644))
-        return os.replace(empty, path)
+        return _replace_with_empty_file(path)
     raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+
+
+def _replace_with_empty_file(path: str) -> None:
+    """Under a lock, or a second writer would replace what the first has written."""
+    folder = os.open(os.path.dirname(path) or ".", os.O_DIRECTORY)
+    try:
+        with contextlib.suppress(OSError):  # Some network file systems cannot lock a folder.
+            _lock(folder)
+        if is_placeholder(path):
+            os.close(os.open(empty := f"{path}.{os.urandom(8).hex()}", os.O_CREAT | os.O_WRONLY, 0o644))
+            os.replace(empty, path)
+    finally:
+        with contextlib.suppress(OSError):  # A child that was forked meanwhile would keep the lock.
+            fcntl.flock(folder, fcntl.LOCK_UN)
+        os.close(folder)
+
+
+def _lock(folder: int) -> None:
+    """It gives up, since the task's own code may hold that lock."""
+    deadline = time.monotonic() + _LOCK_WAIT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(0.001)
 
 
 def _is_called_by_the_job(frame: FrameType | None) -> bool:

@@ -40,12 +40,13 @@ pub(super) fn on_ended(
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(books, seq, ended.id, &outcome);
     }
-    repeats::on_ended(books, ended.id);
+    let is_spoiled = repeats::on_ended(books, ended, &outcome, services);
     let mut can_be_followed = false;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
             retries::on_returned(books, seq, runner, services);
             let is_unwanted = ended.is_void
+                || is_spoiled
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
                     && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services))
@@ -289,6 +290,9 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
     };
     repeats::on_run_ended(books, seq, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
+        // One that is within reach may be in the middle of its files, and must finish them.
+        let is_obsolete = matches!(end, RunEnd::Succeeded) && services.cx.suspicion.is_suspect(node);
+        let how = if is_obsolete { Stop::BeforeItWrites } else { how };
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a value that is ready.
         if matches!(end, RunEnd::Succeeded) {

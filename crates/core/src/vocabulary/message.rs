@@ -22,7 +22,7 @@ pub enum Message {
     },
     Release(Vec<ResultId>),
     /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
-    /// way of each runner that is given the handle.
+    /// way of each runner that is given the handle, and each submitter to which it is returned.
     Unconfirmed(ResultId),
     /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
     Retain {
@@ -470,6 +470,8 @@ pub enum Stop {
     IfStalled {
         for_ms: u32,
     },
+    /// Its task has succeeded while its node was silent. As `IfQueued`, but it is killed rather than let empty a file.
+    BeforeItWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

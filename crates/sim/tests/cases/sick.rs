@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_core::UNIT;
 use tenure_sim::Report;
 use tenure_sim::plan::{Fault, Folder, Manner, Pick, Place, Sickness, Step, Task};
 
@@ -60,6 +61,32 @@ fn a_task_that_fails_on_two_sick_nodes_is_refunded() {
         let script = job(6, many(task([sleep(0.3)], 1, SMALL), 60));
         let script = pair.iter().fold(script, |script, &slot| script.at(0.5, sicken(slot, sickness, 30)));
         script.check(nothing_failed);
+    }
+}
+
+/// The last task fits only the two sick nodes, and a fourth that joins once it has failed on both. The other tasks take
+/// seconds to show that those are at fault.
+#[test]
+fn a_task_with_no_retry_left_waits_for_its_refund() {
+    let mut last = task([sleep(1.0)], 1, SMALL);
+    last.needs.named.insert("licence".into(), UNIT);
+    let others = many(task([sleep(1.0)], 10, SMALL), 40);
+    let steps = [vec![sleep(1.0)], others, vec![sleep(0.2)], many(last, 1), get_all(0..41)];
+    let sick = |slot| sicken(slot, Sickness::Crashes, 30);
+    let mut script = Script::new(4, steps.concat()).at(0.5, sick(1)).at(0.5, sick(2));
+    for slot in [1, 2, 4] {
+        script.0.nodes[slot].resources.named.insert("licence".into(), UNIT);
+    }
+    script.0.nodes[4].starts_after = Duration::from_secs(3);
+    script.check(nothing_failed);
+}
+
+#[test]
+fn a_retry_avoids_the_node_on_which_it_failed_though_it_has_more_tries() {
+    for slot in 1..=3 {
+        job(3, many(task([sleep(0.005)], 3, SMALL), 1))
+            .at(0.5, sicken(slot, Sickness::Crashes, 30))
+            .check(|report| saw(report, "task: failed on a sick node", ..=1));
     }
 }
 
