@@ -631,7 +631,6 @@ def task_returns_a_silent_lenders_handle(is_lender_paused):
         assert len(runs := hear("runs").split()) == 1, f"it ran in the workers {runs}"
 
 
-@pytest.mark.xfail(reason="K20", strict=False)
 def test_a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_absence(sandboxed):
     sandboxed(task_returns_a_silent_lenders_handle, True)
 

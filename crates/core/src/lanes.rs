@@ -21,6 +21,8 @@ pub(crate) struct Lanes {
     attempts: Map<AttemptId, Placed>,
     /// By their first attempts.
     lanes: Map<AttemptId, Lane>,
+    /// The outcomes that the node has reported as `Withheld`. Their attempts are still outstanding.
+    pub withheld: BTreeMap<AttemptId, Outcome>,
 }
 
 #[derive(Clone, Debug)]
@@ -188,6 +190,7 @@ impl Lanes {
     pub fn end(&mut self, id: AttemptId, outcome: &Outcome) -> Option<(Ended, Turn, Option<Lane>)> {
         let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let Placed { task, function, lane: first, follower, is_void, .. } = self.attempts.remove(&id)?;
+        self.withheld.remove(&id);
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
         let turn = Turn { id, job: lane.template.job.id, function };
         if lane.front == id {

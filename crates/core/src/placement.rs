@@ -110,6 +110,20 @@ impl Placement {
         Some(ended)
     }
 
+    pub fn on_withheld(&mut self, node: NodeId, attempt: AttemptId, outcome: Outcome) {
+        if let Some(lanes) = self.outstanding.get_mut(&node) {
+            lanes.withheld.insert(attempt, outcome);
+        }
+    }
+
+    pub fn take_withheld(&mut self) -> Vec<(NodeId, AttemptId, Outcome)> {
+        let mut all = Vec::new();
+        for (&node, lanes) in &mut self.outstanding {
+            all.extend(std::mem::take(&mut lanes.withheld).into_iter().map(|(id, it)| (node, id, it)));
+        }
+        all
+    }
+
     pub fn void(&mut self, node: NodeId, attempt: AttemptId) -> Vec<(AttemptId, TaskId)> {
         self.outstanding.get_mut(&node).map(|lanes| lanes.void(attempt)).unwrap_or_default()
     }

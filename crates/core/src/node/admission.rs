@@ -58,7 +58,9 @@ impl Node {
             Message::Run(attempt) => {
                 is_senders(attempt.task.owner).and_then(|()| self.admit_run(from, attempt))
             }
-            Message::Ended { attempt, outcome } => self.check_ended(from, *attempt, outcome),
+            Message::Ended { attempt, outcome } | Message::Withheld { attempt, outcome } => {
+                self.check_ended(from, *attempt, outcome)
+            }
             Message::Located { result, .. } | Message::Suspended { result, .. } => is_senders(result.owner),
             Message::Free(copy)
             | Message::Archive(copy)

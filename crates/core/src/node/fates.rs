@@ -7,13 +7,13 @@ use std::time::Duration;
 use super::Node;
 use crate::cluster::Overdue;
 use crate::context::Services;
-use crate::lanes::Abandon;
+use crate::lanes::{Abandon, Ended};
 use crate::owner::Departure;
 use crate::policy::{OutageId, Outages};
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    RosterUpdate, Time, ToHead,
+    ResultId, RosterUpdate, Time, ToHead,
 };
 
 /// A node that stalls for this long, within so long before it hears its own verdict, may have frozen under a task.
@@ -272,6 +272,7 @@ impl Node {
         let (old, to_reassure) = (self.services.cx.me, self.owed_an_excuse());
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(Doom::DeclaredDead, |_| true);
+        let returned = self.end_withheld_attempts();
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
         // No peer is a suspect any more, and the driver still lists its copies on them.
@@ -300,11 +301,42 @@ impl Node {
         }
         locator.ask_again(cx);
         to_reassure.into_iter().for_each(|node| cx.send(node, Message::WasOnlyCutOff));
+        for (runner, ended, outcome) in returned {
+            self.accept_withheld(runner, ended, outcome);
+        }
+        let Services { cx, placement, .. } = &mut self.services;
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
             driver.claim_copies(cx);
         }
         placement.policy.report_again();
         self.membership.on_reborn(cx);
+    }
+
+    /// Takes out the attempts that are known to have returned, so that they are not handed back with the rest. Their
+    /// runners were not listed, so their covers last for the slack, like those of the rest.
+    fn end_withheld_attempts(&mut self) -> Vec<(NodeId, Ended, Outcome)> {
+        let services = &mut self.services;
+        let mut returned = Vec::new();
+        for (runner, attempt, outcome) in services.placement.take_withheld() {
+            let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
+            let ended = ended.expect("a withheld outcome goes when its attempt ends");
+            self.owners.prolong_cover(ended.task, services);
+            returned.push((runner, Ended { follower: None, extend: None, ..ended }, outcome));
+        }
+        returned
+    }
+
+    /// At the verdict the runner let go of the handles inside the outputs. One that the driver's node does not hold
+    /// itself may have been freed since, so then the task must run again.
+    fn accept_withheld(&mut self, runner: NodeId, ended: Ended, outcome: Outcome) {
+        let is_held = |&handle: &ResultId| match self.owners.get(handle.owner) {
+            Some(owner) => handle.owner == ended.task.owner && owner.is_held(handle.seq),
+            None => self.services.borrows.holds(handle) > 0,
+        };
+        let is_covered = outcome.values(ended.task).flat_map(|(_, value)| &value.inner).all(is_held);
+        let outcome = if is_covered { outcome } else { Outcome::HandedBack };
+        let ended = Ended { is_void: ended.is_void || !is_covered, ..ended };
+        self.owners.on_ended(runner, ended, outcome, &mut self.services);
     }
 
     /// One of the two nodes has died, so nothing that either was doing for the other stands.

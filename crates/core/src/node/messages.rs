@@ -103,6 +103,7 @@ impl Node {
             Message::GroupGone(group) => self.on_group_gone(from, group),
             Message::Run(attempt) => self.runner.on_run(from, attempt, services),
             Message::Ended { attempt, outcome } => self.on_ended(from, attempt, outcome),
+            Message::Withheld { attempt, outcome } => services.placement.on_withheld(from, attempt, outcome),
             Message::Shelved { attempt, missed, node } => {
                 if let Some(task) =
                     services.placement.task_of(from, attempt).filter(|_| node != services.cx.me.node)

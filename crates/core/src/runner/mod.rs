@@ -260,7 +260,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
-        self.slots.report_withheld();
+        self.slots.report_withheld(&mut services.cx);
         self.slots.report_unanswered(services.cx.now);
         self.slots.demand.refresh();
         self.slots.recent.age();

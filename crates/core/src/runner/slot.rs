@@ -58,6 +58,8 @@ pub(super) struct Slot {
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
+    /// When to send its driver a `Withheld`, if its outcome is still waiting then.
+    pub report_at: Option<Time>,
     /// When it was last given to a worker, and on what ground.
     pub admitted: (Time, Admission),
     /// When its lane came. The submitter has put them in order already.
@@ -98,6 +100,7 @@ impl Slot {
             attempt,
             template,
             stage: Stage::Following,
+            report_at: None,
             leader: Leader::Met,
             follower: None,
             covered: Vec::new(),

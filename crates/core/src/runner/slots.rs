@@ -236,10 +236,20 @@ impl Slots {
 
     /// A submitter counts an attempt against its window until it has the outcome, or is told that it uses no CPU.
     /// Most outcomes are withheld only for a round trip, so that is left for the tick.
-    pub fn report_withheld(&mut self) {
+    pub fn report_withheld(&mut self, cx: &mut Context) {
         if self.withheld > 0 {
             for id in self.find(|_, slot| slot.has_outcome()) {
                 self.set_activity(id, Activity::Blocked);
+                let slot = self.slot(id);
+                if slot.report_at.take_if(|due| *due <= cx.now).is_some()
+                    && slot.halt != Some(Halt::SubmitterGone)
+                    && let Stage::Listing(outcome) = &slot.stage
+                {
+                    cx.send(
+                        id.submitter,
+                        Message::Withheld { attempt: id.attempt, outcome: (**outcome).clone() },
+                    );
+                }
             }
         }
     }
@@ -336,6 +346,10 @@ impl Slots {
 
         if is_gated {
             self.withheld += 1;
+            // Only a driver outlives its verdict, and only the outcomes that other nodes have are lost with that.
+            let is_remote_drivers =
+                slot.attempt.task.owner.process == ProcessId::DRIVER && id.submitter != services.cx.me.node;
+            slot.report_at = (is_remote_drivers && outputs.is_some()).then(|| services.cx.now + PING_AFTER);
             slot.stage = Stage::Listing(Box::new(outcome));
             self.all.insert(id, slot);
         } else if slot.halt != Some(Halt::SubmitterGone) {

@@ -46,9 +46,11 @@ impl Message {
         match self {
             Self::Define(template) => template.check_limits(),
             Self::Run(attempt) => attempt.check_limits(),
-            Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. } => {
+            Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. }
+            | Self::Withheld { outcome: Outcome::Returned { outputs, .. }, .. } => {
                 outputs.iter().try_for_each(Output::check_limits)
             }
+            Self::Withheld { .. } => Err(Violation("a withheld outcome with no outputs")),
             Self::Ended { outcome: Outcome::Raised { exception: Some(exception), .. }, .. } => {
                 exception.check_limits()
             }

@@ -63,6 +63,12 @@ pub enum Message {
         attempt: AttemptId,
         outcome: Outcome,
     },
+    /// To a driver: this outcome's `Ended` has long been waiting for the runner to be listed. It ends no cover. The driver
+    /// uses it only if it hears its own verdict first, since that `Ended` will then never come.
+    Withheld {
+        attempt: AttemptId,
+        outcome: Outcome,
+    },
     /// The attempt is void, because its task could not read this result while that node was silent. It will be handed back
     /// when there is a verdict or an answer.
     Shelved {

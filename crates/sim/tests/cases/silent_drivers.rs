@@ -404,6 +404,36 @@ fn a_task_that_carries_a_freed_name_runs_though_the_name_was_loaded_during_a_sil
     }
 }
 
+/// The lender is silent from 2 s, so the task's node cannot be listed. The task returns at 3.5 s, and its own driver is
+/// silent from 5 s until after its verdict.
+fn returning_behind_two_silences(task: Task, how: Silence, lender_span: f32) -> Script {
+    let steps = [submit(task, &[], &[0]), sleep(70.0), get(1), get(0), release(0), release(1)];
+    let mut script = borrower(steps);
+    script.0.nodes[3].driver =
+        Some([put(LARGE, &[]), publish(0), sleep(1.5), release(0), sleep(100.0)].into());
+    script.silence(how, 3, 2.0, lender_span).silence(how, 0, 5.0, 30.0)
+}
+
+#[test]
+fn a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_verdict() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [10.0, 28.0, 50.0].map(|span| (how, span))) {
+        for output in [value(SMALL, &[0]), value(LARGE, &[0]), value(LARGE, &[])] {
+            loses_nothing(returning_behind_two_silences(task_on(1, [sleep(0.5)], output), how, span));
+        }
+    }
+}
+
+#[test]
+fn a_withheld_output_is_not_used_if_nothing_has_held_a_handle_inside_it() {
+    for how in SILENCES {
+        let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+        returning_behind_two_silences(task, how, 28.0).check(|report| {
+            saw(report, "task: run again", 1..=1);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
 /// The oracle checks that the value has left memory within 30 s.
 #[test]
 fn what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes_during_the_grace_period() {
