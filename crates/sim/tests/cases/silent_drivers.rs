@@ -425,12 +425,21 @@ fn a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_verdict
 
 #[test]
 fn a_withheld_output_is_not_used_if_nothing_has_held_a_handle_inside_it() {
-    for how in SILENCES {
-        let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
-        returning_behind_two_silences(task, how, 28.0).check(|report| {
-            saw(report, "task: run again", 1..=1);
-            saw(report, "error", ..1);
-        });
+    let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+    returning_behind_two_silences(task, Silence::Cut, 28.0).check(|report| {
+        saw(report, "task: run again", 1..=1);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_withheld_output_serves_the_next_task_and_is_made_again_if_its_node_has_died() {
+    for (how, dies) in SILENCES.into_iter().flat_map(|how| [(how, false), (how, true)]) {
+        let carry = submit(task_on(1, [sleep(0.5)], value(LARGE, &[0])), &[], &[0]);
+        let steps = [carry, submit(leaf(1), &[1], &[]), sleep(70.0), get(2), get(1)];
+        let script = borrower(steps).silence(how, 3, 2.0, 28.0).silence(how, 0, 5.0, 30.0);
+        let script = if dies { script.at(25.0, crash(1, Silent)) } else { script };
+        script.check(|report| saw(report, "task: run again", u64::from(dies)..=u64::from(dies)));
     }
 }
 
