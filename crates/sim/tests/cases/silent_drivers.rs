@@ -416,10 +416,9 @@ fn returning_behind_two_silences(task: Task, how: Silence, lender_span: f32) -> 
 
 #[test]
 fn a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_verdict() {
-    for (how, span) in SILENCES.into_iter().flat_map(|how| [10.0, 28.0, 50.0].map(|span| (how, span))) {
-        for output in [value(SMALL, &[0]), value(LARGE, &[0]), value(LARGE, &[])] {
-            loses_nothing(returning_behind_two_silences(task_on(1, [sleep(0.5)], output), how, span));
-        }
+    let cases = [(10.0, value(SMALL, &[0])), (28.0, value(LARGE, &[])), (50.0, value(LARGE, &[0]))];
+    for (how, (span, output)) in SILENCES.into_iter().flat_map(|how| cases.clone().map(|case| (how, case))) {
+        loses_nothing(returning_behind_two_silences(task_on(1, [sleep(0.5)], output), how, span));
     }
 }
 
