@@ -348,6 +348,9 @@ impl Node {
         services.hubs.forget(node);
         services.prints.forget(JobId::of_driver(node));
         services.store.abort_downloads(|source| source == node, &mut services.cx);
+        if departure != Departure::Final {
+            self.runner.retain_unsettled(node, &mut services.cx);
+        }
         self.runner.on_submitter_gone(node, services);
         self.owners.strike_holder(node, departure, services.cx.now);
         for ended in services.placement.on_lost(node, services.cx.now) {

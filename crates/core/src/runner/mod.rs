@@ -62,7 +62,7 @@ use slots::Slots;
 pub(crate) use worker::Doom;
 use worker::State;
 
-use crate::context::{Services, Signal};
+use crate::context::{Context, Services, Signal};
 use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
@@ -204,6 +204,17 @@ impl Runner {
 
     pub fn on_farewell(&mut self, submitter: NodeId) {
         self.service.dismiss(submitter);
+    }
+
+    /// A paused driver may read an outcome just before it hears its verdict, and accept it. So the handles inside must
+    /// last as if it had been listed for them. Call it before their holds end.
+    pub fn retain_unsettled(&self, driver: NodeId, cx: &mut Context) {
+        let is_sent = |id: SlotId| id.submitter == driver && self.slots.get(id).is_none();
+        for &result in
+            self.slots.unsettled.iter().filter(|&(id, _)| is_sent(id)).flat_map(|(_, handles)| handles)
+        {
+            cx.send(result.owner.node, Message::Retain { result, driver });
+        }
     }
 
     pub fn on_submitter_gone(&mut self, node: NodeId, services: &mut Services) {

@@ -213,6 +213,17 @@ fn a_workers_finished_result_is_not_computed_again_after_its_drivers_verdict() {
     }
 }
 
+/// A paused driver may read the task's outcome before its own verdict. If it does not, the task runs again.
+#[test]
+fn a_handle_that_a_task_returned_during_its_drivers_absence_can_be_read() {
+    let makers = [put(LARGE, &[]), submit(leaf(2), &[], &[])];
+    for (how, make) in SILENCES.into_iter().flat_map(|how| makers.clone().map(|make| (how, make))) {
+        let task = task_on(1, [make, sleep(2.0)], value(SMALL, &[0]));
+        let script = Script::new(2, [submit(task, &[], &[]), sleep(50.0), get(0), get(1)]);
+        script.silence(how, 0, 1.0, 40.0).check(|report| saw(report, "error", ..1));
+    }
+}
+
 #[test]
 fn what_its_workers_own_outlasts_the_heads_memory_of_the_verdict() {
     let mut script = slow_to_finish(1500.0).silence(Silence::Stall, 0, 2.0, 1500.0);
