@@ -196,6 +196,7 @@ fn messages() -> Vec<Message> {
             follows: Some(AttemptId(0)),
             rank: Rank::default(),
         }),
+        Message::Withheld { attempt: AttemptId(1), outcome: outcome.clone() },
         Message::Ended { attempt: AttemptId(1), outcome },
         Message::Copied(COPY),
     ]
