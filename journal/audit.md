@@ -739,3 +739,4 @@ These were read by somebody who did not make them.
 | `a_task_that_carries_a_stale_name…` | The same check. Its faults moved so that the load still gives up, now while its driver is in touch. |
 | `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |
 | `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |
+| The check's interrupted reads (fb991783) | As strict, after one repair. Such a read used to have no answer in the record: it passed if its process died later, and otherwise failed even when the contract had ended its task. It now needs a cause in both cases. But any 15 s silence of the driver since the task was made counted as one, however long ago it had healed, and a forged record passed that way. The silence must now have lasted until 15 s before the interrupt, and that record is among the forgeries. |

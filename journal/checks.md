@@ -66,7 +66,7 @@ The promises that each theme broke:
 
 Since fb991783, `load.read` records an interrupted `get`. The judge used to skip that outcome, so recording it alone would have excused any interrupt. It now requires
 a cause: the reader's task or an ancestor was cancelled, or had lost its owner. B4's 10 s and the 60 s for a hang apply until the interrupt. Six forged records and three true ones show that.
-No read was interrupted in run 10, so the new rule excused nothing there. Only its author has read this change.
+No read was interrupted in run 10, so the new rule excused nothing there. A second reader [tightened one of the causes](audit.md#later-changes-to-tests).
 
 ### Each promise in the last runs
 

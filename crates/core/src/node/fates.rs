@@ -320,9 +320,9 @@ impl Node {
         for (runner, attempt, outcome) in services.placement.take_withheld() {
             let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
-            self.owners.prolong_cover(ended.task, services);
             returned.push((runner, Ended { follower: None, extend: None, ..ended }, outcome));
         }
+        returned.iter().for_each(|(_, it, _)| self.owners.prolong_cover(it.task, services));
         returned
     }
 
@@ -348,7 +348,7 @@ impl Node {
         services.hubs.forget(node);
         services.prints.forget(JobId::of_driver(node));
         services.store.abort_downloads(|source| source == node, &mut services.cx);
-        if departure != Departure::Final {
+        if let Departure::MayReturn { .. } = departure {
             self.runner.retain_unsettled(node, &mut services.cx);
         }
         self.runner.on_submitter_gone(node, services);

@@ -436,10 +436,15 @@ fn a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_verdict
 #[test]
 fn a_withheld_output_is_not_used_if_nothing_has_held_a_handle_inside_it() {
     let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
-    returning_behind_two_silences(task, Silence::Cut, 28.0).check(|report| {
-        saw(report, "task: run again", 1..=1);
-        saw(report, "error", ..1);
-    });
+    returning_behind_two_silences(task, Silence::Cut, 28.0).check(|report| saw(report, "error", ..1));
+}
+
+/// What is left of K20.
+#[test]
+#[should_panic(expected = "\"task: run again\" in")]
+fn a_task_that_has_returned_its_own_handle_too_outlasts_its_drivers_verdict() {
+    let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0));
 }
 
 #[test]
