@@ -742,3 +742,19 @@ These were read by somebody who did not make them.
 | The check's interrupted reads (fb991783) | As strict, after one repair. Such a read used to have no answer in the record: it passed if its process died later, and otherwise failed even when the contract had ended its task. It now needs a cause in both cases. But any 15 s silence of the driver since the task was made counted as one, however long ago it had healed, and a forged record passed that way. The silence must now have lasted until 15 s before the interrupt, and that record is among the forgeries. |
 | `a_known_difference_from_the_standard_pool_is_gone[W96]`, `[W4d]` | As strict. Each old program is kept word for word, with the same comparison, and must now pass: "a module does not import what the initializer has set" and `does_not_lose_the_rows_of_a_database_in_memory`. The new expected failures show what is still open. |
 | `a_node_waits_for_a_head_whose_name_does_not_resolve_yet`, `node_rejoins_after_it_could_start_no_thread…` | The same checks, limits and faults. Their head is on 127.0.0.1 again, which their names resolve to. On another address the first could not pass, and the second looked up no name. |
+| `each call has a large value as it is then`, for W37's expected failure | Stricter: the same change to an array, and 13 other values, each changed three times. |
+| `the script has set what the task's code would load or count`, for W42's | Stricter: the same program, and two more. The new expected failure is a case that is still open. |
+| `an_import_has_the_change_that_it_read_through_another_module`, for W87's | Stricter: the same import and a second one, also after a later change. |
+| `a_task_runs_a_set_up_whose_flag_only_the_driver_has_set`, for W86's | It was as strict, but its fix was undone. The same program is an expected failure again, in `a_task_runs_a_set_up_that_the_driver_has_run`. |
+
+### Four changes that were undone
+
+Commit 7c9720b9 changed the oracle after five seeds failed. Somebody who did not make it compared each change with the documents at d808c23.
+All four were undone, and their cases are expected failures under [S13](bugs/S13-more-seeds-that-fail.md).
+
+| Seeds | Verdict |
+|---|---|
+| 42370 | The oracle is wrong to miss a verdict that is only in a horizon, but the replacement was **looser**. It gave the member no profile, so a driver needed 3 s of silence and not 15, and any such node got a silent driver's hour. |
+| 4759 | The oracle is wrong to miss a late member that has since been forgotten, but the replacement was **looser**. It counted every member of every earlier folder, so a cut of the head made machines "late" that had died long before. |
+| 62238 | **A wider exemption.** `NodeSavesUp` needs the larger task to be waiting. The change excused 5 s more, and reworded the guarantee to match. |
+| 20849, 57438 | **A wider exemption.** `LoansOfSilentDriver` covered what the driver had borrowed or lent. The change added all that descends from any task that had ever given up on it. |

@@ -182,6 +182,46 @@ MODULES = {
     """,
 }
 
+# The driver runs each of these set-ups, and a task that ran it again would undo what came after.
+SET_UPS = {
+    "that begins a file": """
+        import os
+        STATE, PATH = {"is_begun": False}, None
+        def add(row):
+            if not STATE["is_begun"]:
+                open(PATH, "w").close()
+                STATE["is_begun"] = True
+            with open(PATH, "a") as file: file.write(row)
+        def change(): globals().update(PATH=os.path.abspath("../../rows.csv")), add("a")
+        def check(): return add("b") or open(PATH).read().startswith("ab")
+    """,
+    "whose result the driver has reset": """
+        class Model:
+            def __init__(self): self.is_calibrated, self.spread = False, 0
+            def price(self):
+                if not self.is_calibrated: self.spread, self.is_calibrated = 5, True
+                return 100 + self.spread
+        MODEL = Model()
+        def change(): MODEL.price(), setattr(MODEL, "spread", 0)
+        def check(): return MODEL.price() == 100
+    """,
+    "whose flag is a setting": """
+        class Options:
+            def __init__(self): self.is_antithetic = False
+            def enable(self):
+                if not self.is_antithetic: self.is_antithetic = True
+        OPTIONS = Options()
+        def change(): OPTIONS.enable()
+        def check(): return all(vars(OPTIONS).values())
+    """,
+}
+
+REGISTER = """
+        import mimetypes
+        NAME = f".{__name__}"
+        def register(name=NAME): mimetypes.add_type("text/curve", name)
+        def is_registered(name=NAME): return name in mimetypes.types_map"""
+
 
 def start(site, program: str, **modules: str):
     for name, source in modules.items():
@@ -200,6 +240,65 @@ def test_a_task_finds_in_each_module_what_the_driver_does(site):
     registry = "ITEMS = []\ndef enter(item): ITEMS.append(item)"
     driver = start(site, program, effect=EFFECT, registry=registry, **modules)
     assert [driver.read() for _ in MODULES] == [[name, True, True] for name in MODULES], driver.output()
+
+
+def test_a_task_does_not_repeat_a_set_up_whose_effect_it_has(site):
+    modules = {f"case{number}": source for number, source in enumerate(SET_UPS.values())}
+    program = f"""
+        for name, module in zip({list(SET_UPS)}, map(__import__, {list(modules)})):
+            vars(module).get("change", int)()
+            report([name, module.check(), run(module.check)])
+        """
+    driver = start(site, program, **modules)
+    assert [it for _ in SET_UPS if (it := driver.read())[1:] != [True, True]] == [], driver.output()
+
+
+def test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same(site):
+    """The first pickle of a `Feed` does what another thread might."""
+    case = """
+        class Feed:
+            def __init__(self, quotes): self.quotes = quotes
+            def __reduce__(self): return self.quotes.setdefault("late", 0) or (int, ())
+        QUOTES = {}
+        def fill(quotes): quotes.update({("feed",): Feed(quotes), ("usd",): 5, ("eur",): 3})
+        """
+    program = """
+        import case, sys
+        interval_s, quotes = sys.getswitchinterval(), {}
+        case.fill(quotes), case.fill(case.QUOTES)
+        rates = [run(lambda: quotes["usd",]), run(lambda: case.QUOTES.get(("usd",)))]
+        report([*rates, sys.getswitchinterval() == interval_s])
+        """
+    driver = start(site, program, case=case)
+    assert driver.read() == [5, 5, True], driver.output()
+
+
+def test_a_script_that_only_seems_to_set_a_variable_leaves_it_to_the_worker(site):
+    case = """
+        import os
+        table, USES = None, 0
+        def load():
+            global table
+            if table is None: table = [os.getpid(), bytes(17 << 20)]
+            return table[0] == os.getpid()
+        def start(uses):
+            global USES
+            USES = uses
+        def use():
+            global USES
+            if USES == 0: register()
+            USES += 1
+            return is_registered()
+        """
+    program = """
+        import case
+        table = {}
+        table["is_loaded"] = case.load()
+        case.start(0), case.use()
+        report([run(case.load), run(case.use)])
+        """
+    driver = start(site, program, case=REGISTER + case)
+    assert driver.read() == [True, True], driver.output()
 
 
 def test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process(site):
@@ -305,36 +404,88 @@ def test_a_view_that_a_function_was_sent_with_is_let_go_when_the_script_drops_it
     assert driver.read() == [100_000, True, 2], driver.output()
 
 
-STILL_DIFFERENT = {
-    "W86": (
-        """
-        import effect
-        class Formats:
-            def __init__(self): self.is_ready = False
-            def check(self):
-                if not self.is_ready: self.is_ready = not effect.register()
-                return effect.is_registered()
-        FORMATS = Formats()
-        def check(): return FORMATS.check()
-        """,
-        "import case; case.check()",
-    ),
-    "W87": (
-        "import reader\nRATE = reader.rate()\ndef check(): return RATE == 1",
-        "import config, reader; config.RATE = 1; import case",
-    ),
-}
+READER = "import config\ndef rate(): return config.RATE\ndef days(): return 360"
 
 
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+    "case",
+    [
+        "import reader\nRATE = reader.rate()",
+        "from reader import rate as read\ndef first(): return read()\nclass A: rate = first()\nRATE = A.rate",
+    ],
 )
-def test_a_known_difference_in_a_modules_state_is_gone(site, bug):
-    case, program = STILL_DIFFERENT[bug]
-    others = {
-        "effect": EFFECT,
-        "config": "RATE = 0",
-        "reader": "import config\ndef rate(): return config.RATE",
-    }
-    driver = start(site, f"{program}; report(run(case.check))", case=case, **others)
+def test_an_import_has_the_change_that_it_read_through_another_module(site, case):
+    program = """
+        import config, reader
+        config.RATE = 1
+        import case
+        first = run(case.read_rate)
+        config.RATE = 2
+        report([first, run(case.read_rate)])
+        """
+    driver = start(
+        site, program, case=f"{case}\ndef read_rate(): return RATE", config="RATE = 0", reader=READER
+    )
+    assert driver.read() == [1, 1], driver.output()
+
+
+def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
+    case = """
+        import os, reader
+        PID, DAYS = os.getpid(), reader.days()
+        def read(): return reader.rate(), PID == os.getpid()
+        """
+    program = """
+        import config, reader
+        config.RATE = 1
+        import case
+        config.RATE = 2
+        report(run(case.read))
+        """
+    driver = start(site, program, case=case, config="RATE = 0", reader=READER)
+    assert driver.read() == [2, True], driver.output()
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "DAYS.append(day)",
+        pytest.param("day in DAYS or DAYS.append(day)", marks=pytest.mark.xfail(reason="W82")),
+    ],
+    ids=["a log", "W82"],
+)
+def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process(site, use):
+    case = "import os, reader\nPID = reader.note(2)\ndef check(): return PID == os.getpid()"
+    program = "import reader; reader.note(1); import case; reader.note(3); report(run(case.check))"
+    notes = f"DAYS = []\ndef add(day): {use}"
+    reader = "import notes, os\ndef note(day): return notes.add(day) or os.getpid()"
+    driver = start(site, program, case=case, notes=notes, reader=reader)
+    assert driver.read() is True, driver.output()
+
+
+@pytest.mark.xfail(reason="W86", raises=AssertionError)
+@pytest.mark.parametrize(
+    "case",
+    [
+        """
+        class Formats:
+            def __init__(self): self.is_ready = False
+            def check(self):
+                if not self.is_ready: self.is_ready = not register()
+                return is_registered()
+        FORMATS = Formats()
+        def check(): return FORMATS.check()
+        """,
+        """
+        RATES = None
+        def check():
+            global RATES
+            if RATES is None: RATES = register() or [0.05]
+            return is_registered()
+        """,
+    ],
+    ids=["W86, a flag in an instance", "W86, beside data"],
+)
+def test_a_task_runs_a_set_up_that_the_driver_has_run(site, case):
+    driver = start(site, "import case; case.check(); report(run(case.check))", case=REGISTER + case)
     assert driver.read() is True, driver.output()

@@ -30,7 +30,7 @@ Path = tuple[str, ...]
 Variable = tuple[str, Path]
 """A module's name, and a path in it."""
 
-_IMPORT = r"(?:from\s+([\w.]+)\s+)?\bimport(?:_module|__)?\b\s*(\([^)]*\)|(?:\\\n|[^\n;#])*)"
+_IMPORT = r"(?:from +([\w.]+) +)?\bimport(?:_module|__)?\b *(\((?:#.*\n|[^)#])*\)|(?:\\\n|[^\n;#])*)"
 _INDIRECT_BYTES = 256 << 10
 """How much an import compares of the modules that it uses only through others. The nearest come first."""
 _MODULE_BYTES = 384 << 20
@@ -198,7 +198,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     is_outermost = not vars(_importing)
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
+        _importing.large = set()
     used, old, large_before = _importing.used, records.get(name), len(_large)
+    read = _importing.large
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
@@ -210,9 +212,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         if is_outermost:
             vars(_importing).clear()
             with contextlib.suppress(Exception):
-                # Also inside the large values that it has made, such as a registry.
+                # Also inside the large values that it has made or read, such as a registry.
                 made = set(itertools.islice(_large.copy(), large_before, None))
-                look(used - {name}, importer=name, inside=made)
+                look(used - {name}, importer=name, inside=made | read)
 
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
@@ -240,7 +242,8 @@ def _note_start(name: str) -> None:
     while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
         if (each := waiting.popleft()) not in used:
             used.add(each)
-            size = look([each], inside=_large_values_read_by(name, each) if each in direct else ())
+            _importing.large |= (read := _large_values_read_by(name, each) if each in direct else set())
+            size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
     records[_importing.outermost].earlier |= _since_last_import
@@ -281,10 +284,41 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
     for used in uses_of(name) if record.follows_a_change else ():
         it = records[used]
         record.changes_found |= it.changes_found | {(used, at): (it.marks or {}).get(at) for at in it.changes}
+    if read := _changes_read_through_others(name):
+        record.follows_a_change = True
+        record.changes_found |= {it: (records[it[0]].marks or {}).get(it[1]) for it in read}
     if old is not None and old.marks is not None:  # A name that the module does not assign keeps its value.
         record.changes = {
             path: it for path, it in old.changes.items() if marks.get(path) == old.marks.get(path)
         }
+
+
+def _changes_read_through_others(name: str) -> set[Variable]:
+    """The program's changes that the code which this import has run can reach, as in `RATE = reader.rate()`.
+
+    Within a package every module uses every other, so the imports alone would give far too many.
+    """
+    changed = {
+        (module, path)
+        for module, record in records.copy().items()
+        for path, change in record.changes.copy().items()
+        if not change.is_by_imports
+    } - records[name].changes_found.keys()
+    if not changed or _all_used_by(name).isdisjoint(module for module, _ in changed):
+        return set()
+    from tenure._reach import variables_read_by_import  # That module needs this one.
+
+    with contextlib.suppress(Exception):  # Its source has been edited.
+        return changed & variables_read_by_import(records[name].source(), _namespace(sys.modules[name]))
+    return set()
+
+
+def _all_used_by(name: str) -> set[str]:
+    found, waiting = {name}, [name]
+    while waiting:
+        waiting += (new := set(uses_of(waiting.pop())) - found)
+        found |= new
+    return found - {name}
 
 
 def uses_of(name: str) -> list[str]:

@@ -541,7 +541,6 @@ def node_is_cut_off_just_after_a_partition():
     assert (seconds := time.monotonic() - began) < 5, f"tasks waited {seconds:.1f} s beside five idle nodes"
 
 
-@pytest.mark.xfail(reason="K11", strict=False)
 def test_a_task_does_not_wait_on_a_silent_node_because_a_partition_has_just_healed(sandboxed):
     sandboxed(node_is_cut_off_just_after_a_partition)
 
@@ -641,7 +640,6 @@ def head_is_cut_off_just_before_a_verdict():
         assert hear("outcome") == "1000", f"a value that was made after the cut gave {hear('outcome')}"
 
 
-@pytest.mark.xfail(reason="K14", strict=False)
 def test_a_verdict_that_nobody_heard_does_not_take_what_was_made_long_after_it(sandboxed):
     sandboxed(head_is_cut_off_just_before_a_verdict)
 

@@ -44,7 +44,7 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                if !self.runner.allows_submit(process, template.backup, &mut services.cx) {
+                if !self.runner.allows_submit(process, caller, template.backup, &mut services.cx) {
                     return;
                 }
                 let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
@@ -200,9 +200,13 @@ impl Node {
             borrows.note_unconfirmed(result, cx);
         }
         refused.retain(|&(_, why)| by_name || why == Refusal::Freed);
-        for &(result, _) in &refused {
-            if processes.account(process).holds.remove(result) {
-                borrows.release(result, cx);
+        for (result, why) in &mut refused {
+            // A name keeps nothing alive, so no loan of it has lapsed. Its owner has just answered, and must not read as lost.
+            if *why == Refusal::Lapsed {
+                *why = Refusal::Freed;
+            }
+            if processes.account(process).holds.remove(*result) {
+                borrows.release(*result, cx);
             }
         }
         cx.reply(process, Reply::Held { request, refused });

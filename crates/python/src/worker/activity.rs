@@ -19,6 +19,8 @@ thread_local! {
 #[derive(Default)]
 pub struct Activity {
     running: Mutex<Option<Running>>,
+    /// From a task's start until its `Done` is posted. That outlasts `running`, since finalizers are the task's code too.
+    is_in_attempt: AtomicBool,
     lines: Lines,
     /// Whether the driver is to show what is printed.
     pub is_shown: AtomicBool,
@@ -38,6 +40,7 @@ pub struct Running {
 impl Activity {
     pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>, lineage: u64) {
         TURN.set(Some(turn));
+        self.is_in_attempt.store(true, Ordering::Relaxed);
         *self.running.lock() = Some(Running {
             turn,
             task,
@@ -61,19 +64,26 @@ impl Activity {
         self.running.lock().take().expect("a task was begun")
     }
 
+    pub fn note_done(&self) {
+        self.is_in_attempt.store(false, Ordering::Relaxed);
+    }
+
     pub fn running(&self) -> Option<(TaskId, Arc<Template>)> {
         self.running.lock().as_ref().map(|running| (running.task, Arc::clone(&running.template)))
     }
 
     /// Who this thread is. It stays true until the GIL is let go.
     pub fn caller(&self) -> Caller {
-        let is_running = |turn| self.running.lock().as_ref().is_some_and(|running| running.turn == turn);
-        if TURN.get().is_some_and(is_running) { Caller::Task } else { Caller::Other }
+        match &*self.running.lock() {
+            Some(running) if TURN.get() == Some(running.turn) => Caller::Task,
+            _ if self.is_in_attempt.load(Ordering::Relaxed) => Caller::Other,
+            _ => Caller::Idle,
+        }
     }
 
     /// Whether this thread descends from a task that has ended.
     pub fn is_stray_thread(&self) -> bool {
-        TURN.get().is_some() && self.caller() == Caller::Other
+        TURN.get().is_some() && self.caller() != Caller::Task
     }
 
     pub fn note_loaded_name(&self) {
