@@ -63,7 +63,7 @@ use slots::Slots;
 pub(crate) use worker::Doom;
 use worker::State;
 
-use crate::context::{Services, Signal};
+use crate::context::{Context, Services, Signal};
 use crate::store::Unavailable;
 use crate::vocabulary::require;
 use crate::{
@@ -207,6 +207,17 @@ impl Runner {
         self.service.dismiss(submitter);
     }
 
+    /// A paused driver may read an outcome just before it hears its verdict, and accept it. So the handles inside must
+    /// last as if it had been listed for them. Call it before their holds end.
+    pub fn retain_unsettled(&self, driver: NodeId, cx: &mut Context) {
+        let is_sent = |id: SlotId| id.submitter == driver && self.slots.get(id).is_none();
+        for &result in
+            self.slots.unsettled.iter().filter(|&(id, _)| is_sent(id)).flat_map(|(_, handles)| handles)
+        {
+            cx.send(result.owner.node, Message::Retain { result, driver });
+        }
+    }
+
     pub fn on_submitter_gone(&mut self, node: NodeId, services: &mut Services) {
         let ids = self.slots.find(|id, _| id.submitter == node);
         // All are marked first, since ending one ends its followers.
@@ -261,7 +272,7 @@ impl Runner {
             self.slots.end(id, Outcome::HandedBack, services);
         }
         self.slots.queue.prune(now);
-        self.slots.report_withheld();
+        self.slots.report_withheld(&mut services.cx);
         self.slots.report_unanswered(services.cx.now);
         self.slots.demand.refresh();
         self.slots.recent.age();
