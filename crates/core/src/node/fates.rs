@@ -13,7 +13,7 @@ use crate::policy::{OutageId, Outages};
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    ResultId, RosterUpdate, Time, ToHead,
+    ResultId, RosterUpdate, Set, Time, ToHead,
 };
 
 /// A node that stalls for this long, within so long before it hears its own verdict, may have frozen under a task.
@@ -326,6 +326,11 @@ impl Node {
             returned.push((runner, Ended { follower: None, extend: None, ..ended }, outcome));
         }
         returned.iter().for_each(|(_, it, _)| self.owners.prolong_cover(it.task, services));
+        if !returned.is_empty() {
+            // The verdict has stopped the rest part-way, perhaps in a file that another attempt had written.
+            let stopped: Set<_> = services.placement.attempts().map(|(_, _, task)| task).collect();
+            returned.iter_mut().for_each(|(_, it, _)| it.is_void |= stopped.contains(&it.task));
+        }
         returned
     }
 

@@ -439,6 +439,16 @@ fn a_withheld_output_is_not_used_if_nothing_has_held_a_handle_inside_it() {
     returning_behind_two_silences(task, Silence::Cut, 28.0).check(|report| saw(report, "error", ..1));
 }
 
+/// The first attempt's node pauses, so a second starts on node 2, and returns. The first is ended by the driver's verdict.
+#[test]
+fn a_withheld_output_is_not_used_if_another_attempt_was_stopped_part_way() {
+    let task = Task::new([stall(0..1, 60.0)], vec![value(SMALL, &[0])]);
+    let mut script = borrower([submit(task, &[], &[0]), sleep(70.0), get(1), release(0), release(1)]);
+    script.0.nodes[2].starts_after = seconds(3.5);
+    let script = script.silence(Silence::Stall, 3, 2.0, 50.0).silence(Silence::Stall, 1, 4.0, 3.0);
+    script.silence(Silence::Cut, 0, 9.0, 30.0).check(|report| saw(report, "task: run again", 2..=2));
+}
+
 /// What is left of K20.
 #[test]
 #[should_panic(expected = "\"task: run again\" in")]
