@@ -745,3 +745,9 @@ These were read by somebody who did not make them.
 | `the script has set what the task's code would load or count`, for W42's | Stricter: the same program, and two more. The new expected failure is a case that is still open. |
 | `an_import_has_the_change_that_it_read_through_another_module`, for W87's | Stricter: the same import and a second one, also after a later change. |
 | `a_task_runs_a_set_up_whose_flag_only_the_driver_has_set`, for W86's | It was as strict, but its fix was undone. The same program is an expected failure again, in `a_task_runs_a_set_up_that_the_driver_has_run`. |
+
+### The oracle's change for K11
+
+Read by somebody who did not make it. **It is only stricter.** `TaskAwaitsCalm` had three causes. A head in a minority is no longer one. The submitter's own trouble no longer includes a cut between
+another site and everybody. Four late nodes now also need lateness that recurs. Each new cause implies an old one, and nothing else in `crates/sim/src` changed for K11 or K14.
+The planted bug for the grace period follows its rule, and has the same effect. Seeds 0 to 11,999 pass, but for 4759, which [S13](bugs/S13-more-seeds-that-fail.md) already lists.

@@ -37,3 +37,14 @@ what the node held. And a head's pause of under 6 s still makes a verdict late b
 
 Protocol: the messages `CheckQuorum` and `InTouch`, one of each for every member whenever a verdict on silence is due. That verdict comes one round trip later, and waits while
 most members are too busy to answer. It comes up to 3 s later after a long pause of the head. If most members fail in the 3 s before a verdict, that one now waits with theirs, for up to 5 minutes.
+
+## Review
+
+By somebody who did not write the fix. Nothing broke.
+
+- **Simulator.** A node died in clusters of 1 to 4 nodes, with no idle drivers or five. In the 2.5 s before its verdict a second node died, the driver paused, or the head paused, was muted or was replaced.
+  In 162 such scripts, on three timings each, the oracle found no broken promise, and as many verdicts came in the end as without the check.
+- **Real processes.** Machines lost power: the only node, three of five at once, and two of three 4.5 s apart. Reads failed after 6 s, and the verdicts came.
+  With two of two, 4.5 s apart, the read failed after 8 s and both verdicts were withheld. That is the cost above: a majority that fails within 6 s, and not 3, now puts the head in a minority.
+- **2,000 simulated nodes.** One verdict cost 7,900 messages, half of them the check's. Forty, 0.25 s apart, doubled the head's messages over 20 s. There is at most one check in a tick.
+- **Hostile messages**, by reading, and by the forger in `crates/sim/tests/hostile`. A node gives one answer to each `CheckQuorum`, and keeps nothing. The head counts one answer for each live member, and only with the stamp of the check under way.
