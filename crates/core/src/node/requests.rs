@@ -44,7 +44,7 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                if !self.runner.allows_submit(process, template.backup, &mut services.cx) {
+                if !self.runner.allows_submit(process, caller, template.backup, &mut services.cx) {
                     return;
                 }
                 let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
@@ -106,12 +106,16 @@ impl Node {
                 if services.store.withdraw(process, request) {
                     services.cx.reply(process, Reply::Created { request, extent: None });
                 }
+                self.runner.expire_lease_wait(process, request, &mut services.cx);
                 self.reads.expire(ReadId { process, request }, services);
             }
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::StrayRead => self.runner.on_stray_read(process),
+            Request::AwaitLease { request, has_begun } => {
+                self.runner.on_await_lease(process, request, has_begun, &mut services.cx)
+            }
             Request::Began => self.runner.on_began(process, services.cx.now),
             Request::Importing(is_importing) => {
                 self.runner.on_importing(process, is_importing, services.cx.now)
@@ -200,9 +204,13 @@ impl Node {
             borrows.note_unconfirmed(result, cx);
         }
         refused.retain(|&(_, why)| by_name || why == Refusal::Freed);
-        for &(result, _) in &refused {
-            if processes.account(process).holds.remove(result) {
-                borrows.release(result, cx);
+        for (result, why) in &mut refused {
+            // A name keeps nothing alive, so no loan of it has lapsed. Its owner has just answered, and must not read as lost.
+            if *why == Refusal::Lapsed {
+                *why = Refusal::Freed;
+            }
+            if processes.account(process).holds.remove(*result) {
+                borrows.release(*result, cx);
             }
         }
         cx.reply(process, Reply::Held { request, refused });

@@ -111,6 +111,13 @@ pub enum Request {
     },
     /// A thread that an earlier task started is about to read.
     StrayRead,
+    /// The running task is about to empty a file or, unless it `has_begun`, to be called after a delay. Answered by an
+    /// empty `Waited`, once its node has a lease for it or after an `Expire`. An `Interrupt` comes first if it has not
+    /// begun and is no longer wanted.
+    AwaitLease {
+        request: RequestId,
+        has_begun: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -145,8 +152,10 @@ pub struct Call {
 pub enum Caller {
     /// The running task, or a thread that descends from it. A recursive cancel of that task takes the call.
     Task,
-    /// A driver, or a thread that has outlived its task.
+    /// Another thread, such as one that has outlived its task. The running task may be using it, as with a thread pool.
     Other,
+    /// Any thread, while the process is running no task. The node may have assigned one that has yet to begin.
+    Idle,
 }
 
 /// What kept a handle alive on its way into a process.

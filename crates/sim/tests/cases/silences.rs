@@ -78,3 +78,16 @@ fn a_short_cut_repeats_nothing_though_another_node_is_silent() {
         with_and_without_head(script).into_iter().for_each(repeats_nothing);
     }
 }
+
+/// Open: S13. The task goes from one dead node to the next, and suspicion is slower once four peers are silent.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once() {
+    let task = |seconds| submit(Task::new([sleep(seconds)], vec![value(SMALL, &[])]), &[], &[]);
+    let dies = |slot| Fault::CrashNode { slot, manner: Silent, restart_after: seconds(30.0) };
+    let steps = [vec![sleep(1.0)], vec![task(1.0); 16], vec![task(10.0); 3], vec![get(16)]].concat();
+    for first in 1..=7 {
+        let dead = (1..=8).filter(|slot| ![first, first + 1].contains(slot));
+        dead.fold(Script::new(8, steps.clone()), |it, slot| it.at(2.6, dies(slot))).check(|_| {});
+    }
+}
