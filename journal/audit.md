@@ -751,7 +751,7 @@ These were read by somebody who did not make them.
 
 Read by somebody who did not make it. **It is only stricter.** `TaskAwaitsCalm` had three causes. A head in a minority is no longer one. The submitter's own trouble no longer includes a cut between
 another site and everybody. Four late nodes now also need lateness that recurs. Each new cause implies an old one, and nothing else in `crates/sim/src` changed for K11 or K14.
-The planted bug for the grace period follows its rule, and has the same effect. Seeds 0 to 11,999 pass, but for 4759, which [S13](bugs/S13-more-seeds-that-fail.md) already lists.
+The planted bug for the grace period follows its rule, and has the same effect. At the time of the review, seeds 0 to 11,999 passed, but for 4759, which [S13](bugs/S13-more-seeds-that-fail.md) already lists.
 
 ### Four changes that were undone
 
