@@ -1,5 +1,6 @@
 """An attempt that a worker has taken waits for a lease before it can harm a finished task's file (W70, K5)."""
 
+import fcntl
 import os
 import subprocess
 import time
@@ -171,3 +172,54 @@ def a_driver_is_paused_as_its_task_rewrites_a_file():
 
 def test_a_task_that_waits_for_its_paused_driver_keeps_its_work_and_does_not_time_out(sandboxed):
     sandboxed(a_driver_is_paused_as_its_task_rewrites_a_file)
+
+
+def rewrite_under_a_lock(held_on):
+    with open(flag("lock"), "ab") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        flag("rows").write_bytes(b"old")
+        hold_on(held_on)
+        write_rows(flag("rows"), 50, 0)
+
+
+def an_attempt_holds_a_lock_behind_a_cut():
+    stage = Stage(0, networked=True)
+    node = stage.add_node()
+    result = submit(rewrite_under_a_lock, node.name, max_retries=0)
+    wait_until(flag("held").exists, 30, "the first attempt")
+    cut_off(stage, node)
+    time.sleep(1.5)  # for the lease to end
+    flag("go on").touch()
+    tenure.get(result, timeout=60)
+    stays_whole(flag("rows"), 1)
+
+
+def test_an_attempt_that_waits_behind_a_cut_does_not_keep_a_lock_from_its_replacement(sandboxed):
+    sandboxed(an_attempt_holds_a_lock_behind_a_cut)
+
+
+def read_a_task_that_takes_both_cpus():
+    return tenure.get(submit(rewrite_when_told, num_cpus=2, max_retries=0))
+
+
+def a_driver_is_silent_with_no_head(fate):
+    stage = Stage(0)
+    stage.add_node()
+    tenure.get(submit(os.getpid))
+    driver = stage.add_driver()
+    outcome = in_background(driver.call, read_a_task_that_takes_both_cpus)
+    wait_until(flag("held").exists, 30, "the task")
+    stage.cluster.head.kill()
+    driver.machine.kill() if fate == "dead" else driver.machine.pause()
+    time.sleep(1.5)  # for the lease to end
+    flag("go on").touch()
+    tenure.get(submit(os.getpid), timeout=60)
+    if fate == "paused":
+        driver.machine.resume()
+        outcome.result(30)
+        assert flag("rows").stat().st_size == 50
+
+
+@pytest.mark.parametrize("fate", ["dead", "paused"])
+def test_a_task_that_waits_for_a_driver_on_which_no_verdict_comes_gives_up_its_cpus(sandboxed, fate):
+    sandboxed(a_driver_is_silent_with_no_head, fate)

@@ -6,11 +6,18 @@
 //!
 //! Invariant: a wait ends only under a lease, or because its task has been interrupted or has ended.
 
+use std::time::Duration;
+
 use super::Runner;
 use super::halting::Halt;
 use super::worker::Doom;
 use crate::context::{Context, Signal};
+use crate::timing::DRIVER_GRACE_PERIOD;
 use crate::{ProcessId, Reply, RequestId};
+
+/// A worker is killed if its submitter has not answered for this long. No verdict may ever reach this node, and the task
+/// holds a CPU, and perhaps a lock that its replacement needs. A driver that is silent for so long loses its running work anyway.
+const PATIENCE: Duration = DRIVER_GRACE_PERIOD.saturating_add(Duration::from_secs(6));
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LeaseWait {
@@ -62,6 +69,9 @@ impl Runner {
                         return true;
                     }
                     _ if !self.slots.leases.has(id.submitter, cx) => {
+                        if self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
+                            cx.signal(Signal::Kill(process, Doom::Stopped));
+                        }
                         self.slots.leases.renew(id.submitter, cx);
                         return true;
                     }

@@ -73,9 +73,9 @@ impl Leases {
         self.by_submitter.values().any(|lease| lease.asked.is_some_and(is_recent))
     }
 
-    fn is_overdue(&self, submitter: NodeId, now: Time) -> bool {
+    pub fn is_overdue(&self, submitter: NodeId, by: Duration, now: Time) -> bool {
         let asked = self.by_submitter.get(&submitter).and_then(|lease| lease.asked);
-        asked.is_some_and(|asked| now - asked >= PING_AFTER)
+        asked.is_some_and(|asked| now - asked >= by)
     }
 }
 
@@ -119,7 +119,7 @@ impl Runner {
             }
             // Other submitters may have the CPU, and this one must not be invited to send more.
             if self.slots.slot(id).stage == Stage::AwaitingLease
-                && self.slots.leases.is_overdue(id.submitter, now)
+                && self.slots.leases.is_overdue(id.submitter, PING_AFTER, now)
             {
                 self.slots.set_activity(id, Activity::None);
             }
