@@ -745,6 +745,9 @@ These were read by somebody who did not make them.
 | `the script has set what the task's code would load or count`, for W42's | Stricter: the same program, and two more. The new expected failure is a case that is still open. |
 | `an_import_has_the_change_that_it_read_through_another_module`, for W87's | Stricter: the same import and a second one, also after a later change. |
 | `a_task_runs_a_set_up_whose_flag_only_the_driver_has_set`, for W86's | It was as strict, but its fix was undone. The same program is an expected failure again, in `a_task_runs_a_set_up_that_the_driver_has_run`. |
+| `was_running_when_its_node_was_cut_off`, `writes_its_file_in_parts` | The same faults, limits and checks, with `creat` for `open`. Python's `open` is tested under both faults by `a_silent_nodes_attempt`, which is stricter: the file may never be short. |
+| `comes_back_after_its_task_has_returned` | The same, with `creat`. Its nested form had lost its test with Python's `open`, so `opens_its_file_in_python` was added. |
+| `a_repeat_that_dies` | Stricter: four more endings, and the same check. A third run is the only way to pass. The simulator's oracle did not change. |
 
 ### Four changes that were undone
 

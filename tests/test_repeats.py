@@ -75,11 +75,10 @@ WRITER = """
     def rows():
         return path.read_bytes().count(b"\\n")
 
-    def write(delay_s=0, runs_awaited=1):
+    def write(delay_s=0, runs_awaited=1, is_native=False):
         with open(path.with_suffix(".runs"), "a") as runs: print(os.environ["ACCEPTANCE_NODE"], file=runs)
         for _ in range(int(100 * delay_s)): time.sleep(0.01)
-        # A run that is late opens it as native code would, since Python's own open would be its end.
-        with open(ctypes.CDLL(None).creat(bytes(path), 0o644) if delay_s else path, "w") as file:
+        with open(ctypes.CDLL(None).creat(bytes(path), 0o644) if is_native else path, "w") as file:
             for row in range(300):
                 print(row, file=file, flush=True)
                 while row == 250 and len(path.with_suffix(".runs").read_text().split()) < runs_awaited:
@@ -128,14 +127,29 @@ def test_a_file_is_whole_once_its_task_has_returned_though_two_attempts_overlapp
     assert driver.read() == 300
 
 
-@pytest.mark.parametrize("handle", ["task.remote(1)", "nested.remote(lambda: task.remote(1))"])
-def test_an_attempt_that_comes_back_after_its_task_has_returned_finishes_before_the_job_ends(site, handle):
+def bring_back_a_late_attempt(site, handle):
     driver, _, node = start_writer(site, f"    report(len(tenure.get({handle}))); pause()")
     site.cluster.head.pause()  # There is then no verdict, however long the second run takes.
     node.pause()
     driver.read()
     node.resume()
     site.cluster.head.resume()
+    return driver
+
+
+@pytest.mark.parametrize("handle", ["{}", "nested.remote(lambda: {})"], ids=["driver", "nested"])
+def test_a_late_attempt_that_opens_its_file_in_python_leaves_it_whole(site, handle):
+    driver = bring_back_a_late_attempt(site, handle.format("task.remote(1)"))
+    time.sleep(1.5)  # for it to come to its file
+    driver.go_on()
+    driver.finish()
+    assert rows_of(driver) == 300
+
+
+@pytest.mark.parametrize("handle", ["{}", "nested.remote(lambda: {})"], ids=["driver", "nested"])
+def test_an_attempt_that_comes_back_after_its_task_has_returned_finishes_before_the_job_ends(site, handle):
+    """It opens its file as native code would, since Python's own `open` would be its end."""
+    driver = bring_back_a_late_attempt(site, handle.format("task.remote(1, is_native=True)"))
     eventually(lambda: 20 < rows_of(driver) < 300, "the first run to open the file")
     driver.go_on()
     driver.finish()

@@ -56,3 +56,6 @@ long as a cut lasts. That fits the record, and a test reproduces it, though the 
 A worker now asks its node again just before the call, if this is its first task or loading took over 50 ms (`runner/lease_waits.rs`). The node answers
 under a lease, and hands the attempt back if it has been stopped. That costs such a task one exchange with its node, and a round trip to its submitter if the
 lease has ended. `whose_worker_was_held_up` in `tests/bugs/test_fencing.py` shows both delays, and failed without the fix.
+
+Review: that wait had no end, and now has [a limit](W70-running-attempt-behind-a-cut.md#review). By reasoning, an attempt whose node falls silent
+while it loads is handed back, so a task does not begin while every one of its loads meets such a silence.

@@ -18,7 +18,8 @@ Nobody can reach the attempt, and a node that hears its own verdict ends all its
 An attempt is stopped where it would do the harm. Before Python code empties, truncates or removes a file that has data, or starts a subprocess, an
 audit hook (`_fencing.py`) waits until the node has a lease from the task's submitter (`runner/lease_waits.rs`). Behind a cut it gets none. If the task
 has succeeded meanwhile, or the node has had its verdict, the worker is killed there, and the file is never touched. Other work runs on, and the wait
-does not count against a time limit, so a paused driver loses nothing.
+does not count against a time limit, so a driver that is paused within its grace period loses nothing. If the submitter has not answered for 25 s, the
+worker is killed, and the attempt is handed back.
 
 For native code there is a second defence. A dead node's worker is given up at once, as before. It is never heard again and starts no other task,
 and what it has pinned stays until it exits. But it is
@@ -67,3 +68,15 @@ audited call, such as `id`, measured on a busy machine. It uses `PySys_AddAuditH
 ## Review
 
 Before the wait for a lease was added, an independent attack wrote the file with `numpy.savez`, and with pandas in chunks, plain and compressed. Each ended whole.
+
+A second attack, on the wait for a lease, found two hangs that it had caused, since the wait had no end:
+
+- An attempt behind a cut waited with a file lock held, so its replacement waited for as long as the cut lasted.
+- With no head, a dead driver's tasks kept their CPUs from other jobs for good.
+
+The limit of 25 s cures both, and each still costs that long. With no head, a driver that is paused for longer has such a task run again, which uses up no
+retry. `does_not_keep_a_lock` and `on_which_no_verdict_comes` in `tests/bugs/test_fencing.py` show them. Both scenes timed out without the limit.
+
+Nothing broke when files were rewritten from threads, signal handlers, `__del__`, forked children, `preexec_fn`, a `multiprocessing` pool, a rotating log,
+or a pool's worker as it exited. Nor did it with `cancel` or a time limit in a loop of rewrites, with no head, or when the killed worker owned values.
+Through a driver's pause of 15 s, each task ran once.

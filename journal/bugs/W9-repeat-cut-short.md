@@ -52,3 +52,8 @@ to one run later. `shutdown` may wait as long. With no fault it costs one exchan
 
 A second fault during an overlap costs one more run, even if the lost attempt had not begun. A task that cannot be repeated, such as one that
 opens its file with `"x"`, may raise where its first result would have stood.
+
+## Review
+
+An independent attack looked for endless reruns. While two nodes were paused in turn for 1.8 s each, without end, a task of 5 s with `max_retries=0` ran
+six times, and returned after 25 s with its file whole. A task that always raises, with two attempts overlapping, failed with its own error.
