@@ -213,6 +213,17 @@ fn a_workers_finished_result_is_not_computed_again_after_its_drivers_verdict() {
     }
 }
 
+/// A paused driver may read the task's outcome before its own verdict. If it does not, the task runs again.
+#[test]
+fn a_handle_that_a_task_returned_during_its_drivers_absence_can_be_read() {
+    let makers = [put(LARGE, &[]), submit(leaf(2), &[], &[])];
+    for (how, make) in SILENCES.into_iter().flat_map(|how| makers.clone().map(|make| (how, make))) {
+        let task = task_on(1, [make, sleep(2.0)], value(SMALL, &[0]));
+        let script = Script::new(2, [submit(task, &[], &[]), sleep(50.0), get(0), get(1)]);
+        script.silence(how, 0, 1.0, 40.0).check(|report| saw(report, "error", ..1));
+    }
+}
+
 #[test]
 fn what_its_workers_own_outlasts_the_heads_memory_of_the_verdict() {
     let mut script = slow_to_finish(1500.0).silence(Silence::Stall, 0, 2.0, 1500.0);
@@ -401,6 +412,49 @@ fn a_task_that_carries_a_freed_name_runs_though_the_name_was_loaded_during_a_sil
             saw(report, "error", ..1);
             saw(report, "message: holder killed as too late", ..1);
         });
+    }
+}
+
+/// The lender is silent from 2 s, so the task's node cannot be listed. The task returns at 3.5 s, and its own driver is
+/// silent from 5 s until after its verdict.
+fn returning_behind_two_silences(task: Task, how: Silence, lender_span: f32) -> Script {
+    let steps = [submit(task, &[], &[0]), sleep(70.0), get(1), get(0), release(0), release(1)];
+    let mut script = borrower(steps);
+    script.0.nodes[3].driver =
+        Some([put(LARGE, &[]), publish(0), sleep(1.5), release(0), sleep(100.0)].into());
+    script.silence(how, 3, 2.0, lender_span).silence(how, 0, 5.0, 30.0)
+}
+
+#[test]
+fn a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_verdict() {
+    let cases = [(10.0, value(SMALL, &[0])), (28.0, value(LARGE, &[])), (50.0, value(LARGE, &[0]))];
+    for (how, (span, output)) in SILENCES.into_iter().flat_map(|how| cases.clone().map(|case| (how, case))) {
+        loses_nothing(returning_behind_two_silences(task_on(1, [sleep(0.5)], output), how, span));
+    }
+}
+
+#[test]
+fn a_withheld_output_is_not_used_if_nothing_has_held_a_handle_inside_it() {
+    let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+    returning_behind_two_silences(task, Silence::Cut, 28.0).check(|report| saw(report, "error", ..1));
+}
+
+/// What is left of K20.
+#[test]
+#[should_panic(expected = "\"task: run again\" in")]
+fn a_task_that_has_returned_its_own_handle_too_outlasts_its_drivers_verdict() {
+    let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0));
+}
+
+#[test]
+fn a_withheld_output_serves_the_next_task_and_is_made_again_if_its_node_has_died() {
+    for (how, dies) in SILENCES.into_iter().flat_map(|how| [(how, false), (how, true)]) {
+        let carry = submit(task_on(1, [sleep(0.5)], value(LARGE, &[0])), &[], &[0]);
+        let steps = [carry, submit(leaf(1), &[1], &[]), sleep(70.0), get(2), get(1)];
+        let script = borrower(steps).silence(how, 3, 2.0, 28.0).silence(how, 0, 5.0, 30.0);
+        let script = if dies { script.at(25.0, crash(1, Silent)) } else { script };
+        script.check(|report| saw(report, "task: run again", u64::from(dies)..=u64::from(dies)));
     }
 }
 
