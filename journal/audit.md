@@ -745,6 +745,7 @@ These were read by somebody who did not make them.
 | `each call has a large value as it is then`, for W37's expected failure | Stricter: the same change to an array, and 13 other values, each changed three times. |
 | `the script has set what the task's code would load or count`, for W42's | Stricter: the same program, and two more. The new expected failure is a case that is still open. |
 | `an_import_has_the_change_that_it_read_through_another_module`, for W87's | Stricter: the same import and a second one, also after a later change. |
+| `task_does_not_go_on_without`, for W40's | **Looser** in one way: it takes an error where the old test took only one process's answer. It rejects the wrong `False`, for seven kinds of lookup. It stays, and the old program is an expected failure again, word for word. |
 | `a_task_runs_a_set_up_whose_flag_only_the_driver_has_set`, for W86's | It was as strict, but its fix was undone. The same program is an expected failure again, in `a_task_runs_a_set_up_that_the_driver_has_run`. |
 
 ### Four changes that were undone

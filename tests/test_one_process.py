@@ -833,6 +833,11 @@ STILL_DIFFERENT = {
         config.curve().extend([0.5, bytes(17 << 20)])
         see(call(lambda: len(config.curve())))
     """,
+    "W40": """
+        import os
+        open("override.csv", "w").close()
+        see(call(lambda: os.path.exists("override.csv")))
+    """,
 }
 
 

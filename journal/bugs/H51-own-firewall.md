@@ -26,3 +26,8 @@ A first attempt sampled that state whenever bytes arrived, as H17 does, and neve
 
 One timer and one `getsockopt` for each upload connection. A firewall that starts to drop everything just after a handshake may get a host
 marked by mistake, which costs only speed. It needs Linux 5.4.
+
+## Review
+
+A node sent values of 5 kB to 3 MB through a sound link of 10 Mbit/s with a queue of 8 kB, and one of 20 Mbit/s with a queue of 400 ms.
+All arrived, and the node logged no change to small packets. Random loss was not tried, since `netem` could not be set up.

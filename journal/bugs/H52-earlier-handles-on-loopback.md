@@ -25,3 +25,9 @@ that the other machines can use.
 ## Tests
 
 `owned_before_it_joined` in `tests/bugs/test_head_and_access.py`, which is expected to fail. `does_not_wait_for_minutes` shows the error.
+
+## Review
+
+On one machine, a node on loopback was paused while a node on the machine's own address first read one of its handles. After a pause of 4 s
+the read succeeded. With pauses of 7 to 12 s the head's verdict came first, at 6 s, as for any node. Not tried: a paused driver on loopback,
+whose handle another job reads.

@@ -42,3 +42,15 @@ Jobs with `working_dir` get the audit hook too, and the check of listings under 
 
 Still open: native code and subprocesses raise no audit event, and a file of over 64 MiB is compared only by its size. Nor is a `working_dir`
 watched that is outside the driver's directory and import paths. `native_code_does_not_read_other_data` is expected to fail.
+
+## Review of the comparison
+
+Each machine had a checkout, and a job was run twice, before and after the fix. `joblib.Memory` and `importlib.metadata` gave the same answers.
+Four things had become errors, and are allowed again: a log that is opened with `a+`, files in `__pycache__`, where Numba keeps its cache,
+a package's metadata, and listing a checkout's subfolder whose entries have changed since the job began. That listing shows the node's files,
+as it did before. The test is `machines_own_logs_caches_and_outputs`.
+
+One refusal stays: a cache that an earlier job left in the node's checkout, if the driver's has other bytes. Nothing tells it from old data.
+The error says to keep it in a hidden folder.
+
+200 tasks that each read an equal file took 1.4 s and not 0.04 s, on one worker, while the driver ran Python.

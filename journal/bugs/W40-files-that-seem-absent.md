@@ -32,11 +32,34 @@ the file, and it may be a secret.
 ## Tests
 
 In `tests/bugs/test_shipped_code.py`: `task_does_not_go_on_without`, `driver_makes_after_a_task_has_looked` and `output_or_a_cache_that_it_then_makes`.
-The first replaces `test_a_known_difference_from_one_process_is_gone[W40]`, which took only `True` for an answer, and no error.
-`import_does_not_go_on_without` is expected to fail.
+`test_a_known_difference_from_one_process_is_gone[W40]` takes only `True` for an answer, and no error. It is expected to fail,
+and so is `import_does_not_go_on_without`.
 
 ## Cost
 
 A task that would only have read the driver's cache, and computes the value without writing it, now fails. Nothing tells it from one that passes
 over an override. By reasoning: in such a worker each `stat` takes one more Python call, and a task that leaves a path missing takes a round
 trip to the driver's Python thread. So does each listing of one of the driver's folders, and not only the first. Every task makes one more Python call.
+
+## Review
+
+Programs were run on real processes, before and after the fix. These are unchanged: `shutil.which`, `copy2`, `rmtree`, `importlib.metadata`,
+`configparser` with a `setup.cfg` that only the driver has, and `os.stat in os.supports_fd`. Matplotlib and Numba were not run.
+
+Two faults were fixed: a task failed if it made the file and then removed or renamed it, and `os.stat` had lost its `__qualname__`.
+The test is `machines_own_logs_caches_and_outputs`.
+
+Two programs that gave the right value before are still refused. One skips work if the driver has saved its result in an earlier run. The other removes
+an old output folder if there is one, and makes none. Both look just like a task that passes over an override, and a wrong number is worse
+than an error. The error now says how to avoid it: look in the driver, or use a hidden folder.
+
+The cost was measured once, on a loaded machine, with one worker:
+
+| | Before | After |
+|---|---|---|
+| `exists` of a missing relative path | 2 µs | 23 µs |
+| 1,000 tasks that each miss a file | 0.01 s | 0.6 s |
+| 200 such tasks, while the driver runs Python | 0.04 s | 1.4 s |
+| 200 tasks that each list a folder, likewise | 0.14 s | 2.1 s |
+
+A nested task that asks a paused driver waits for it, and then succeeds. One that lists a folder did so before.

@@ -383,6 +383,36 @@ def test_no_path_of_the_drivers_reads_other_data_in_the_nodes_old_checkout(site,
     assert "has another checkout there" in driver.finish()
 
 
+def test_task_may_use_its_machines_own_logs_caches_and_outputs_in_a_checkout(site):
+    write_checkouts(site)
+    for home in ("home", "node/home"):
+        for name in ("run.log", "__pycache__/model.nbi", "job.egg-info/PKG-INFO", ".cache/model"):
+            site.write(f"{home}/job/{name}", home)
+    for name in ("out/old.csv", "part.tmp", ".cache/result"):
+        site.write(f"home/job/{name}")
+    site.add_nodes()
+    driver = site.start("""
+        import pathlib
+        HERE = pathlib.Path(__file__).parent
+        def read(name): return (HERE / name).read_text()
+        def log():
+            with open(HERE / "run.log", "a+") as file: return file.write("x")
+        def write():
+            (HERE / "out").mkdir()
+            (HERE / "out/new.csv").touch()
+            return "new.csv" in os.listdir(HERE / "out")
+        def scratch(remove):
+            if not (part := HERE / "part.tmp").exists(): part.touch()
+            remove(part)
+            return os.stat.__qualname__
+        report([run(read, it) for it in ("__pycache__/model.nbi", "job.egg-info/PKG-INFO", ".cache/model")])
+        report([run(log), run(write), run(lambda: os.path.exists(".cache/result"))])
+        report([run(scratch, it) for it in (os.remove, lambda it: it.rename(HERE / "whole"))])
+        """)
+    expected = [["node/home"] * 3, [1, True, False], ["stat"] * 2]
+    assert [driver.read() for _ in expected] == expected, driver.output()
+
+
 @pytest.mark.xfail(reason="W23", raises=AssertionError)
 def test_native_code_does_not_read_other_data_in_the_nodes_old_checkout(site):
     write_checkouts(site)

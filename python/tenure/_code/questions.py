@@ -31,6 +31,7 @@ def answer(key: str, job_start: float) -> bytes:
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
+        "age": lambda: time.monotonic() - job_start,
         "content": lambda path: (content_of(path), time.monotonic() - job_start),
     }
     with contextlib.suppress(Exception):

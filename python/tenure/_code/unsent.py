@@ -10,6 +10,7 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 import contextlib
 import errno
 import fcntl
+import functools
 import os
 import sys
 import time
@@ -43,6 +44,8 @@ _LOOKUPS = {
     "stat",
 }
 _READS = {"open", "read_bytes", "read_text"}
+_REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
+_OF_TOOLS = ("/.", "/__pycache__/", ".egg-info/", ".dist-info/")
 _PATHS_PER_QUESTION = 100
 _LOCK_WAIT_S = 5
 
@@ -121,6 +124,7 @@ class _Lookup:
     """Wraps `os.stat` or the like, which raise no audit event. Like them, it never becomes a method."""
 
     def __init__(self, function: Callable[..., object]) -> None:
+        functools.update_wrapper(self, function)
         self.__wrapped__, self.__name__, self.__module__ = function, function.__name__, "os"
         for able in (
             os.supports_dir_fd,
@@ -150,12 +154,15 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
         elif _withheld and path and path.endswith("/clear_refs") and args[2] & os.O_ACCMODE == os.O_RDONLY:
             raise OSError(errno.ENXIO, "A file that was not sent links here", path)  # As after `resolve()`.
         if args[2] & os.O_ACCMODE != os.O_WRONLY and not args[2] & (os.O_TRUNC | os.O_DIRECTORY):
-            if _checkouts:
+            if _checkouts and not args[2] & os.O_APPEND:  # A log is each machine's own.
                 _check_reading(args[0])
             if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
                 _note_if_missed(args[0], sys._getframe().f_back)
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
         _check_listing(*_pattern_of(event, args))
+    elif missed and event in _REMOVALS and (path := _text(args[0])):
+        with contextlib.suppress(OSError):
+            missed.pop(os.path.abspath(path), None)  # It was a scratch file.
 
 
 def _text(path: object) -> str | None:
@@ -234,10 +241,20 @@ def _check_listing(folder: str | None, pattern: str) -> None:
         return
     for name in questions.ask(_client, "listing", drivers, pattern) or ():
         if not os.path.lexists(os.path.join(folder, name)):
+            if os.path.abspath(folder) == drivers and _is_output_folder(drivers):
+                return
             raise UnsentDataError(
                 f"This task lists {os.path.join(folder, pattern)}, where the driver would find "
                 f"{os.path.join(drivers, name)}. {_not_sent()}"
             )
+
+
+def _is_output_folder(path: str) -> bool:
+    """One within a checkout whose entries have changed since the job began."""
+    assert _client is not None
+    if path in _checkouts or not any(_is_within(path, it) for it in _checkouts) or not os.path.isdir(path):
+        return False
+    return os.stat(path).st_mtime > time.time() - (questions.ask(_client, "age") or 0)
 
 
 def _not_sent() -> str:
@@ -251,7 +268,8 @@ def _not_sent() -> str:
 def _is_data(path: str, folder: str) -> bool:
     """Hidden files are taken to be those of tools, or each machine's own."""
     is_code = path.endswith((*local.CODE_SUFFIXES, ".pyc"))
-    return not is_code and "/." not in path.removeprefix(folder) and local.is_local(os.path.dirname(path))
+    is_of_a_tool = any(it in f"{path.removeprefix(folder)}/" for it in _OF_TOOLS)
+    return not is_code and not is_of_a_tool and local.is_local(os.path.dirname(path))
 
 
 def _check_reading(file: object) -> None:
@@ -271,7 +289,7 @@ def _check_reading(file: object) -> None:
             f"This task reads {path}, but {os.uname().nodename} has another checkout there, whose file "
             "differs from the driver's. Make the path in the task, from the __file__ of a package that has "
             "the file. Or send it with runtime_env['working_dir'] and use a relative path, or give its "
-            "content to the task."
+            "content to the task. If each machine has its own, keep it in a hidden folder such as .cache."
         )
     _compared.add(path)
 
@@ -326,7 +344,8 @@ def check_missed(files: dict[str, str]) -> None:
     for path, drivers in files.items():
         raise UnsentDataError(
             f"This task, or an earlier call of its function in this worker, went on without {path}, where "
-            f"the driver would find {drivers}. {_not_sent()}"
+            f"the driver would find {drivers}. {_not_sent()} If tasks can do without it, as with a saved "
+            "result, look for it in the driver, or keep it in a hidden folder such as .cache."
         )
 
 
