@@ -740,6 +740,7 @@ These were read by somebody who did not make them.
 | `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |
 | `a_pools_worker_ends_with_it…` | Stricter: its gate opens only once the worker has begun to exit. |
 | The check's interrupted reads (fb991783) | As strict, after one repair. Such a read used to have no answer in the record: it passed if its process died later, and otherwise failed even when the contract had ended its task. It now needs a cause in both cases. But any 15 s silence of the driver since the task was made counted as one, however long ago it had healed, and a forged record passed that way. The silence must now have lasted until 15 s before the interrupt, and that record is among the forgeries. |
+| That repair (82200ba6) | Stricter, as read by somebody who did not make it. It only moves the start of the window later, so the faults that can explain an interrupt are some of those that could before. The silence must be as long as it was. The judge still catches all 76 forged records. |
 | `a_known_difference_from_the_standard_pool_is_gone[W96]`, `[W4d]` | As strict. Each old program is kept word for word, with the same comparison, and must now pass: "a module does not import what the initializer has set" and `does_not_lose_the_rows_of_a_database_in_memory`. The new expected failures show what is still open. |
 | `a_node_waits_for_a_head_whose_name_does_not_resolve_yet`, `node_rejoins_after_it_could_start_no_thread…` | The same checks, limits and faults. Their head is on 127.0.0.1 again, which their names resolve to. On another address the first could not pass, and the second looked up no name. |
 | `each call has a large value as it is then`, for W37's expected failure | Stricter: the same change to an array, and 13 other values, each changed three times. |

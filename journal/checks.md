@@ -164,3 +164,15 @@ At fb991783, with a load of 31 to 69, 10 runs of 12 passed. No read gave a wrong
 | `chaos.py`, twice; `audit.py` with `--crowd` and `--standbys`; `audit_jobs.py` with `blocks`, `churn`, `poison`, `sickness`, `cut` and `stalls` | Passed. |
 | `audit.py` | Failed: four reads of pending tasks raised a provisional `OwnerLostError`. Each task needed a value of another driver, which had been cut off for 8 s or more with no head. C30 and `check.py` allow that, but this judge excuses such a cut only for a read of that driver's own handle. The run did not read the four again. In a cut-down case, both kinds of task read right after the cut, still with no head. |
 | `audit_jobs.py` with `everything` | Failed, with four findings, all while the head was cut off. One job finished nothing for 13 s: poison tasks had killed the last node in reach, and those that had restarted could not join. Another finished nothing for 11 s: its driver came back from a cut just as the head's next one began, and every node that it knew had been replaced. Two tasks with large inputs took 38 and 39 s, against a limit of 30. Their job ran almost nothing for the first 14 s of that, while three healthy nodes worked for other jobs, and had no node for the last 10 s. **Why it got so small a share was not traced**, and it has no test. |
+
+## The long checks of the core
+
+These ran on 6 cores, which they shared with each other, and were built without link-time optimisation. The first three were built at 252ccaf8, before the change that [K20's review](bugs/K20-repeat-behind-two-silent-drivers.md#review) made.
+
+| Check | Result |
+|---|---|
+| `make fuzz-core HOSTILE_SEEDS=2000` | Passed: 5,466,066 hostile inputs, and no panic. |
+| `tenure-sim run --from 4000 --seeds 20000` | Two failed: 20849, which was known, and 5846, which is new. Both are under [S13](bugs/S13-more-seeds-that-fail.md). No value was wrong. |
+| 8 of the 25 lines of `make model-check` | Passed, with 38 million states: `results` and `third-party`, each with `worker,haste` and `crash,haste`; `name` with `crash,haste` and `worker,worker`; `suspect` with `silence` and `suspicion,crash`. |
+| Its other lines | **No result.** Four were stopped unfinished for lack of time: `arguments` and `value` with `worker,haste`, `results` with `silence`, and `name` with `crash,crash`. The other 13 and the planted bugs were not run. |
+| `make test-sim`, after that change | All 4,000 seeds passed. |

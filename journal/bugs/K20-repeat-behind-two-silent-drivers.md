@@ -36,3 +36,23 @@ Accepting such an output was tried, and reads of the handle then raised `OwnerLo
 ## Cost
 
 A new message, so a new protocol number. An outcome that is withheld for over 250 ms is sent twice, and the driver keeps the copy until the attempt ends.
+
+## Review
+
+Somebody who did not write the fix tried to break it, and found one fault. It is mended.
+
+The driver used the copy even if its verdict had just stopped an earlier attempt of that task, on a node that had paused and come back. That attempt may have
+left a file short ([W9](W9-repeat-cut-short.md)), and before the fix the task ran again. It now does so again whenever another of its attempts is lost at the verdict.
+`a_withheld_output_is_not_used_if_another_attempt…` fails without that. The cost is a repeat, even if that attempt's node had died long before.
+
+These found nothing:
+
+- 2,000 random scripts in the simulator, each with a driver that is silent past its verdict, and most with a silent lender. They had chains, several outputs,
+  nested handles, threads that outlive their task, random values and cancels. Nodes and workers crashed, paused, drained or reconnected, and some drivers had a second verdict.
+  Two mistakes in the scripts were mended first: a firewall around a driver that has a CPU, and a sleep that was longer than the oracle's limit for a stall.
+- Hostile `Withheld` messages for outstanding and ended attempts, repeated, mutated and mixed with `Ended`, and then the node's own verdict. About 10,000 such verdicts caused no panic.
+  The `expect` in `end_withheld_attempts` holds, since a copy is admitted only for an outstanding attempt and goes when that ends.
+- Real processes, with four chains of three tasks and a lender that had dropped its handle. After a pause or a cut of the driver, the first task of each chain had run once.
+  With two nodes killed too, one ran again. Every value was right.
+
+Those scripts and that change to the fuzzer were not kept. `make fuzz-core` has no step that gives a node its own verdict after a `Withheld`.

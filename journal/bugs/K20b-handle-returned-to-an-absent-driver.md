@@ -22,3 +22,9 @@ They then last as do the handles that the driver was listed for.
 ## Cost
 
 If the driver never reads that outcome, those values are kept on disk for an hour, or until their owner's job ends.
+
+## Review
+
+The random scripts of [K20's review](K20-repeat-behind-two-silent-drivers.md#review) also returned nested values and children's handles during the driver's absence.
+The oracle found no early free and no leak beyond its exemptions. With real processes, four tasks each returned a handle of their own during a pause of 29 s.
+Every handle read right, but the tasks ran again, so that run did not reach this fix.

@@ -52,3 +52,11 @@ Of the 91 that name a case, 44 were planted again, and 34 were found. Six were r
 | An audit's late denial removes a newer copy. | With no lease, the node did not make the copy again until the cut had healed. |
 | Sick nodes: a retry may go back to the node on which it failed. | The only retry was also the last try, which another rule keeps away from that node. |
 | Sick nodes: a task with no retry left does not wait for a refund. | Probably the nodes were excluded before any task had used up its retries. |
+
+## Review
+
+Seeds 4,000 to 24,000 were run again at 252ccaf8. 20849 still fails, and 4759 passes, though nothing was done for it. One is new, and **open**:
+
+In 5846 the oracle finds a task ready for 5 s beside a node with room. The task has in fact returned several times, and its outputs are held back while attempts are still out
+on nodes that have died and had no verdict. That seems to be [W9](W9-repeat-cut-short.md)'s wait after three doubts, which the oracle takes for starvation.
+No value is wrong, and the seed sends no `Withheld`. It has no scripted case yet, and no fix was built. `tenure-sim replay 5846` shows it.
