@@ -32,6 +32,7 @@ verdict was a strike, whatever had led to it.
 for any limit, an innocent task that is killed that often at the same moments looks the same. The limit is four if each node dies within a second of the task's start, or
 the cluster has five nodes or fewer, and otherwise up to eight. The user gets `NodeCrashedError`, and can submit the task again. About 1 simulator seed in 40,000 does that by chance.
 `a_task_outlasts_four_crashes_that_each_come_just_as_it_starts` shows it, and is expected to panic.
+`check.py --theme singles` showed it with the seeds 27015 and 27041, when a later kill was the fifth under the task, on six nodes.
 
 ## Tests
 
