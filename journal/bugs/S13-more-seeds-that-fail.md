@@ -37,6 +37,7 @@ All are in the simulator's `cases`. These are expected to fail:
 - `a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload`
 - `a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died`
 - `a_task_sleeps_whose_input_waits_for_a_dead_driver_in_a_read`
+- `a_task_that_was_doubted_three_times_does_not_wait_for_a_dead_node_with_no_verdict` (seed 5846, under [Review](#review))
 
 ## Cost
 
@@ -58,5 +59,13 @@ Of the 91 that name a case, 44 were planted again, and 34 were found. Six were r
 Seeds 4,000 to 24,000 were run again at 252ccaf8. 20849 still fails, and 4759 passes, though nothing was done for it. One is new, and **open**:
 
 In 5846 the oracle finds a task ready for 5 s beside a node with room. The task has in fact returned several times, and its outputs are held back while attempts are still out
-on nodes that have died and had no verdict. That seems to be [W9](W9-repeat-cut-short.md)'s wait after three doubts, which the oracle takes for starvation.
-No value is wrong, and the seed sends no `Withheld`. It has no scripted case yet, and no fix was built. `tenure-sim replay 5846` shows it.
+on nodes that have died and had no verdict. That is [W9](W9-repeat-cut-short.md)'s wait after three doubts. The head hears only a minority, so it gives no verdicts.
+No value is wrong, and the seed sends no `Withheld`. No fix was built. `tenure-sim replay 5846` shows it.
+
+In the scripted case, two nodes pause in turn under a task of 10 s, so that its outputs are given up three times. Then the node with the latest attempt loses power, and so does the head.
+It failed in each of 40 timings. With one pause fewer, it passed in each.
+
+The wait ends when the node answers or has its verdict, and at the latest 10 s plus three times the function's longest run after the outputs came back: about three hours for a function that has taken one.
+Unless the node has answered, the task then runs once more. A further fault during that run can begin another wait.
+In the case, with small tasks added so that the oracle lets it go on, the outputs came back at 34 s, the task was sent again at 74 s, and it returned at 84 s.
+With the head left up, the verdict ended the wait 5.5 s after the node died. Without the small tasks, the oracle rejects that wait too.

@@ -91,3 +91,22 @@ fn a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once() {
         dead.fold(Script::new(8, steps.clone()), |it, slot| it.at(2.6, dies(slot))).check(|_| {});
     }
 }
+
+/// Open: S13. Two nodes pause in turn, so that the outputs are given up three times. The fourth outputs then wait for an
+/// attempt on a dead node, and there is no head to give a verdict.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_was_doubted_three_times_does_not_wait_for_a_dead_node_with_no_verdict() {
+    let task = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
+    let pause = |slot| Fault::Pause(Place::Node(slot), seconds(2.0));
+    let mut script = Script::new(2, [sleep(2.0), submit(task, &[], &[]), get(0)])
+        .at(8.7, pause(1))
+        .at(15.0, pause(2))
+        .at(23.0, pause(1))
+        .at(29.0, pause(2))
+        .at(37.0, Fault::CrashHead { manner: Silent, restart_after: seconds(120.0), folder: Folder::Current })
+        .at(37.0, Fault::CrashNode { slot: 1, manner: Silent, restart_after: seconds(120.0) });
+    // The first attempt must go to node 1.
+    script.0.nodes[2].starts_after = seconds(3.0);
+    script.check(|report| saw(report, "error", ..1));
+}
