@@ -127,7 +127,8 @@ impl Dispatch {
                 }
                 continue;
             }
-            if needs.cpu > 0 && !pool.has_cpu(needs.cpu + slots.queue.kept_from(job, now)) {
+            let worker = || pool.next_worker(job, slots.queue.jobs());
+            if needs.cpu > 0 && !pool.has_cpu(needs.cpu + slots.queue.kept_from(job, worker, now)) {
                 continue;
             }
             // An heir that borrows takes nothing that could be saved up, and its lender may be in the reservation's way.

@@ -260,10 +260,13 @@ impl Queue {
     }
 
     /// The free CPU that a job must leave for those that have had less, and whose next tasks are on their way.
-    pub fn kept_from(&self, job: JobId, now: Time) -> u64 {
-        let is_behind =
-            |other: &Share| self.jobs.get(&job).is_some_and(|own| other.had_by(now) < own.had_by(now));
-        self.jobs.values().filter(|it| it.kept_at(now) > 0 && is_behind(it)).map(|it| it.kept_cpu).sum()
+    ///
+    /// Its handicap counts, as in `heads`. Otherwise a job that needs a new worker would take a CPU that it is not due.
+    pub fn kept_from(&self, job: JobId, worker: impl Fn() -> NextWorker, now: Time) -> u64 {
+        let Some(own) = self.jobs.get(&job) else { return 0 };
+        let is_behind = |other: &Share| other.had_by(now) < own.had_by(now) + own.handicap(worker());
+        let others = self.jobs.iter().filter(|(id, _)| **id != job).map(|(_, share)| share);
+        others.filter(|it| it.kept_at(now) > 0 && is_behind(it)).map(|it| it.kept_cpu).sum()
     }
 
     /// When some of that CPU is next given up.
@@ -404,10 +407,26 @@ mod tests {
         queue.remove(place(&short, 0, 0), &short);
         queue.start_charging(&long.job, UNIT, at_ms(5_000));
         queue.stop_charging(&short.job, UNIT, at_ms(5_100));
-        assert_eq!([5_101, 5_110].map(|ms| queue.kept_from(long.job.id, at_ms(ms))), [UNIT, 0]);
-        assert_eq!(queue.kept_from(short.job.id, at_ms(5_101)), 0);
+        assert_eq!(
+            [5_101, 5_110].map(|ms| queue.kept_from(long.job.id, || NextWorker::Idle, at_ms(ms))),
+            [UNIT, 0]
+        );
+        assert_eq!(queue.kept_from(short.job.id, || NextWorker::NewForOneTurn, at_ms(5_101)), 0);
         queue.push(place(&short, 1, 0), &short, at_ms(5_101));
         assert!(queue.jobs[&short.job.id].had < queue.floor / 10);
+    }
+
+    #[test]
+    fn a_cpu_that_is_kept_does_not_go_to_a_job_that_would_have_to_import_first() {
+        let (mut queue, long, short, slow) = (Queue::default(), job(1, 1), job(2, 1), job(3, 1));
+        [&short, &slow].into_iter().for_each(|job| queue.push(place(job, 0, 0), job, at_ms(0)));
+        queue.note_start_cost(slow.job.id, Duration::from_secs(2));
+        queue.start_charging(&long.job, UNIT, at_ms(0));
+        queue.start_charging(&short.job, UNIT, at_ms(5_000));
+        queue.remove(place(&short, 0, 0), &short);
+        queue.stop_charging(&short.job, UNIT, at_ms(5_100));
+        let kept = |worker| queue.kept_from(slow.job.id, || worker, at_ms(5_101));
+        assert_eq!([NextWorker::Idle, NextWorker::NewForOneTurn].map(kept), [0, UNIT]);
     }
 
     #[test]
