@@ -40,4 +40,24 @@ and a look at a function's variables on each call ([W30](bugs/W30-variables-of-t
 | the same, as a share of the limit | 0.78, 0.73, 0.79 | 0.98, 0.75, 0.82 |
 
 Empty tasks are about 40% slower. Which of the later fixes costs what was not measured. The main job was slower in both undisturbed runs, by 3% and 17%,
-which is within what d808c23 itself varies. `nights.py` shows no difference. The fixes after 0b10be32 have not been timed.
+which is within what d808c23 itself varies. `nights.py` shows no difference.
+
+## At 3c56022e (seed 7)
+
+The host kept the machine waiting for 94 CPU seconds in the first run of d808c23, and for 1 to 12 in the others.
+
+| | d808c23 | 3c56022e |
+|---|---|---|
+| `nightly`: million tasks an hour | 25.1, 32.2, 37.2 | 34.3, 33.0, 31.7 |
+| the same, as a share of the limit | 0.80, 0.82, 0.85 | 0.95, 0.84, 0.87 |
+| `tasks`: thousand a second | 190, 264, 273 | 239, 190, 161 |
+| `latency` p50, ms | 0.34, 0.28, 0.26 | 0.30, 0.36, 0.31 |
+| `latency` p99, ms | 0.67, 0.51, 0.46 | 0.51, 0.62, 0.58 |
+| `nights.py`: seconds | 108, 88, 83 | 79, 86, 104 |
+| the same, as a share of the limit | 0.79, 0.83, 0.88 | 0.83, 0.77, 0.74 |
+
+By the medians, empty tasks are 28% slower and a call takes 8% longer. The main job and `nights.py` take as long as before. The ranges overlap in every row.
+Two small changes to the core came later: [P3b](bugs/P3b-imports-for-a-kept-cpu.md), and one to [K20](bugs/K20-repeat-behind-two-silent-drivers.md).
+
+These benchmarks have no large globals. A program that has them can be a hundred times slower to submit, because each call now reads them
+([W37](bugs/W37-large-values-changed-in-place.md#review)).
