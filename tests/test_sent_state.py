@@ -225,6 +225,17 @@ def test_native_code_may_write_a_file_that_git_ignores(site):
     assert driver.read() is True, driver.output()
 
 
+@pytest.mark.xfail(reason="W15")
+def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
+    source = """
+        import os
+        def write():
+            return os.path.getsize(os.path.dirname(__file__) + "/prices.out")
+        """
+    site.write("home/job/package/prices.out", "1,2,3")
+    assert with_ignored_files(site, source, []).read() in ("error", 5)
+
+
 SET_UP = "import case; case.check(); report(run(case.check))"
 IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).result())"
 

@@ -47,7 +47,7 @@ partition's tests, and `keeps_its_cpu_and_its_credit` in the queue's.
 ## Cost
 
 - Where tasks that take a whole node alternate with narrow ones, about an eighth of the CPU time is idle, as the table shows.
-- Reasoned: on a shared node a freed CPU may idle for 10 ms. A submitter that is further away than that gains nothing from it.
+- Reasoned: on a shared node a freed CPU may idle for 10 ms, or for as long as the job that is owed time keeps ending tasks. A submitter that is further away than that gains nothing from it.
 - Reasoned: a job may have tasks queued behind another's long ones. They are recalled when a CPU is free elsewhere.
 
 ## Review

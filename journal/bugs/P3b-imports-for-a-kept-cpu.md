@@ -22,4 +22,10 @@ worker. So a job with an idle worker was passed over, and the next in line took 
 
 ## Cost
 
-A job that needs a new worker may wait 10 ms longer for a CPU.
+Reasoned: a job that needs a new worker may wait longer for a CPU, usually by 10 ms. Each task that the other job ends renews its hold, so with three or more
+jobs the wait can last until that job has had the handicap: 0.2 s of CPU time, and four times the import's.
+
+## Review
+
+Somebody else read the change, and found that cost. They found no starvation and no missed wake-up. Of the two assertions that took the new argument, one is the
+same and one is stricter. No new program was run.

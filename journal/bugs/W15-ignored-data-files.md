@@ -36,3 +36,4 @@ changed test, which is as strict as before: a placeholder has no content, and a 
 Arrow's `memory_map` took the placeholder for an empty file, and so did a task that skipped files of size 0. It now links to a write-only file
 of sysfs, whose size is 4,096 and which not even root can open for reading. The test is `native_code_that_trusts_its_size`, and there is no cost.
 A node without `/sys/bus` keeps the old placeholder. On any node, a task that asks only for the size gets the placeholder's.
+`wrong_size` in `tests/test_sent_state.py` shows that, and is expected to fail.

@@ -31,7 +31,7 @@ A repeat that died after it had reopened the file still left it short, since its
 
 ## What is left
 
-These are reasoned, and have no test. The file may stay short if:
+`was_not_waited_for` in `tests/bugs/test_checked.py` shows the second of these, and is expected to fail. The others are reasoned. The file may stay short if:
 
 - the repeat outlasts the bound, and the job then ends;
 - the repeat was not waited for (`backup=True`, or a chain that had gone on), and dies;

@@ -341,10 +341,11 @@ def write_or_die(first_node, ending):
             file.write(b"\n" * 50)
 
 
-def a_repeat_dies_with_its_file_open(ending):
+def a_repeat_dies_with_its_file_open(ending, may_race=""):
     stage = Stage(0)
     node = stage.add_node()
-    result = submit(write_or_die, node.name, ending, retry_exceptions=True)
+    racing = {"backup": True} if may_race else {}
+    result = submit(write_or_die, node.name, ending, retry_exceptions=True, **racing)
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.pause()
     second = stage.add_node()
@@ -365,6 +366,11 @@ def a_repeat_dies_with_its_file_open(ending):
 def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed, ending):
     """The first attempt returns after a short pause. The second has emptied the file by then, and never fills it."""
     sandboxed(a_repeat_dies_with_its_file_open, ending)
+
+
+@pytest.mark.xfail(reason="W9")
+def test_a_repeat_that_was_not_waited_for_does_not_leave_the_file_short(sandboxed):
+    sandboxed(a_repeat_dies_with_its_file_open, "exits", "may race")
 
 
 def leaves_a_reader(handles):
