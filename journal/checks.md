@@ -1,6 +1,6 @@
 # Runs of the independent check
 
-Runs 2 to 11 were made by somebody who wrote none of the fixes. No run was repeated on the same code, and no judgement was loosened. `check.py` is judged against
+Runs 2 to 12 were made by somebody who wrote none of the fixes. No run was repeated on the same code, and no judgement was loosened. `check.py` is judged against
 [check/PROMISES.md](../check/PROMISES.md), which also has the runs at d808c23. Most had 9 cores of a machine of 32 that was shared with builds and
 other tests, and a build without link-time optimisation. The load is the whole machine's.
 
@@ -19,28 +19,29 @@ other tests, and a build without link-time optimisation. The load is the whole m
 | 9 | a5a2cfdb merged with 9143da3d, the fix for K13 | `--seed 27022 --jobs 3`, with the check as it was saved, before it was extended | 9 to 26 | 11 of 12 |
 | 10 | fb991783, which is 0ba92a8c with interrupted reads recorded | `--seed 27031 --jobs 3` | up to 82 | 12 of 15 |
 | 11 | d5404bbb, after the fixes for K11, K14, K20, W9, W70, S14, S15 and H60 | `--seed 27041 --jobs 4`, on 10 cores | 22 to 52 | 14 of 15 |
+| 12 | 9b470a40, after the later changes for K20, W23 and W40, and to a CPU that is kept for another job | `--seed 27051 --jobs 4`, on 12 cores that it shared with the fault scenarios | 5 to 39 | 14 of 15 |
 
 The promises that each theme broke:
 
-| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 9 | Run 10 | Run 11 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| `nodes` | clean |  | clean | clean | clean | clean |  | clean | clean | clean |
-| `head` | clean |  | clean | clean | clean | clean |  | clean | clean | clean |
-| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean | clean | clean | clean |
-| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 | clean | B10, D2 | clean |
-| `owners` | clean |  | clean | clean | clean | clean |  | clean | clean | clean |
-| `sick` | clean |  | clean | clean | clean | clean |  | clean | clean | clean |
-| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 | D4 | clean | clean |
-| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  | clean | clean | clean |
-| `majority` | clean |  | clean | C7 | clean | C7 |  | clean | C7 | clean |
-| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  | clean | clean | B1, U1, C9 |
-| `drains` | D8 |  | clean | clean | clean | clean |  | clean | clean | clean |
-| `everything` | clean |  | clean | D4 | clean | clean |  | clean | C7 | clean |
-| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |  | clean | clean |
-| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |  | clean | clean |
-| `sizes` |  | B8 | B8 | B8 | clean | clean |  |  | clean | clean |
+| Theme | Run 2 | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 9 | Run 10 | Run 11 | Run 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `nodes` | clean |  | clean | clean | clean | clean |  | clean | clean | clean | clean |
+| `head` | clean |  | clean | clean | clean | clean |  | clean | clean | clean | clean |
+| `stalls` | B1, B10, U1, C2, C5, C30, D1 |  | B1, B10, U1, C2, C5, C16, C30, D1 | B10, D1 | B10, D1 | C4, C30 | clean | clean | clean | clean | clean |
+| `absences` | B1, U1, U3, C2, C5, C11, C16, C30 |  | B1, B10, U1, C2, C5, C16, C30, D2 | B1, U1, C2, C5, C16, C30 | clean | B10, C4, C30, D2 | B10, D2 | clean | B10, D2 | clean | C28 |
+| `owners` | clean |  | clean | clean | clean | clean |  | clean | clean | clean | clean |
+| `sick` | clean |  | clean | clean | clean | clean |  | clean | clean | clean | clean |
+| `partitions` | clean |  | clean | clean | clean | C4, C30, D4 | D4 | D4 | clean | clean | clean |
+| `flapping` | clean |  | B1, U1, C2, C5, C16, C30, D1 | B1, U1, C2, C16, C30 | clean | B1, B2, U1, U3, C11 |  | clean | clean | clean | clean |
+| `majority` | clean |  | clean | C7 | clean | C7 |  | clean | C7 | clean | clean |
+| `singles` | B1, U1, C9 |  | B1, U1, C9 | B1, U1, C9 | B1, U1, C9 | clean |  | clean | clean | B1, U1, C9 | clean |
+| `drains` | D8 |  | clean | clean | clean | clean |  | clean | clean | clean | clean |
+| `everything` | clean |  | clean | D4 | clean | clean |  | clean | C7 | clean | clean |
+| `programs` |  | clean | clean | clean | clean | B1, U1, C20 |  |  | clean | clean | clean |
+| `stalled_programs` |  | B10, D1 | clean | clean | clean | clean |  |  | clean | clean | clean |
+| `sizes` |  | B8 | B8 | B8 | clean | clean |  |  | clean | clean | clean |
 
-**No read gave a wrong value in runs 2 to 11.** Each break of B1 and U1 was an error without a cause that the contract accepts, but for one gap in the record of run 7.
+**No read gave a wrong value in runs 2 to 12.** Each break of B1 and U1 was an error without a cause that the contract accepts, but for one gap in the record of run 7.
 
 | Where | Cause |
 |---|---|
@@ -63,68 +64,69 @@ The promises that each theme broke:
 | C7 in `majority`, run 10 | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). One worker outlived its driver by 69 s, the last 19 of them after most members were back. |
 | C7 in `everything`, run 10 | One worker outlived its driver by 34 s. It is [K21](bugs/K21-driver-that-dies-with-no-head.md). |
 | `singles`, run 11 | [L8](bugs/L8-innocent-tasks.md), as in run 6. The task outlasted the four kills that were aimed at it. It was then held back for 28 s, and began on the node with the licence, which was killed 4 s later. Five strikes are enough when five nodes are left (`can_spare_more` in `policy/strikes.rs`). That code has not changed since run 10. |
+| C28 in `absences`, run 12 | New. The figure was current, and the memory was late: a driver still stored 24 MiB 34.7 s after the last reference had gone, and no longer at 35.5 s. That is past B3's 30 s, but the judge counts an excess in under three samples as C28. The driver owned the value, and was paused for 25 s of that time. The borrower was deaf for 25 s too. The value left about 4 s after the pause ended. It fits a lent `put` that outlasts the slack after its owner's verdict, and then waits 3 s to move to disk (`PARK_AFTER`). **That was not confirmed**, and it has no test. `ReclaimAwaitsNode` in the [guarantees](../docs/guarantees.md#promise-3-memory-is-reclaimed-late) starts the 30 s again after such a pause. B3 and the judge do not. |
 
 ### Interrupted reads
 
 Since fb991783, `load.read` records an interrupted `get`. The judge used to skip that outcome, so recording it alone would have excused any interrupt. It now requires
 a cause: the reader's task or an ancestor was cancelled, or had lost its owner. B4's 10 s and the 60 s for a hang apply until the interrupt. Six forged records and three true ones show that.
-No read was interrupted in runs 10 and 11, so the new rule excused nothing there. A second reader [tightened one of the causes](audit.md#later-changes-to-tests).
+No read was interrupted in runs 10 and 11, so the new rule excused nothing there. In run 12 it excused one, in `programs`, whose task's owner had lost power 6 s before. A second reader [tightened one of the causes](audit.md#later-changes-to-tests).
 
 ### Each promise in the last runs
 
-Run 11 is the last. It and runs 10 and 7 had all 15 themes. The other promises of the list are not judged by this check.
+Run 12 is the last. It and runs 11, 10 and 7 had all 15 themes. The other promises of the list are not judged by this check.
 
-C7 held in run 11, but K12 and K21 are still open. In `majority`, the dead driver's last worker ended after 18 s, inside the check's 30 s.
-In `everything`, the head had no fault.
+C7 held in runs 11 and 12, but K12 and K21 are still open. In `majority`, the dead driver's last worker ended after 18 and 20 s, inside the check's 30 s.
+In `everything`, the head had no fault. C9 held in run 12, but L8 is still open too.
 
-| Promise | Run 11 | Run 10 | Run 9 | Run 7 |
-|---|---|---|---|---|
-| B1 | **broken** in `singles` | held in 1,084,771 cases | held in 895,334 cases | **broken** in `flapping`, `programs` |
-| B2 | held in 48,662 cases | held in 48,659 cases | held in 43,141 cases | **broken** in `flapping` |
-| B3 | held in 3,169 cases | held in 3,041 cases | held in 2,676 cases | held in 2,712 cases |
-| B4 | held in 1,132 cases | held in 997 cases | held in 1,443 cases | held in 832 cases |
-| B5 | held in 1,074,548 cases | held in 1,139,543 cases | held in 942,034 cases | held in 1,030,980 cases |
-| B6 | held in 2 cases | held in 2 cases | not judged | held in 2 cases |
-| B7 | held in 121 cases | held in 121 cases | held in 40 cases | held in 121 cases |
-| B8 | held in 2 cases | held in 2 cases | held in 1 case | held in 2 cases |
-| B9 | held in 135 cases | held in 135 cases | held in 108 cases | held in 135 cases |
-| B10 | held in 191,067 cases | **broken** in `absences` | held in 149,907 cases | **broken** in `absences` |
-| B11 | held in 140 cases | held in 143 cases | not judged | held in 143 cases |
-| U1 | **broken** in `singles` | held in 1,084,818 cases | held in 895,375 cases | **broken** in `flapping`, `programs` |
-| U2 | held in 326 cases | held in 498 cases | held in 394 cases | held in 638 cases |
-| U3 | held in 104,353 cases | held in 105,009 cases | held in 93,836 cases | **broken** in `flapping` |
-| C1 | held in 432 cases | held in 375 cases | held in 527 cases | held in 358 cases |
-| C2 | held in 7,625 cases | held in 7,714 cases | held in 6,978 cases | held in 7,311 cases |
-| C4 | held in 700 cases | held in 929 cases | held in 514 cases | **broken** in `stalls`, `absences`, `partitions` |
-| C5 | held in 14,995 cases | held in 17,608 cases | held in 11,619 cases | held in 11,601 cases |
-| C6 | held in 593 cases | held in 541 cases | held in 374 cases | held in 381 cases |
-| C7 | held in 62 cases | **broken** in `majority`, `everything` | held in 44 cases | **broken** in `majority` |
-| C8 | held in 1,365 cases | held in 1,786 cases | held in 1,492 cases | held in 1,391 cases |
-| C9 | **broken** in `singles` | held in 1 case | held in 1 case | held in 1 case |
-| C11 | held in 7,673 cases | held in 7,650 cases | held in 7,091 cases | **broken** in `flapping` |
-| C12 | held in 21 cases | held in 30 cases | held in 27 cases | held in 32 cases |
-| C13 | held in 8,652 cases | held in 8,532 cases | held in 6,032 cases | held in 8,071 cases |
-| C14 | held in 410 cases | held in 552 cases | held in 536 cases | held in 623 cases |
-| C15 | held in 4,227 cases | held in 4,299 cases | held in 3,485 cases | held in 4,063 cases |
-| C16 | held in 888 cases | held in 1,102 cases | held in 819 cases | held in 808 cases |
-| C17 | held in 210 cases | held in 210 cases | held in 206 cases | held in 198 cases |
-| C18 | held in 90 cases | held in 90 cases | held in 72 cases | held in 90 cases |
-| C20 | held in 15,229 cases | held in 12,980 cases | not judged | **broken** in `programs` |
-| C21 | held in 30,479 cases | held in 26,052 cases | not judged | held in 25,366 cases |
-| C28 | held in 3,034 cases | held in 2,906 cases | held in 2,568 cases | held in 2,577 cases |
-| C30 | held in 630 cases | held in 597 cases | held in 389 cases | **broken** in `stalls`, `absences`, `partitions` |
-| D1 | held in 29,647 cases | held in 35,962 cases | held in 25,676 cases | held in 29,015 cases |
-| D2 | held in 4,841 cases | **broken** in `absences` | held in 3,665 cases | **broken** in `absences` |
-| D3 | held in 87 cases | held in 100 cases | held in 72 cases | held in 92 cases |
-| D4 | held in 160,502 cases | held in 167,449 cases | **broken** in `partitions` | **broken** in `partitions` |
-| D5 | held in 40 cases | held in 36 cases | held in 39 cases | held in 47 cases |
-| D6 | held in 155 cases | held in 270 cases | held in 236 cases | held in 209 cases |
-| D8 | held in 39,269 cases | held in 37,918 cases | held in 37,146 cases | held in 31,504 cases |
-| D9 | held in 795 cases | held in 532 cases | held in 643 cases | held in 364 cases |
-| D10 | held in 26,743 cases | held in 29,776 cases | held in 21,251 cases | held in 26,098 cases |
-| D29 | held in 368,030 cases | held in 395,192 cases | not judged | held in 357,149 cases |
-| F1 | held in 910 cases | held in 897 cases | not judged | held in 898 cases |
-| F2 | held in 2,954 cases | held in 2,855 cases | not judged | held in 2,856 cases |
+| Promise | Run 12 | Run 11 | Run 10 | Run 9 | Run 7 |
+|---|---|---|---|---|---|
+| B1 | held in 1,002,905 cases | **broken** in `singles` | held in 1,084,771 cases | held in 895,334 cases | **broken** in `flapping`, `programs` |
+| B2 | held in 47,510 cases | held in 48,662 cases | held in 48,659 cases | held in 43,141 cases | **broken** in `flapping` |
+| B3 | held in 3,169 cases | held in 3,169 cases | held in 3,041 cases | held in 2,676 cases | held in 2,712 cases |
+| B4 | held in 944 cases | held in 1,132 cases | held in 997 cases | held in 1,443 cases | held in 832 cases |
+| B5 | held in 1,045,441 cases | held in 1,074,548 cases | held in 1,139,543 cases | held in 942,034 cases | held in 1,030,980 cases |
+| B6 | held in 2 cases | held in 2 cases | held in 2 cases | not judged | held in 2 cases |
+| B7 | held in 121 cases | held in 121 cases | held in 121 cases | held in 40 cases | held in 121 cases |
+| B8 | held in 2 cases | held in 2 cases | held in 2 cases | held in 1 case | held in 2 cases |
+| B9 | held in 135 cases | held in 135 cases | held in 135 cases | held in 108 cases | held in 135 cases |
+| B10 | held in 180,797 cases | held in 191,067 cases | **broken** in `absences` | held in 149,907 cases | **broken** in `absences` |
+| B11 | held in 127 cases | held in 140 cases | held in 143 cases | not judged | held in 143 cases |
+| U1 | held in 1,002,953 cases | **broken** in `singles` | held in 1,084,818 cases | held in 895,375 cases | **broken** in `flapping`, `programs` |
+| U2 | held in 435 cases | held in 326 cases | held in 498 cases | held in 394 cases | held in 638 cases |
+| U3 | held in 102,951 cases | held in 104,353 cases | held in 105,009 cases | held in 93,836 cases | **broken** in `flapping` |
+| C1 | held in 316 cases | held in 432 cases | held in 375 cases | held in 527 cases | held in 358 cases |
+| C2 | held in 7,544 cases | held in 7,625 cases | held in 7,714 cases | held in 6,978 cases | held in 7,311 cases |
+| C4 | held in 559 cases | held in 700 cases | held in 929 cases | held in 514 cases | **broken** in `stalls`, `absences`, `partitions` |
+| C5 | held in 15,125 cases | held in 14,995 cases | held in 17,608 cases | held in 11,619 cases | held in 11,601 cases |
+| C6 | held in 481 cases | held in 593 cases | held in 541 cases | held in 374 cases | held in 381 cases |
+| C7 | held in 44 cases | held in 62 cases | **broken** in `majority`, `everything` | held in 44 cases | **broken** in `majority` |
+| C8 | held in 1,299 cases | held in 1,365 cases | held in 1,786 cases | held in 1,492 cases | held in 1,391 cases |
+| C9 | held in 1 case | **broken** in `singles` | held in 1 case | held in 1 case | held in 1 case |
+| C11 | held in 7,706 cases | held in 7,673 cases | held in 7,650 cases | held in 7,091 cases | **broken** in `flapping` |
+| C12 | held in 9 cases | held in 21 cases | held in 30 cases | held in 27 cases | held in 32 cases |
+| C13 | held in 8,174 cases | held in 8,652 cases | held in 8,532 cases | held in 6,032 cases | held in 8,071 cases |
+| C14 | held in 622 cases | held in 410 cases | held in 552 cases | held in 536 cases | held in 623 cases |
+| C15 | held in 3,906 cases | held in 4,227 cases | held in 4,299 cases | held in 3,485 cases | held in 4,063 cases |
+| C16 | held in 916 cases | held in 888 cases | held in 1,102 cases | held in 819 cases | held in 808 cases |
+| C17 | held in 210 cases | held in 210 cases | held in 210 cases | held in 206 cases | held in 198 cases |
+| C18 | held in 90 cases | held in 90 cases | held in 90 cases | held in 72 cases | held in 90 cases |
+| C20 | held in 12,132 cases | held in 15,229 cases | held in 12,980 cases | not judged | **broken** in `programs` |
+| C21 | held in 24,300 cases | held in 30,479 cases | held in 26,052 cases | not judged | held in 25,366 cases |
+| C28 | **broken** in `absences` | held in 3,034 cases | held in 2,906 cases | held in 2,568 cases | held in 2,577 cases |
+| C30 | held in 503 cases | held in 630 cases | held in 597 cases | held in 389 cases | **broken** in `stalls`, `absences`, `partitions` |
+| D1 | held in 32,398 cases | held in 29,647 cases | held in 35,962 cases | held in 25,676 cases | held in 29,015 cases |
+| D2 | held in 3,453 cases | held in 4,841 cases | **broken** in `absences` | held in 3,665 cases | **broken** in `absences` |
+| D3 | held in 77 cases | held in 87 cases | held in 100 cases | held in 72 cases | held in 92 cases |
+| D4 | held in 156,066 cases | held in 160,502 cases | held in 167,449 cases | **broken** in `partitions` | **broken** in `partitions` |
+| D5 | held in 41 cases | held in 40 cases | held in 36 cases | held in 39 cases | held in 47 cases |
+| D6 | held in 172 cases | held in 155 cases | held in 270 cases | held in 236 cases | held in 209 cases |
+| D8 | held in 32,255 cases | held in 39,269 cases | held in 37,918 cases | held in 37,146 cases | held in 31,504 cases |
+| D9 | held in 631 cases | held in 795 cases | held in 532 cases | held in 643 cases | held in 364 cases |
+| D10 | held in 25,602 cases | held in 26,743 cases | held in 29,776 cases | held in 21,251 cases | held in 26,098 cases |
+| D29 | held in 358,230 cases | held in 368,030 cases | held in 395,192 cases | not judged | held in 357,149 cases |
+| F1 | held in 909 cases | held in 910 cases | held in 897 cases | not judged | held in 898 cases |
+| F2 | held in 2,772 cases | held in 2,954 cases | held in 2,855 cases | not judged | held in 2,856 cases |
 
 ## The fault scenarios
 
@@ -136,6 +138,8 @@ With seed 27021, at 0b10be32 and a load of 27 to 74, all 40 passed.
 With seed 27031 and `--jobs 3`, at fb991783 and a load of 32 to 55, all 40 passed.
 
 With seed 27041 and `--jobs 3`, at d5404bbb, on 6 cores and at a load of 22 to 52, all 40 passed.
+
+With seed 27051 and `--jobs 3`, at 9b470a40, beside run 12 and at a load of 5 to 39, all 40 passed.
 
 ## `acceptance/audit_all.py --seed 2701200`
 
