@@ -17,7 +17,7 @@ from network import Network
 import tenure
 
 from .test_lost_work import expect, finish, flag, lend, nodes_are_taken_away
-from .test_promises import hear, start_driver
+from .test_promises import hear, members, start_driver
 
 
 def tidies_up_before_it_raises(handles):
@@ -732,3 +732,50 @@ def driver_dies_while_the_head_is_cut_off():
 @pytest.mark.xfail(reason="K21", strict=False)
 def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
     sandboxed(driver_dies_while_the_head_is_cut_off)
+
+
+def owner_is_paused_again_after_its_verdict():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        owner = start_driver(cluster, first, "owner", """
+            curve = tenure.put(bytes(24_000_000))
+            tell("name", pickle.dumps(curve).hex())
+            hear("loaded")
+            del curve
+            time.sleep(1000)
+        """)  # fmt: skip
+        start_driver(cluster, second, "borrower", """
+            curve = pickle.loads(bytes.fromhex(hear("name")))
+            tell("loaded")
+            hear("drop")
+            del curve
+            tell("dropped")
+            time.sleep(1000)
+        """)  # fmt: skip
+
+        def stored():
+            return sum(row["store_bytes"] for row in members(cluster))
+
+        hear("loaded")
+        wait_until(lambda: stored() >= 24_000_000, 10, "the value to be shown")
+        count = len(members(cluster))
+        owner.pause()
+        time.sleep(22)  # for its verdict
+        owner.resume()
+        time.sleep(1)
+        (scratch() / "drop").touch()
+        hear("dropped")
+        dropped = time.monotonic()
+        time.sleep(3)
+        owner.pause()
+        time.sleep(26)
+        owner.resume()
+        time.sleep(dropped + 31 - time.monotonic())  # One second is for the figure to reach the head.
+        assert len(members(cluster)) == count, "the owner is not back"
+        assert (left := stored()) < MIB, f"{left:,} bytes are in memory 31 s after the last handle has gone"
+
+
+def test_a_lent_value_leaves_memory_in_time_though_its_owner_is_paused_again(sandboxed):
+    sandboxed(owner_is_paused_again_after_its_verdict)

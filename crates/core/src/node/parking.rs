@@ -30,7 +30,7 @@ pub(super) struct Parking {
     held_for_silent: Map<(NodeId, ResultId), Time>,
     /// From when the head was lost, until a verdict can no longer be late because of that.
     outage: Range<Time>,
-    /// When to sweep for the nodes whose verdicts came in that time.
+    /// When to sweep for the nodes whose verdicts came in that time, or for the peers of a node that has rejoined.
     late_sweep_at: Option<Time>,
     /// Whether there has been no head at any time since the last review.
     has_missed_head: bool,
@@ -46,6 +46,11 @@ impl Parking {
         if now < self.outage.end {
             self.late_sweep_at.get_or_insert(self.outage.start + SWEEP_FOR_THE_DEAD_AFTER);
         }
+    }
+
+    /// This node has heard of its own verdict, which may be long past. Its driver's loans begin their slack only now.
+    pub fn on_reborn(&mut self, now: Time) {
+        (self.review_at, self.late_sweep_at) = (now, Some(now));
     }
 
     pub fn on_held_for_silent(&mut self, holder: NodeId, results: Vec<ResultId>, now: Time) {

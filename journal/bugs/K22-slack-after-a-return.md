@@ -1,0 +1,25 @@
+# K22: what a driver had lent stayed in memory for a whole slack after its return
+
+## How it showed
+
+`check.py --theme absences --seed 27051` broke C28. A driver came back from its verdict, and its borrower dropped a value of 24 MiB. Six seconds
+later the driver was paused for 25 s. The value left memory 35 s after its last handle, where B3 allows 30. Cut down, it takes 32 s.
+
+## Cause
+
+A driver that rejoins strikes all its borrowers, and holds their loans for the slack, until they are listed again. That slack was spent in memory.
+The second pause came before its end, and the value then waited 3 s more to move to disk.
+
+## Fix
+
+As after any late verdict, the slack is spent on disk. A node that rejoins sweeps at once (`on_reborn` in `node/parking.rs`).
+
+A paused process still frees nothing. A value whose last handle goes during its owner's pause leaves only after it (`ReclaimAwaitsNode`).
+
+## Tests
+
+`owner_is_paused_again` in `tests/bugs/test_checked.py`. It failed in three runs of three without the fix. None was replaced.
+
+## Cost
+
+Reasoned, not measured. When a driver comes back from its verdict, what only its borrowers hold is written to disk, and is read from there once. No message changed.
