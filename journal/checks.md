@@ -64,7 +64,7 @@ The promises that each theme broke:
 | C7 in `majority`, run 10 | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). One worker outlived its driver by 69 s, the last 19 of them after most members were back. |
 | C7 in `everything`, run 10 | One worker outlived its driver by 34 s. It is [K21](bugs/K21-driver-that-dies-with-no-head.md). |
 | `singles`, run 11 | [L8](bugs/L8-innocent-tasks.md), as in run 6. The task outlasted the four kills that were aimed at it. It was then held back for 28 s, and began on the node with the licence, which was killed 4 s later. Five strikes are enough when five nodes are left (`can_spare_more` in `policy/strikes.rs`). That code has not changed since run 10. |
-| C28 in `absences`, run 12 | New. The figure was current, and the memory was late: a driver still stored 24 MiB 34.7 s after the last reference had gone, and no longer at 35.5 s. That is past B3's 30 s, but the judge counts an excess in under three samples as C28. The driver owned the value, and was paused for 25 s of that time. The borrower was deaf for 25 s too. The value left about 4 s after the pause ended. It fits a lent `put` that outlasts the slack after its owner's verdict, and then waits 3 s to move to disk (`PARK_AFTER`). **That was not confirmed**, and it has no test. `ReclaimAwaitsNode` in the [guarantees](../docs/guarantees.md#promise-3-memory-is-reclaimed-late) starts the 30 s again after such a pause. B3 and the judge do not. |
+| C28 in `absences`, run 12 | The figure was current, and the memory was late: a driver still stored 24 MiB 34.7 s after the last reference had gone, and no longer at 35.5 s. That is past B3's 30 s, but the judge counts an excess in under three samples as C28. The driver owned the value, and was paused for 25 s of that time. The borrower was deaf for 25 s too. The value left about 4 s after the pause ended. It is [K22](bugs/K22-slack-after-a-return.md), which was fixed after this run. |
 
 ### Interrupted reads
 

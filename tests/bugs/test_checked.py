@@ -772,7 +772,8 @@ def owner_is_paused_again_after_its_verdict():
         owner.pause()
         time.sleep(26)
         owner.resume()
-        time.sleep(dropped + 31 - time.monotonic())  # One second is for the figure to reach the head.
+        # One second is for the figure to reach the head.
+        time.sleep(max(0, dropped + 31 - time.monotonic()))
         assert len(members(cluster)) == count, "the owner is not back"
         assert (left := stored()) < MIB, f"{left:,} bytes are in memory 31 s after the last handle has gone"
 

@@ -283,7 +283,7 @@ impl Node {
         self.route_signals();
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
             driver.on_reborn(self.services.cx.now);
-            self.parking.on_reborn(self.services.cx.now);
+            self.parking.on_own_absence(self.services.cx.now);
         }
 
         let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;

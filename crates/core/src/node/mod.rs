@@ -53,7 +53,7 @@ use crate::processes::Processes;
 use crate::reads::Reads;
 use crate::runner::Runner;
 use crate::store::Store;
-use crate::timing::{HEARTBEAT, OWN_PAUSE, TICK};
+use crate::timing::{HEARTBEAT, OWN_PAUSE, PARK_AFTER, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
     Remains, Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
@@ -465,6 +465,8 @@ impl Node {
         // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
         if gap < OWN_PAUSE {
             self.back_up_stragglers();
+        } else if gap >= PARK_AFTER {
+            self.parking.on_own_absence(now);
         }
         self.park_for_silent_peers();
         self.warn_if_unanswered();

@@ -30,7 +30,7 @@ pub(super) struct Parking {
     held_for_silent: Map<(NodeId, ResultId), Time>,
     /// From when the head was lost, until a verdict can no longer be late because of that.
     outage: Range<Time>,
-    /// When to sweep for the nodes whose verdicts came in that time, or for the peers of a node that has rejoined.
+    /// When to sweep for the nodes whose verdicts came in that time, or after this node's own absence.
     late_sweep_at: Option<Time>,
     /// Whether there has been no head at any time since the last review.
     has_missed_head: bool,
@@ -48,8 +48,8 @@ impl Parking {
         }
     }
 
-    /// This node has heard of its own verdict, which may be long past. Its driver's loans begin their slack only now.
-    pub fn on_reborn(&mut self, now: Time) {
+    /// This node was paused, or has heard of its own verdict. What it holds only for the slack is late already.
+    pub fn on_own_absence(&mut self, now: Time) {
         (self.review_at, self.late_sweep_at) = (now, Some(now));
     }
 
