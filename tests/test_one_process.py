@@ -677,6 +677,22 @@ PROGRAMS = {
         fault()
         see([get(each)[0] for each in reversed(results)])
     """,
+    "a child gets the defaults that its own parent has": """
+        def rate(value=0): return value
+        price = remote(lambda: rate())
+        @remote
+        def scenario(value):
+            before = get(price.remote())
+            rate.__defaults__ = (value,)
+            after = get(price.remote())
+            rate.__defaults__ = (0,)
+            return before, after
+        see([get(scenario.remote(value)) for value in (1, 2, 3)])
+        fault()
+        see(get(price.remote()))
+        rate.__defaults__ = (4,)
+        see(get(price.remote()))
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass

@@ -27,6 +27,7 @@ R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
 
 # A program that gives every call its own name must not fill memory with templates.
+_CONSTANTS = {type(None), bool, int, float, str}
 _TEMPLATES_PER_FUNCTION = 256
 
 
@@ -133,7 +134,7 @@ def _with_group(options: Options, sending: Sending) -> Options:
 
 
 def _has_state(value: object, seen: set[int]) -> bool:
-    """False if it leads only to code. Pickling that again would double the cost of a small task."""
+    """False if it leads only to code and constant defaults. Pickling those again would slow a small task."""
     if issubclass(type(value), ModuleType) or id(value) in seen:
         return False
     seen.add(id(value))
@@ -141,7 +142,9 @@ def _has_state(value: object, seen: set[int]) -> bool:
         return _has_state(value._function.function, seen)
     if type(value) is not FunctionType:
         return True
-    if value.__closure__ or value.__defaults__ or value.__kwdefaults__ or vars(value):
+    if value.__closure__ or value.__kwdefaults__ or vars(value):
+        return True
+    if not _CONSTANTS.issuperset(map(type, value.__defaults__ or ())):
         return True
     namespace, names = value.__globals__, cloudpickle._extract_code_globals(value.__code__)
     return any(

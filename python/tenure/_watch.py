@@ -76,6 +76,9 @@ class Watch:
                 self._values.append(cell.cell_contents)
                 self._objects.append(cell)
                 self._attributes.append("cell_contents")
+        if function.__defaults__:
+            self._objects.append(function)
+            self._attributes.append("__defaults__")
         self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
 
     def add_class(self, cls: type) -> None:
