@@ -693,6 +693,40 @@ PROGRAMS = {
         rate.__defaults__ = (4,)
         see(get(price.remote()))
     """,
+    "a child sees its parent's change to a module that is sent by value": """
+        import types
+        settings = types.ModuleType("settings")
+        settings.RATE = 0
+        price = remote(lambda: settings.RATE)
+        @remote
+        def scenario(rate):
+            settings.RATE = rate
+            return get(price.remote())
+        see([get(scenario.remote(rate)) for rate in (1, 2, 3)])
+    """,
+    "a child sees its parent's changes to a helper function": """
+        def rate(value=1, *, shift=0): return value * getattr(rate, "scale", 1) + shift
+        def plain(value=1): return value * getattr(plain, "scale", 1)
+        price = remote(lambda *values: (rate(*values), plain(*values)))
+        only_plain = remote(lambda *values: plain(*values))
+        @remote
+        def scenario(scale):
+            if scale: plain.scale = scale
+            scaled = get(only_plain.remote())
+            vars(plain).clear()
+            plain.__defaults__ = None
+            given = get(only_plain.remote(5))
+            plain.__defaults__ = (1,)
+            return scaled, given, get(only_plain.remote())
+        see([get(scenario.remote(scale)) for scale in (0, 2, 3)])
+        see(get(price.remote()))
+        rate.scale = 2
+        see(get(price.remote()))
+        rate.__kwdefaults__ = {"shift": 7}
+        see(get(price.remote()))
+        plain.__code__ = (lambda value: -value).__code__
+        see(get(price.remote()))
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass

@@ -10,12 +10,21 @@ The fix for [W21](W21-globals-of-children.md) pickles a child again for each par
 
 ## Fix
 
-Positional defaults that are numbers, strings or `None` are no state (`_has_state` in `_remote.py`). The watch on a function now sees them being replaced, which it had missed.
+Positional defaults that are numbers, strings or `None` are no state (`_has_state` in `_remote.py`). A module that is sent by value now is.
+The watch on a function sees its defaults or its code being replaced, and its first attribute being set. It had missed those, which gave wrong answers.
 
 ## Tests
 
-That test is unchanged, and takes 13 s. "a child gets the defaults that its own parent has" in `tests/test_one_process.py` shows the watch. None was replaced.
+That test is unchanged, and takes 11 to 13 s. In `tests/test_one_process.py`, "a child gets the defaults that its own parent has" and the two that begin
+"a child sees its parent's" fail without the fix. None was replaced.
 
 ## Cost
 
-Reasoned, not measured: each call reads one more attribute of each function that has defaults.
+The look for changes before each call of a trivial function takes 1.7 µs, where it took 0.2. A driver's empty tasks went from 51,000–104,000 a second to
+46,000–101,000, with medians of 70,000 and 51,000. That is 15 runs of each on a noisy machine, and only the later build lacked link-time optimisation.
+
+## Review
+
+An independent review broke the first version, which watched only defaults that were there. A default had hidden older gaps by forcing a new pickle: a parent's change to
+a module that is sent by value, to a helper's attributes, or to its code. Defaults that were removed and restored were missed too. The repair is the reviewer's, with
+keyword defaults added, and its programs now agree with one process. A change to the defaults of a module's function is still missed ([W5g](W5g-changes-that-are-not-seen.md#still-open)).

@@ -135,7 +135,9 @@ def _with_group(options: Options, sending: Sending) -> Options:
 
 def _has_state(value: object, seen: set[int]) -> bool:
     """False if it leads only to code and constant defaults. Pickling those again would slow a small task."""
-    if issubclass(type(value), ModuleType) or id(value) in seen:
+    if issubclass(type(value), ModuleType):
+        return not cloudpickle._should_pickle_by_reference(value)
+    if id(value) in seen:
         return False
     seen.add(id(value))
     if type(value) is RemoteFunction:

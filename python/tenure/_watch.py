@@ -33,6 +33,7 @@ _LOOK_PERIOD_S = 5
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
 _WITHOUT_PARTS = {FunctionType, bool, float, int, str}
 _WITHOUT_CONTENTS = {object, float, int, str}
+_FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
 _MIXINS = {"abc", "collections.abc", "enum", "typing"}
 _TABLES = {"numpy", "pandas", "polars"}
 
@@ -76,9 +77,9 @@ class Watch:
                 self._values.append(cell.cell_contents)
                 self._objects.append(cell)
                 self._attributes.append("cell_contents")
-        if function.__defaults__:
-            self._objects.append(function)
-            self._attributes.append("__defaults__")
+        self._objects += [function] * len(_FUNCTION_PARTS)
+        self._attributes += _FUNCTION_PARTS
+        self._sized.append(vars(function))
         self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
 
     def add_class(self, cls: type) -> None:
