@@ -22,6 +22,7 @@ from support.trace import Trace, eventually
 CHAINS, DEPTH, STATE_BYTES = 12, 10, 64 * KIB
 HELD_BYTES = 64 * MIB  # far more than the job has at a time
 SLACK_S = 10  # a dead node's holds outlast its verdict by this much
+VERDICT_FROM_S = 5  # no verdict comes sooner after a node falls silent
 OUTAGE_S = 12  # twice the silence that earns a verdict
 SETTLING_S = 8  # long enough for a wrong verdict to follow the healing
 
@@ -185,6 +186,7 @@ def limits(fault: str, target: str, head_lasts_s: float, is_second: bool = False
     """A machine falls silent, and the head goes too, just as it does or just before its verdict."""
     site, trace = Site(), Trace(scratch())
     victim, reader, _ = site.nodes
+    lives = site.lives()
     _, lent = get(lend.options(**victim.pin).remote())
     held = tenure.put(noise(1, HELD_BYTES))
     finish(hold_for_ever.options(**victim.pin).remote([held]))
@@ -217,7 +219,11 @@ def limits(fault: str, target: str, head_lasts_s: float, is_second: bool = False
     figures = f"OwnerLostError after {lost_s:.1f} s, reclaimed after {reclaimed_s:.1f} s"
     assert lost_s <= OWNER_LOST_LIMIT_S, figures
     assert lost_s + SLACK_S / 2 < reclaimed_s <= RECLAIM_LIMIT_S, figures
-    assert len(site.logged("a node is dead")) == 1
+    assert (left := site.lives()) < lives and len(left) == len(lives) - 1
+    # A head that stops or loses etcd while it saves a verdict never logs it. Its successor inherits it.
+    may_be_unlogged = head_lasts_s > VERDICT_FROM_S and fault != "cut_from_nodes"
+    verdicts = site.logged("a node is dead")
+    assert len(verdicts) == 1 or (may_be_unlogged and not verdicts), verdicts
     check_one_leader_at_a_time(site)
     return figures
 
