@@ -727,6 +727,27 @@ PROGRAMS = {
         plain.__code__ = (lambda value: -value).__code__
         see(get(price.remote()))
     """,
+    "a child sees its parent's changes to a helper's name and annotations": """
+        def helper(size=1): return helper.__name__, helper.__annotations__["size"], getattr(helper, "rate", 0)
+        child = remote(lambda: helper())
+        @remote
+        def parent(value):
+            helper.__name__ = f"name {value}"
+            helper.__annotations__["size"] = value
+            helper.__dict__ = {"rate": value} if value else {}
+            return get(child.remote())
+        see([get(parent.remote(value)) for value in (0, 2, 3, 0, 4)])
+    """,
+    "a module's function is replaced by one closure after another": """
+        import config
+        child = remote(lambda: config.paths())
+        def replace(value): config.paths = lambda: value
+        parent = remote(lambda value: replace(value) or get(child.remote()))
+        see([get(parent.remote(value)) for value in range(2, 8)])
+        for value in range(2, 8):
+            replace(0), replace(value)
+            see(get(child.remote()))
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass
@@ -882,6 +903,31 @@ STILL_DIFFERENT = {
         import config
         config.curve().extend([0.5, bytes(17 << 20)])
         see(call(lambda: len(config.curve())))
+    """,
+    "W106-attribute": """
+        import mimetypes
+        def set_up():
+            if not getattr(set_up, "is_done", False):
+                mimetypes.add_type("text/csv", ".trades")
+                set_up.is_done = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
+    """,
+    "W112-variable": """
+        import os
+        child = remote(lambda: os.environ.get("RATE"))
+        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
+        see([get(parent.remote(rate)) for rate in "234"])
+    """,
+    "W112-attribute": """
+        def count():
+            count.calls = getattr(count, "calls", 0) + 1
+            return count.calls
+        child = remote(lambda: count())
+        parent = remote(lambda: vars(count).clear() or get(child.remote()))
+        see([get(parent.remote()) for _ in range(4)])
     """,
     "W40": """
         import os

@@ -327,7 +327,7 @@ def _is_original(variable: Variable) -> bool:
     if (record := _modules.records.get(variable.module)) is None:
         return False
     mark, change = (record.marks or {}).get(variable.path), record.changes.get(variable.path)
-    return mark is not None and mark.id == id(variable.read()) and (change is None or change.is_in_place)
+    return mark is not None and mark.is_of(variable.read()) and (change is None or change.is_in_place)
 
 
 def _is_for_one_process(variable: Variable) -> bool:

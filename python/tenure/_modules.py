@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 from tenure import _import_context
 from tenure._code import local
-from tenure._summaries import Summary, cut_short, summary_of
+from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
 Path = tuple[str, ...]
 """A global, or a class or a function and its attribute."""
@@ -43,6 +43,10 @@ class Mark(NamedTuple):
 
     id: int
     summary: Summary
+    serial: int
+
+    def is_of(self, value: object) -> bool:
+        return self.id == id(value) and self.serial == serial_of(value)
 
 
 class Change(NamedTuple):
@@ -358,7 +362,9 @@ def look(
         size += sum(mark.summary.size for mark in marks.values() if mark.summary.is_small)
         for path in () if marks == before else before | marks:
             if (old := before.get(path)) != (new := marks.get(path)):
-                change = Change(old is not None and new is not None and old.id == new.id, is_by_imports)
+                change = Change(
+                    old is not None and new is not None and old.is_of(values[path]), is_by_imports
+                )
                 _note_change((name, path), change, new, values.get(path))
                 if importer in records:
                     records[importer].plugs_into.add(name)
@@ -392,7 +398,7 @@ def _mark(name: str, value: object, known: dict[int, Summary]) -> Mark:
         summary = summary_of(value, records)
         if not summary.is_small:
             known[id(value)], _large[id(value)] = summary, (name, summary)
-    return Mark(id(value), summary)
+    return Mark(id(value), summary, serial_of(value))
 
 
 def _note_change(variable: Variable, change: Change, mark: Mark | None, value: object) -> None:

@@ -3,9 +3,11 @@
 import contextlib
 import enum
 import gc
+import itertools
 import pickle
 import sys
 import threading
+import weakref
 import zlib
 from collections import deque
 from collections.abc import Container, Iterator
@@ -49,10 +51,19 @@ class Summary(NamedTuple):
         return self.size <= _SMALL_BYTES
 
 
+_serials: "weakref.WeakKeyDictionary[FunctionType, int]" = weakref.WeakKeyDictionary()
+_next_serial = itertools.count(1)
+
+
+def serial_of(value: object) -> int:
+    """Tells a function from a freed one with the same `id` and code. Anything else has 0."""
+    return _serials.setdefault(value, next(_next_serial)) if type(value) is FunctionType else 0
+
+
 def summary_of(value: object, users_modules: Container[str]) -> Summary:
     if type(value) is FunctionType:
         registered = [id(it) for entry in registry_of(value).items() for it in entry]
-        return Summary(hash((id(value), id(value.__code__), *registered)))
+        return Summary(hash((serial_of(value), id(value.__code__), *registered)))
     if issubclass(type(value), _CODE):
         return Summary(id(value))
     sink = _Sink(_CUT_SHORT_BYTES if id(value) in cut_short else _MOST_BYTES)
@@ -135,7 +146,7 @@ class _Pickler(pickle.Pickler):
     def _parts_of(self, obj: Any) -> object:
         kind, numpy = type(obj), sys.modules.get("numpy")
         if issubclass(kind, _CODE):
-            return id(obj)
+            return serial_of(obj) or id(obj)
         if kind is MethodType:
             return obj.__func__, obj.__self__
         if kind is getattr(numpy, "ndarray", None):

@@ -33,7 +33,10 @@ _LOOK_PERIOD_S = 5
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
 _WITHOUT_PARTS = {FunctionType, bool, float, int, str}
 _WITHOUT_CONTENTS = {object, float, int, str}
-_FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
+_FUNCTION_PARTS = (
+    *("__code__", "__defaults__", "__kwdefaults__", "__dict__"),
+    *("__name__", "__qualname__", "__doc__", "__annotations__"),
+)
 _MIXINS = {"abc", "collections.abc", "enum", "typing"}
 _TABLES = {"numpy", "pandas", "polars"}
 
@@ -80,6 +83,7 @@ class Watch:
         self._objects += [function] * len(_FUNCTION_PARTS)
         self._attributes += _FUNCTION_PARTS
         self._sized.append(vars(function))
+        self._views.append(function.__annotations__.values())
         self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
 
     def add_class(self, cls: type) -> None:

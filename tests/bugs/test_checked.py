@@ -780,3 +780,57 @@ def owner_is_paused_again_after_its_verdict():
 
 def test_a_lent_value_leaves_memory_in_time_though_its_owner_is_paused_again(sandboxed):
     sandboxed(owner_is_paused_again_after_its_verdict)
+
+
+def two_drivers_are_cut_off_together():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, second, *others = (network.add_host() for _ in range(6))
+        for host in others:
+            cluster.add_node(cpus=2, store_bytes=512 * MIB, host=host.address, prefix=host.prefix)
+        for host, me, other in (first, "a", "b"), (second, "b", "a"):
+            start_driver(cluster, host, me, f"""
+                import contextlib, threading
+
+                @tenure.remote
+                def step(number, _):
+                    with open(folder / "runs {me}", "a") as runs:
+                        print(number, file=runs)
+                    time.sleep(0.05)
+                    return bytes(400_000)
+
+                def keep_in_touch():
+                    while True:
+                        with contextlib.suppress(Exception):
+                            tenure.get(pickle.loads(bytes.fromhex(hear("{other}"))), timeout=1)
+                        time.sleep(0.2)
+
+                mine = tenure.put(bytes(1_000_000))
+                tell("{me}", pickle.dumps(mine).hex())
+                tenure.get(theirs := pickle.loads(bytes.fromhex(hear("{other}"))))
+                tenure.get([step.remote(-1 - number, None) for number in range(16)])
+                tell("ready {me}")
+                hear("go")
+                threading.Thread(target=keep_in_touch, daemon=True).start()
+                steps = []
+                for number in range(120):
+                    steps.append(step.remote(number, steps[-1] if number % 40 else None))
+                hear("cut")
+                tenure.get(steps, timeout=60)
+                tell("done {me}")
+                time.sleep(1000)
+            """)  # fmt: skip
+        hear("ready a"), hear("ready b")
+        (scratch() / "go").touch()
+        time.sleep(1)
+        heal = network.cut([first, second], [network.hub, *others])
+        (scratch() / "cut").touch()
+        time.sleep(7)
+        heal()
+        hear("done a"), hear("done b")
+        repeats = [len(runs := hear(f"runs {name}").split()) - len(set(runs)) for name in "ab"]
+        assert repeats == [0, 0], f"{repeats} of their tasks ran again"
+
+
+@pytest.mark.xfail(reason="K23", strict=False)
+def test_two_drivers_that_are_cut_off_together_repeat_no_work(sandboxed):
+    sandboxed(two_drivers_are_cut_off_together)
