@@ -74,7 +74,7 @@ No read was interrupted in runs 10 and 11, so the new rule excused nothing there
 
 ### Each promise in the last runs
 
-Run 12 is the last. It and runs 11, 10 and 7 had all 15 themes. The other promises of the list are not judged by this check.
+Run 12 is the last of these tables. It and runs 11, 10 and 7 had all 15 themes. The other promises of the list are not judged by this check.
 
 C7 held in runs 11 and 12, but K12 and K21 are still open. In `majority`, the dead driver's last worker ended after 18 and 20 s, inside the check's 30 s.
 In `everything`, the head had no fault. C9 held in run 12, but L8 is still open too.
@@ -127,6 +127,15 @@ In `everything`, the head had no fault. C9 held in run 12, but L8 is still open 
 | D29 | held in 358,230 cases | held in 368,030 cases | held in 395,192 cases | not judged | held in 357,149 cases |
 | F1 | held in 909 cases | held in 910 cases | held in 897 cases | not judged | held in 898 cases |
 | F2 | held in 2,772 cases | held in 2,954 cases | held in 2,855 cases | not judged | held in 2,856 cases |
+
+## Two later runs
+
+Each was made once, by somebody who wrote none of the fixes. Neither gave a wrong value.
+
+| Commit | Seed | Broken |
+|---|---|---|
+| 906b4f6f | 27061 | B10 and D1 in `partitions`: [K23](bugs/K23-drivers-cut-off-together.md). All 40 fault scenarios passed on this seed. |
+| 0cbed218 | 27071 | D29 in `partitions`: [K24](bugs/K24-read-in-a-background-thread.md). D4 in `everything`, 63 times: tasks waited about 9 s beside an idle node that had been sick until 7 s before, and that their job had excluded. That fits `NodeFailedTasks`, but only two of the cases were read. The judge is unchanged, and there is no test. |
 
 ## The fault scenarios
 

@@ -40,6 +40,11 @@ see = seen.append
 """
 
 MODULES = {
+    "dispatch": """
+        import functools
+        @functools.singledispatch
+        def value(of): return -1
+    """,
     "market": """
         CURVE = {"rate": 0.0}
         def shift(rate): CURVE["rate"] = rate
@@ -748,6 +753,28 @@ PROGRAMS = {
             replace(0), replace(value)
             see(get(child.remote()))
     """,
+    "a module's cached function is replaced by one after another": """
+        import config
+        child = remote(lambda: config.discount())
+        def replace(value): config.discount = functools.cache(lambda: value)
+        parent = remote(lambda value: replace(value) or get(child.remote()))
+        see([get(parent.remote(value)) for value in range(2, 8)])
+        for value in range(2, 8):
+            replace(0), replace(value)
+            see(get(child.remote()))
+    """,
+    "a new text or annotation of a helper does not restart a worker's count": """
+        CALLS = [0]
+        def note(): pass
+        def count():
+            note()
+            CALLS[0] += 1
+            return CALLS[0]
+        task = remote(count)
+        for number in range(3):
+            note.__doc__, note.__annotations__ = f"text {number}", {"return": number}
+            see(get(task.remote()))
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass
@@ -914,6 +941,14 @@ STILL_DIFFERENT = {
         see(get(kind.remote(False)))
         set_up()
         see(get(kind.remote(True)))
+    """,
+    "W113": """
+        import dispatch
+        task = remote(lambda: dispatch.value(1))
+        def register(number): dispatch.value.register(int, lambda _: number)
+        for number in range(2, 8):
+            register(number)
+            see(get(task.remote()))
     """,
     "W112-variable": """
         import os

@@ -8,6 +8,7 @@ run a module's set-up of a library, and a task then skips it.
 - The flag is 0 or 1, or holds the last setting that was applied.
 - A set of what is done is searched in one function, and added to in another.
 - The set-up reads a dict of settings that the driver has changed.
+- The flag is an attribute of a function. Since [W21b](W21b-constant-defaults.md#review), that is so even if the driver sets it after its first call.
 
 ## Cause
 
@@ -20,7 +21,7 @@ None was built. Each form looks the same as a setting or a table that must trave
 
 ## Tests
 
-The three `W106` cases in `tests/test_sent_state.py` are expected to fail.
+The three `W106` cases in `tests/test_sent_state.py` are expected to fail, as is the one in `tests/test_one_process.py`.
 
 ## Cost
 

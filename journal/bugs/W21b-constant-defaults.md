@@ -28,3 +28,11 @@ The look for changes before each call of a trivial function takes 1.7 µs, where
 An independent review broke the first version, which watched only defaults that were there. A default had hidden older gaps by forcing a new pickle: a parent's change to
 a module that is sent by value, to a helper's attributes, or to its code. Defaults that were removed and restored were missed too. The repair is the reviewer's, with
 keyword defaults added, and its programs now agree with one process. A change to the defaults of a module's function is still missed ([W5g](W5g-changes-that-are-not-seen.md#still-open)).
+
+A second review found that a helper's name, text, annotations and `__dict__` were missed in the same way. They are watched now ("a helper's name and annotations").
+It also found what follows from seeing a function's first attribute, which now acts as a changed global does. If the driver sets one after its first call, a flag makes tasks
+skip a set-up ([W106](W106-set-ups-in-other-forms.md)), a cached process id or lock is sent, and a worker's counter in that function's globals starts again. Those programs
+were right before. The fix is kept, since without it any setting that is made in that way is ignored.
+
+A third review found that watching those five parts in a driver restarted workers' counters, and sent annotations that cannot be pickled. So only tasks watch them,
+where the look takes 2.8 µs. That last change has a test ("does not restart a worker's count"), but was not reviewed.

@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import functools
 import gc
 import itertools
 import pickle
@@ -51,13 +52,14 @@ class Summary(NamedTuple):
         return self.size <= _SMALL_BYTES
 
 
-_serials: "weakref.WeakKeyDictionary[FunctionType, int]" = weakref.WeakKeyDictionary()
+_serials: "weakref.WeakKeyDictionary[object, int]" = weakref.WeakKeyDictionary()
 _next_serial = itertools.count(1)
 
 
 def serial_of(value: object) -> int:
     """Tells a function from a freed one with the same `id` and code. Anything else has 0."""
-    return _serials.setdefault(value, next(_next_serial)) if type(value) is FunctionType else 0
+    is_function = type(value) is FunctionType or type(value) is functools._lru_cache_wrapper
+    return _serials.setdefault(value, next(_next_serial)) if is_function else 0
 
 
 def summary_of(value: object, users_modules: Container[str]) -> Summary:

@@ -33,10 +33,9 @@ _LOOK_PERIOD_S = 5
 _PLAIN_CLASSES = {"__main__", "argparse", "types"}
 _WITHOUT_PARTS = {FunctionType, bool, float, int, str}
 _WITHOUT_CONTENTS = {object, float, int, str}
-_FUNCTION_PARTS = (
-    *("__code__", "__defaults__", "__kwdefaults__", "__dict__"),
-    *("__name__", "__qualname__", "__doc__", "__annotations__"),
-)
+_FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
+_PARTS_IN_A_TASK = (*_FUNCTION_PARTS, "__dict__", "__name__", "__qualname__", "__doc__", "__annotations__")
+"""Each parent's child has these as that parent does. A driver's change to one is no cause to send anew."""
 _MIXINS = {"abc", "collections.abc", "enum", "typing"}
 _TABLES = {"numpy", "pandas", "polars"}
 
@@ -80,10 +79,13 @@ class Watch:
                 self._values.append(cell.cell_contents)
                 self._objects.append(cell)
                 self._attributes.append("cell_contents")
-        self._objects += [function] * len(_FUNCTION_PARTS)
-        self._attributes += _FUNCTION_PARTS
+        parts: tuple[str, ...] = _FUNCTION_PARTS
+        if _classes.running is not None:
+            parts = _PARTS_IN_A_TASK
+            self._views.append(function.__annotations__.values())
+        self._objects += [function] * len(parts)
+        self._attributes += parts
         self._sized.append(vars(function))
-        self._views.append(function.__annotations__.values())
         self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
 
     def add_class(self, cls: type) -> None:

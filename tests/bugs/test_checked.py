@@ -834,3 +834,24 @@ def two_drivers_are_cut_off_together():
 @pytest.mark.xfail(reason="K23", strict=False)
 def test_two_drivers_that_are_cut_off_together_repeat_no_work(sandboxed):
     sandboxed(two_drivers_are_cut_off_together)
+
+
+@pytest.mark.xfail(reason="K24", strict=False)
+def test_a_read_in_a_background_thread_does_not_lend_a_running_tasks_cpu(site):
+    site.add_nodes(cpus=1)
+    driver = site.start("""
+        import threading
+
+        @tenure.remote
+        def work():
+            began, nap = time.monotonic(), tenure.remote(num_cpus=0)(lambda: time.sleep(1))
+            threading.Thread(target=lambda: tenure.get(nap.remote()), daemon=True).start()
+            time.sleep(3)
+            return began, time.monotonic()
+
+        working = work.remote()
+        time.sleep(0.1)
+        (began, ended), other = tenure.get([working, tenure.remote(lambda: time.monotonic()).remote()])
+        report(began < other < ended)
+        """)
+    assert driver.read() is False, "two tasks ran at once on one CPU"

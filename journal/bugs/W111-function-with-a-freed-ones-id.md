@@ -1,0 +1,28 @@
+# W111: a function that replaced a module's own was taken for the original
+
+## How it showed
+
+Parents set `config.plain = lambda: value`, and their children called it. Every second child ran the module's original function, with no error.
+A driver that replaced it twice between calls saw the same.
+
+## Cause
+
+A module's variable was known by the `id` of its value. The original function was freed, and a later closure got its `id`.
+
+## Fix
+
+Each function that is looked at gets a serial number, which is kept weakly and never used again (`serial_of` in `_summaries.py`). Marks and summaries compare that too.
+Classes and other objects are still known by their `id` and their contents.
+
+## Tests
+
+"a module's function is replaced by one closure after another" in `tests/test_one_process.py`, which fails without the fix. None was replaced.
+
+## Cost
+
+Reasoned, not measured: one weak reference for each function of the job's modules.
+
+## Review
+
+An independent review ran 119 programs. It found the same fault in `functools.cache` wrappers, which now get a number too ("a module's cached function is replaced").
+That addition was not reviewed. It also found [W113](W113-type-registered-again.md).
