@@ -169,6 +169,18 @@ class More(Move):
             time.sleep(0.02)
         read(tail)
 
+    def hoard(self):
+        """Results that overflow the nodes' stores, and `put` values that overflow the driver's. Tasks and the driver
+        read each of them back, some time after it has gone to disk."""
+        if is_on("heavy"):
+            puts = [self.put(5 * MIB) for _ in range(20)]
+            sizes = [5 * MIB] * 36 + [70_000] * 20 + [36 * MIB]
+            made = [self.call(size=size, act="hoard", scheduling_strategy="SPREAD") for size in sizes]
+            self.wait(made, len(made))
+            for handle in self.random.sample(puts + made, len(puts + made)):
+                time.sleep(0.15)
+                read(self.call(handle, size=1024) if self.random.random() < 0.6 else handle)
+
     def on_call(self):
         for name in ("lost_sides", "long_read"):
             if is_on(name) and claim(name):
@@ -184,6 +196,7 @@ class More(Move):
 SHARED = {moves: load.LANES[moves] for moves in ("chained nesting waiting", "licensed", "lend", "borrow", "keepsakes")}
 LANES = {
     "programs": SHARED | {"neighbour": 0, "tree": 2, "holding": 1, "writing": 1, "sided": 1},
+    "spilling": SHARED | {"hoard": 0.3, "hoard hoard": 3, "tree holding": 2, "writing sided": 1},
     "sizes": SHARED | {"on_call": 0.3},
 }
 
