@@ -21,7 +21,8 @@ class Disk:
         self.folder.mkdir()
 
     def spill_files(self) -> list[Path]:
-        return list(self.folder.rglob("tenure.spill"))
+        """A head has none, so its roster takes the damage."""
+        return [*self.folder.rglob("tenure.spill"), *self.folder.glob("roster")]
 
     def spilled_bytes(self) -> int:
         return sum(path.stat().st_blocks * 512 for path in self.spill_files())
@@ -44,7 +45,8 @@ class Disk:
     def corrupt(self):
         for path in self.spill_files():
             with open(path, "r+b") as file:
-                for place in range(random.randrange(4096), path.stat().st_size, 300_007):
+                size = path.stat().st_size
+                for place in range(random.randint(0, min(size, 4096)), size, 300_007):
                     os.pwrite(file.fileno(), b"damage", place)
 
     def erase(self):
