@@ -137,6 +137,32 @@ Each was made once, by somebody who wrote none of the fixes. Neither gave a wron
 | 906b4f6f | 27061 | B10 and D1 in `partitions`: [K23](bugs/K23-drivers-cut-off-together.md). All 40 fault scenarios passed on this seed. |
 | 0cbed218 | 27071 | D29 in `partitions`: [K24](bugs/K24-read-in-a-background-thread.md). D4 in `everything`, 63 times: tasks waited about 9 s beside an idle node that had been sick until 7 s before, and that their job had excluded. That fits `NodeFailedTasks`, but only two of the cases were read. The judge is unchanged, and there is no test. |
 
+## With etcd and failing disks
+
+These were made by somebody who wrote none of the system, with the system of 69e2c57b, on 8 cores of a machine whose load was 30 to 80. No run gave a wrong value.
+
+`check.py --seed 27101 --jobs 3`, as the check was at that commit: 14 of 15 themes were clean, with 720,223 cases of B1. `majority` broke C7: one worker outlived its driver by 70 s.
+The head was in a minority for about 50 s of that, and gave the driver's verdict 19 s later. That is [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). K21, K23, K24 and the
+wait beside a node that had been sick did not show, though that commit has no fix for them.
+
+Then five themes were added. These are all of their runs but the one below that traces D21.
+
+| Theme | Seed 27102 | 27103 | 27104 | 27105 |
+|---|---|---|---|---|
+| `takeovers` | clean | clean | clean | clean |
+| `etcd_outages` | clean | D21 | clean | clean |
+| `disks` | clean | clean | clean | clean |
+| `owners_disks` | B1, B5, U1, U3, C16 | B1, B5, U1, U3, C11, C16 | B1, B5, U1, U3, C16 | |
+| `heads_disk` | | clean | clean | |
+
+| Broken | Cause |
+|---|---|
+| All of those in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). |
+| D21 | No `status` was recorded for 31 s after a pause of etcd had ended. The heads' logs show that one led after 1.7 s, and another 1 s after that one was killed. The second admitted a node and gave a verdict, until etcd was killed again 15 s after the pause. The check gives each `status` 3 s, and the three before the pause took 2.0 to 2.7 s, since other work was running on the same cores. So the later ones probably ran out of time. **That was not confirmed**, since the record did not yet have failed ones. The same faults were played once more, with less load and 30 s for each `status`, and it answered 1.7 s after that pause. The rule and its limit are unchanged. |
+
+The judge has three new rules (D15, D16 and D21), and now holds every new leader to U2. It has one new excuse, for a fault that no earlier theme has: damage to a driver's disk may make
+that driver's tasks run again. Ten forged records and three true ones show these.
+
 ## The fault scenarios
 
 They are kept outside this repository. With seed 27012, at 5d608fb0 and a load of 18 to 62, 39 of 40 passed. `link_drops_large_packets` failed, with two
