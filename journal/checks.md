@@ -147,21 +147,26 @@ wait beside a node that had been sick did not show, though that commit has no fi
 
 Then five themes were added. These are all of their runs but the one below that traces D21.
 
-| Theme | Seed 27102 | 27103 | 27104 | 27105 |
-|---|---|---|---|---|
-| `takeovers` | clean | clean | clean | clean |
-| `etcd_outages` | clean | D21 | clean | clean |
-| `disks` | clean | clean | clean | clean |
-| `owners_disks` | B1, B5, U1, U3, C16 | B1, B5, U1, U3, C11, C16 | B1, B5, U1, U3, C16 | |
-| `heads_disk` | | clean | clean | |
+| Theme | Seed 27101 | 27102 | 27103 | 27104 | 27105 |
+|---|---|---|---|---|---|
+| `takeovers` | clean | clean | clean | clean | clean |
+| `etcd_outages` | clean | clean | D21 | clean | clean |
+| `disks` | clean | clean | clean | clean | clean |
+| `owners_disks` | B1, B5, U1, U3, C16 | B1, B5, U1, U3, C16 | B1, B5, U1, U3, C11, C16 | B1, B5, U1, U3, C16 | |
+| `heads_disk` | clean | | clean | clean | |
 
 | Broken | Cause |
 |---|---|
-| All of those in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). |
+| U1 in `owners_disks`, once on seed 27101 | [K41](bugs/K41-put-on-a-read-only-disk.md). |
+| The rest in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). |
 | D21 | No `status` was recorded for 31 s after a pause of etcd had ended. The heads' logs show that one led after 1.7 s, and another 1 s after that one was killed. The second admitted a node and gave a verdict, until etcd was killed again 15 s after the pause. The check gives each `status` 3 s, and the three before the pause took 2.0 to 2.7 s, since other work was running on the same cores. So the later ones probably ran out of time. **That was not confirmed**, since the record did not yet have failed ones. The same faults were played once more, with less load and 30 s for each `status`, and it answered 1.7 s after that pause. The rule and its limit are unchanged. |
 
 The judge has three new rules (D15, D16 and D21), and now holds every new leader to U2. It has one new excuse, for a fault that no earlier theme has: damage to a driver's disk may make
-that driver's tasks run again. Ten forged records and three true ones show these.
+that driver's tasks run again. Ten forged records and three true ones show these. It gives the same findings as before on the 15 earlier records.
+
+Two earlier themes were then run on seed 27106, to try the changed check. `head` was clean. `programs` broke B1, U1 and C20 with one interrupted read, and there **the judge is wrong**. The reader's
+task was owned by a worker whose node was stopping, 30 s after SIGTERM. The read was interrupted at 107.73 s, and that worker was seen to be dead at 107.87 s. But the judge dates such a
+worker's death by its node's exit, at 108.31 s, and allows 0.5 s. It is unchanged, since a correction would allow more and needs a second reader.
 
 ## The fault scenarios
 

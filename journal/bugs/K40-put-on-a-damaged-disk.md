@@ -5,9 +5,9 @@
 
 ## How it showed
 
-`check.py --theme owners_disks` broke B1, B5, U1, U3 and C16 on each of the seeds 27102, 27103 and 27104, and C11 on one. A live driver's spill file was truncated, or some
+`check.py --theme owners_disks` broke B1, B5, U1, U3 and C16 on each of the seeds 27101 to 27104, and C11 on one. A live driver's spill file was truncated, or some
 of its bytes were overwritten. Its spilled `put` values then raised `ObjectLostError`, even one of 2 KB, and so did the tasks that needed them. Every such error
-in the three runs was for a `put` of a damaged driver, or for a task that took one. A disk that was full or read-only for up to 15 s lost nothing.
+on the last three seeds was for a `put` of a damaged driver, or for a task that took one. A disk that was full or read-only for up to 15 s lost nothing, but see [K41](K41-put-on-a-read-only-disk.md).
 
 ## Cause
 
