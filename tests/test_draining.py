@@ -1,9 +1,13 @@
 """Nodes that join in the middle of a job, and nodes that leave it for maintenance."""
 
+import contextlib
+import os
 import signal
 import socket
+import subprocess
 
 import numpy as np
+import psutil
 import pytest
 from cluster import program
 
@@ -71,6 +75,26 @@ def test_draining_under_load_runs_nothing_twice(cluster, trace, tmp_path, how):
     del spilled, curve, history, handles
     cluster.wait_until_empty()
     assert cluster.total("tasks_rebuilt_total") == 0
+
+
+@pytest.mark.parametrize("start", [os.system, subprocess.getoutput], ids=["reaped", "running"])
+def test_a_shutdown_that_ends_a_tasks_subprocess_runs_the_task_again(cluster, trace, start):
+    @tenure.remote(max_retries=0)
+    def solve():
+        seconds = 600 if trace.note("solve") == 1 else 0
+        return start(f"echo 1; sleep {seconds}; echo 2")
+
+    [node] = cluster.start(1)
+    solved = solve.remote()
+    worker = psutil.Process(trace.wait_for("solve").pid)
+    eventually(lambda: any(it.name() == "sleep" for it in worker.children(recursive=True)), "the subprocess")
+    cluster.start(1)
+    node.process.terminate()
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    for process in [worker, *worker.children(recursive=True)]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.terminate()
+    assert get(solved) == start("echo 1; echo 2")
 
 
 def test_drain_says_what_it_waits_for(cluster, trace, tmp_path):

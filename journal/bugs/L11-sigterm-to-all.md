@@ -13,7 +13,8 @@ The workers and the fork server died of the signal, and the node took that for t
 They survive it, as they do Ctrl-C, so the drain finishes their tasks and keeps what they own. The node ends them afterwards. A
 process that a task forks gets the default action back, so `terminate()` still works on it.
 
-A task's own subprocess still dies of such a signal, and the task sees that. So does a fork server in the moment before it has started.
+A task's own subprocess still dies of such a signal, so its worker dies too: see [W151](W151-subprocesses-in-a-shutdown.md). So does a fork server
+in the moment before it has started.
 
 ## Tests
 

@@ -6,6 +6,7 @@ import faulthandler
 import functools
 import logging
 import os
+import resource
 import signal
 import sys
 import threading
@@ -86,6 +87,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         log_format = setup.logging_format or logging.BASIC_FORMAT
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _trace_descent_of_threads()
+    _die_with_subprocesses(worker)
     _let_children_be_terminated()
     _fencing.install(worker.await_lease)
     # `random` reseeds itself after a fork, but NumPy does not.
@@ -100,6 +102,25 @@ def _prepare(worker: Worker, setup: Setup) -> None:
             raise KeyboardInterrupt
 
     signal.signal(INTERRUPT, interrupt)
+
+
+def _die_with_subprocesses(worker: Worker) -> None:
+    """A shutdown's SIGTERM ends a task's subprocesses too. What the task made of that must not count."""
+
+    def on_sigterm(number: int, frame: FrameType | None) -> None:
+        if worker.client.running_task() is not None and _has_had_children():
+            signal.signal(number, signal.SIG_DFL)
+            os.kill(os.getpid(), number)
+
+    signal.signal(signal.SIGTERM, on_sigterm)
+
+
+def _has_had_children() -> bool:
+    """Native code such as `os.system` has reaped its child by the time that a handler runs."""
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss > 0
 
 
 def _let_children_be_terminated() -> None:

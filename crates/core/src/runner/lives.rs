@@ -99,6 +99,8 @@ impl Runner {
             State::Doomed(Doom::OutOfMemory) if matches!(exit, Exit::SIGKILL | Exit::Unknown) => {
                 Outcome::WorkerDied(Exit::OutOfMemory)
             }
+            // The machine is shutting down, which is no fault of the task's.
+            _ if exit == Exit::SIGTERM && self.is_draining() => Outcome::HandedBack,
             _ => Outcome::WorkerDied(exit),
         };
         // A task that finished while its worker was being killed for memory is not the one to blame.

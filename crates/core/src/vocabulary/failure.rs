@@ -73,6 +73,7 @@ pub enum Exit {
 
 impl Exit {
     pub(crate) const SIGKILL: Self = Self::Signal(9);
+    pub(crate) const SIGTERM: Self = Self::Signal(15);
     /// No process dies of this signal. It stands for a worker that its node has killed for being stopped.
     pub(crate) const SIGSTOP: Self = Self::Signal(19);
 }
