@@ -43,6 +43,8 @@ def test_a_long_task_runs_once_however_little_it_does(pair, trace):
         "thread": tick_in_a_thread,
         "subprocess": lambda: subprocess.run([sys.executable, "-c", TICK], check=True),
         "orphan": lambda: subprocess.check_output(f"{sys.executable} -c '{TICK}' &", shell=True),
+        # It does nothing, but it would outlive the worker and have its effects beside the next attempt's.
+        "detached": lambda: subprocess.run(["sleep", str(LONG_S)], check=True, start_new_session=True),
         "get": lambda: tenure.get(tenure.remote(num_cpus=0)(time.sleep).remote(LONG_S)),
     }
     show_what_is_usual(trace)

@@ -2,6 +2,8 @@
 //!
 //! Whatever a task does, some thread must be given a CPU for it, if only to write a byte or to go back to sleep. So a
 //! worker has stalled only if the kernel's count of time has not moved for any thread. If that cannot be read, it has not.
+//!
+//! Nor has it while a subprocess is outside its process group. That one would outlive the kill, beside the next attempt.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -86,6 +88,9 @@ fn read(watched: &[(ProcessId, u32)], before: &Readings) -> Readings {
     let families = if pids.is_empty() { FxHashMap::default() } else { usage::subprocesses(&pids) };
     for (process, reading) in still {
         let (family, before) = (&families[&reading.pid], before[process]);
+        if family.iter().any(|it| it.group() != reading.pid) {
+            continue;
+        }
         reading.subprocesses = fingerprint(family.iter().map(usage::Process::pid));
         if reading.subprocesses.is_some() && reading.subprocesses == before.subprocesses {
             reading.still_for = before.still_for + STALL_CHECK_EVERY;

@@ -80,6 +80,10 @@ impl Process {
         self.pid
     }
 
+    pub fn group(&self) -> u32 {
+        self.group
+    }
+
     pub fn is_alive(&self) -> bool {
         Self::read(self.pid).is_some_and(|now| now.start_ticks == self.start_ticks)
     }
