@@ -735,7 +735,7 @@ These were read by somebody who did not make them.
 
 | Test | Verdict |
 |---|---|
-| `the_limits_hold…` in `tests/test_heads.py` | Accepted, with a tightening. It wanted one verdict in the heads' logs, but a head that is struck while etcd saves its verdict never logs it: 14 runs of 200 under heavy disk load. It now checks by the roster that exactly one member has gone. In five cases, with a strike at 5.4 s, the line may be missing, so those no longer show that a successor logs its own verdict. Three other runs of the 200 saw the value leave memory up to 0.2 s before the test's lower bound. That bound is unchanged, and the cause was not traced. It fits the move to disk after a late verdict. |
+| `the_limits_hold…` in `tests/test_heads.py` | Accepted, with a tightening. It wanted one verdict in the heads' logs, but a head that is struck while etcd saves its verdict never logs it: 14 runs of 200 under heavy disk load. It now checks by the roster that exactly one member has gone. In five cases, with a strike at 5.4 s, the line may be missing, so those no longer show that a successor logs its own verdict. Three other runs of the 200 saw the value leave memory up to 0.2 s before the test's lower bound. That bound is unchanged. The cause was traced later: see [T30](bugs/T30-sweep-counted-from-an-earlier-outage.md). |
 | `a_name_that_is_freed_while_the_driver_that_loads_it_is_cut_off_is_refused` | Stricter: the load is refused, and no read may fail. |
 | `a_task_that_carries_a_stale_name…` | The same check. Its faults moved so that the load still gives up, now while its driver is in touch. |
 | `…four_crashes_that_each_come_just_as_it_starts`, `…that_are_not_alike` | The same checks. The last crash is a second later, as the attempt that it hits now is. |

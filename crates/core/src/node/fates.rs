@@ -93,6 +93,8 @@ impl Node {
         let cx = &mut self.services.cx;
         if cx.suspicion.on_pong(node, cx.now) {
             cx.send(node, Message::Ping);
+        } else {
+            self.parking.on_prompt_answer(node, cx.now);
         }
     }
 

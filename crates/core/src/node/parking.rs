@@ -20,6 +20,9 @@ const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// A node may have died 8 s before the head was missed, which makes 22 s.
 const SWEEP_FOR_THE_DEAD_AFTER: Duration = Duration::from_secs(14);
 
+/// A node that has answered since then died later, and its 22 s are counted from that answer, with room for a review.
+const SWEEP_AFTER_LAST_ANSWER: Duration = Duration::from_secs(20);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Parking {
     review_at: Time,
@@ -30,6 +33,8 @@ pub(super) struct Parking {
     held_for_silent: Map<(NodeId, ResultId), Time>,
     /// From when the head was lost, until a verdict can no longer be late because of that.
     outage: Range<Time>,
+    /// When each peer last answered a ping promptly, in that time.
+    answered: Map<NodeId, Time>,
     /// When to sweep for the nodes whose verdicts came in that time, or after this node's own absence.
     late_sweep_at: Option<Time>,
     /// Whether there has been no head at any time since the last review.
@@ -43,8 +48,17 @@ impl Parking {
         if dead.verdict == Some(Verdict::Silent) {
             self.may_follow_slack_until = now + SLACK + PARK_AFTER + VERDICT_AFTER + REVIEW_EVERY;
         }
+        let answered = self.answered.remove(&dead.peer.incarnation.node);
         if now < self.outage.end {
-            self.late_sweep_at.get_or_insert(self.outage.start + SWEEP_FOR_THE_DEAD_AFTER);
+            let due = self.outage.start + SWEEP_FOR_THE_DEAD_AFTER;
+            let due = answered.map_or(due, |at| due.max(at + SWEEP_AFTER_LAST_ANSWER));
+            self.late_sweep_at = Some(self.late_sweep_at.map_or(due, |earlier| earlier.min(due)));
+        }
+    }
+
+    pub fn on_prompt_answer(&mut self, node: NodeId, now: Time) {
+        if now < self.outage.end {
+            self.answered.insert(node, now);
         }
     }
 
@@ -79,6 +93,9 @@ impl Node {
             return;
         }
         self.parking.review_at = cx.now + REVIEW_EVERY;
+        if cx.now >= self.parking.outage.end {
+            self.parking.answered.clear();
+        }
         // A peer that merely holds a result is otherwise never pinged, since the head watches it.
         // A driver in its grace period is, or losing the head late in that period would leave too little time.
         let has_missed_head = std::mem::take(&mut self.parking.has_missed_head);

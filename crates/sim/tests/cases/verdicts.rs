@@ -150,6 +150,17 @@ fn what_only_a_dead_member_holds_spends_the_slack_on_disk_if_the_verdict_is_late
     script().check(|report| saw(report, "disk: spilled", ..1));
 }
 
+/// The holder answers during one outage, and dies just after it. Its verdict is on time, so its slack ends in time too.
+#[test]
+fn a_verdict_is_not_late_for_an_outage_that_its_member_outlived() {
+    let holder = task_on(1, [fork(&[0], [sleep(100.0)])], value(SMALL, &[]));
+    let lend = [put(LARGE, &[]), submit(holder, &[], &[0]), finish(1), release(0), release(1), sleep(60.0)];
+    let no_head =
+        Fault::CrashHead { manner: Manner::Silent, restart_after: seconds(8.0), folder: Folder::Current };
+    let dies = Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: seconds(50.0) };
+    Script::new(4, lend).at(3.0, no_head).at(13.0, dies).check(|report| saw(report, "disk: spilled", ..1));
+}
+
 /// The driver dies just before the holder's slack would have ended, and its grace period then begins.
 #[test]
 fn a_drivers_grace_period_is_spent_on_disk_if_it_follows_a_holders_slack() {
