@@ -245,6 +245,15 @@ MODULES = {
 }
 
 PROGRAMS = {
+    "a type that the script registers between calls": """
+        @functools.singledispatch
+        def value(of): return -1
+        task = remote(lambda: value(1))
+        def register(number): value.register(int, lambda _: number)
+        for number in range(4):
+            see(get(task.remote()))
+            register(number)
+    """,
     "global generators, by any route": """
         import numpy as np, pandas as pd, scipy.stats, sklearn.utils
         from numpy.random import normal

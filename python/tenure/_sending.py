@@ -33,7 +33,10 @@ class _TaskPickler(FunctionPickler):
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
-        if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
+        if type(obj) is not FunctionType or reduced is NotImplemented:
+            return reduced
+        if _wrappers.is_wrapper(obj):
+            self._watch.add_view(vars(obj)["registry"].values())
             return reduced
         self._watch.add_function(obj)
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(

@@ -69,6 +69,9 @@ class Watch:
     def add_length(self, collection: Collection[object]) -> None:
         self._sized.append(collection)
 
+    def add_view(self, view: Collection[object]) -> None:
+        self._views.append(view)
+
     def add_value(self, value: object) -> None:
         self._values.append(value)
 

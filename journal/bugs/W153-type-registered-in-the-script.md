@@ -1,0 +1,26 @@
+# W153: tasks missed a type that the script registered between calls
+
+## How it showed
+
+The script registered a type with its own `singledispatch` function after the first call of a remote function that uses it. Later tasks
+used the default, with no error.
+
+## Cause
+
+A function is sent again when what it was pickled with has changed, and the registry was not among what is watched.
+
+## Fix
+
+It is watched (`_sending.py`). A module's function is another case: [W113](W113-type-registered-again.md).
+
+## Tests
+
+"a type that the script registers between calls" in `tests/test_one_process.py`.
+
+## Cost
+
+Each call compares the registry's entries.
+
+## What is left
+
+An `Executor`'s running workers miss such a registration, as those of the standard pool do.
