@@ -1068,6 +1068,26 @@ def compare(site, body: str) -> None:
     assert driver.read() == in_one_process(site, program), driver.output()
 
 
+def test_a_module_that_reads_the_command_line_has_the_scripts_in_a_task(site):
+    site.write("home/job/cli.py", "import sys; SHOCK = sys.argv[2:] or ['default']")
+    site.add_nodes()
+    driver = site.start("""
+        sys.argv.append("2")
+        import cli
+        def shock(): return cli.SHOCK
+        report([run(shock), run(lambda: tenure.get(tenure.remote(shock).remote()))])
+        """)
+    assert driver.read() == [["2"], ["2"]], driver.output()
+
+
+@pytest.mark.xfail(reason="W152", raises=AssertionError)
+def test_a_module_that_removes_its_arguments_has_them_in_a_task(site):
+    site.write("home/job/cli.py", "import sys; SHOCK = sys.argv.pop() if sys.argv[2:] else 'default'")
+    site.add_nodes()
+    driver = site.start("sys.argv.append('2'); import cli; report(run(lambda: cli.SHOCK))")
+    assert driver.read() == "2", driver.output()
+
+
 def test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sent(site):
     site.add_nodes()
     driver = site.start("""
@@ -1085,7 +1105,14 @@ def test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sent(site):
     assert driver.read() == 1, driver.output()
 
 
-@pytest.mark.parametrize("line", ["import plotting", "__import__('sys').argv[1:] or exit(2)"])
+@pytest.mark.parametrize(
+    "line",
+    [
+        "import plotting",
+        "__import__('sys').argv[1:] or exit(2)",
+        "'driver' in __import__('os').environ['ACCEPTANCE_NODE'] or exit(2)",
+    ],
+)
 def test_a_modules_function_runs_where_its_module_cannot_be_imported(site, line):
     site.write("driver/site-packages/plotting.py")
     site.write(

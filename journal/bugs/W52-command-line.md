@@ -18,4 +18,4 @@ It travels with the directory and the variables (`_surroundings.py`), if it has 
 
 ## Cost
 
-With arguments, joblib and Dask have other workers than the job's ordinary tasks. The arguments reach the nodes.
+If the arguments change after `init`, joblib and Dask have other workers than the job's ordinary tasks. The arguments reach the nodes.

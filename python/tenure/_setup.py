@@ -35,6 +35,8 @@ class Setup(NamedTuple):
     """The driver's editable installs, each with the `folders.identity` of its source."""
     packages_checksum: str
     env_vars: dict[str, str]
+    command_line: list[str]
+    """`sys.argv`, if it has arguments. A module may read them as it is imported."""
     log_to_driver: bool
     logging_level: int | None = None
     logging_format: str | None = None
@@ -53,6 +55,7 @@ class Setup(NamedTuple):
             editable_modules=_editable_modules(env),
             packages_checksum=installed.checksum(),
             env_vars=env.env_vars,
+            command_line=list(map(str, sys.argv)) if sys.argv[1:] else [],
             log_to_driver=log_to_driver,
         )
 
@@ -75,6 +78,7 @@ class Setup(NamedTuple):
     def apply(self, client: Client, preloaded: list[str]) -> FolderWatch:
         """Prepares a worker that has these modules of the job's, and returns the watch on its files."""
         imports.stop_recording()
+        sys.argv[:] = self.command_line or sys.argv
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
         guard = Guard(client)

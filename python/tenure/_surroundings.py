@@ -1,7 +1,7 @@
 """The directory, environment variables and command line that a new process would inherit from this one.
 
-A job's workers start from their node's variables, and in the directory that the driver had at `init`. A
-pool's workers also get what the program has changed since, as those of a process pool do.
+A job's workers start from their node's variables, and with the directory and command line that the driver
+had at `init`. A pool's workers also get what the program has changed since, as those of a process pool do.
 """
 
 import contextlib
@@ -22,20 +22,22 @@ class _Start(NamedTuple):
     """The variables that the program had set or deleted by then."""
     folder: folders.Current | None
     working_dir: str | None
+    arguments: list[str]
 
 
-_start = _Start({}, set(), None, None)
+_start = _Start({}, set(), None, None, [])
 
 
 def note_start_of_driver(working_dir: str | None, env_vars: Iterable[str]) -> None:
     global _start
     set_earlier = _differences(_inherited_variables()) - set(env_vars)
-    _start = _Start(dict(os.environ), set_earlier, folders.current(), working_dir)
+    _start = _Start(dict(os.environ), set_earlier, folders.current(), working_dir, sys.argv[1:])
 
 
 def note_start_of_worker(has_working_dir: bool) -> None:
     global _start
-    _start = _Start(dict(os.environ), set(), folders.current(), os.getcwd() if has_working_dir else None)
+    working_dir = os.getcwd() if has_working_dir else None
+    _start = _Start(dict(os.environ), set(), folders.current(), working_dir, sys.argv[1:])
 
 
 def _inherited_variables() -> dict[str, str]:
@@ -57,13 +59,14 @@ class Changes(NamedTuple):
     folder: folders.Current | str | None = None
     """A string is a path within the job's working directory."""
     command_line: tuple[str, ...] = ()
-    """`sys.argv`, if it has arguments. A module may read them as it is imported."""
+    """`sys.argv`, if its arguments have changed."""
 
     @classmethod
     def of_this_process(cls) -> "Changes":
         names = sorted(_start.set_earlier | _differences(_start.variables))
         variables = ((name, os.environ.get(name)) for name in names if not name.startswith("TENURE_"))
-        return cls(tuple(variables), _new_folder(), tuple(map(str, sys.argv)) if sys.argv[1:] else ())
+        command_line = tuple(map(str, sys.argv)) if sys.argv[1:] != _start.arguments else ()
+        return cls(tuple(variables), _new_folder(), command_line)
 
     def apply(self) -> None:
         """In a new worker."""
