@@ -453,6 +453,35 @@ report(run(version))""")
     assert driver.read() == version, driver.output()
 
 
+@pytest.mark.xfail(reason="W154", raises=AssertionError)
+def test_folder_that_only_the_driver_has_counts_if_a_task_puts_it_first(site):
+    site.write("home/job/risklib.py", OLD)
+    folder = site.write("home/job/vendor/risklib.py", NEW).parent
+    site.add_nodes()
+    driver = site.start(f"""
+        def version():
+            sys.path.insert(0, "{folder}")
+            return __import__("risklib").version()
+        report(run(version))
+        """)
+    assert driver.read() in ("new", "error"), driver.output()
+
+
+def test_folder_that_a_task_puts_first_counts_for_a_namespace_package_too(site):
+    site.write("home/job/models/risk.py", OLD)
+    site.write("home/job/models/other.py", OLD)
+    folder = site.write("shared/models/risk.py", NEW).parent.parent
+    site.add_nodes()
+    driver = site.start(f"""
+        def versions():
+            sys.path.insert(0, "{folder}")
+            from models import other, risk
+            return risk.version(), other.version()
+        report(run(versions))
+        """)
+    assert driver.read() == ["new", "old"], driver.output()
+
+
 @pytest.mark.parametrize("runtime_env", [{}, {"working_dir": "."}], ids=str)
 def test_file_whose_name_is_not_utf8_is_sent(site, runtime_env):
     write_risk(site)

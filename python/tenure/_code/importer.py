@@ -83,7 +83,7 @@ class Importer:
         if name == top and top not in self._places and self._client.is_open:
             if top in sys.builtin_module_names:
                 return None
-            if self._may_be_local(top) and not self._is_tasks_own(top):
+            if self._may_be_local(top) and self._find_tasks_own(top) is None:
                 self._fetch(top)
             if top not in self._places and top not in self._unsent:
                 self._differences.note_import(top)
@@ -91,6 +91,8 @@ class Importer:
             return self._find_unsent(name, list(sys.path if path is None else path), target)
         if top not in self._places and top not in self._py_module_names:
             return None
+        if name != top and top in self._places and (own := self._find_tasks_own(name)) is not None:
+            return own
         spec = self._find_in_parcels(name, list(sys.path if path is None else path), target)
         if spec is not None and (place := self._places.get(top)) is not None:
             _point_at_original(spec, place)
@@ -135,16 +137,21 @@ class Importer:
     def note_start(self) -> None:
         self._first_path = frozenset(sys.path)
 
-    def _is_tasks_own(self, name: str) -> bool:
-        """Whether a task has put a folder with this module first, and the driver had not imported its own."""
+    def _find_tasks_own(self, name: str) -> ModuleSpec | None:
+        """The module in a folder that a task has put first, unless the driver had imported its own."""
+        *parents, _ = parts = name.split(".")
         ahead = itertools.takewhile(lambda entry: entry not in self._first_path, sys.path)
-        added = [entry for entry in ahead if entry not in self._parcel_paths]
-        spec = PathFinder.find_spec(name, added) if added and self._first_path else None
-        if spec is None or spec.origin is None:
-            return False
-        source = Source.decode(self._client.want(f"module/{name}"))
+        added = [os.path.join(entry, *parents) for entry in ahead if entry not in self._parcel_paths]
+        # Only a namespace package takes its modules from several folders.
+        above = (local.spec_of(".".join(parts[:end])) for end in range(1, len(parts)))
+        if not added or not self._first_path or any(it is None or it.origin for it in above):
+            return None
+        if (spec := PathFinder.find_spec(name, added)) is None or spec.origin is None:
+            return None
+        source = Source.decode(self._client.want(f"module/{parts[0]}"))
         # The same path as the driver's is an old checkout, if it is not the very same folder.
-        return source is not None and not source.is_imported and not spec.origin.startswith(source.location)
+        is_own = source is not None and not source.is_imported and not spec.origin.startswith(source.location)
+        return spec if is_own else None
 
     def _may_be_local(self, name: str) -> bool:
         # The driver lists a name before it submits a task that needs it, so once a task is often enough.
