@@ -349,6 +349,17 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(read).result())
         """,
+    "a global frame may be of the script's own class": """
+        import pandas as pd
+        class Book(pd.DataFrame):
+            _metadata = ["_unit"]
+        BOOK = Book({"loss": [1]})
+        BOOK._unit, BOOK.desk = "EUR", "rates"
+        def read(): return type(BOOK).__name__, int(BOOK.loss.sum()), BOOK._unit, BOOK.desk
+        start()
+        with Pool() as pool:
+            print(pool.submit(read).result())
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk

@@ -349,7 +349,10 @@ class _PiecePickler(_HolderPickler):
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
             own = {name: it for name, it in vars(obj).items() if name[:1] != "_"}
-            return _with_attributes(obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
+            if type(copy := obj.copy()) is not type(obj):  # Its class has no `_constructor` of its own.
+                object.__setattr__(copy, "__class__", type(obj))
+                copy.__finalize__(obj)
+            return _with_attributes(copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
         if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
             return _with_attributes(obj.__reduce__(), vars(obj))
         if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
