@@ -110,6 +110,14 @@ def test_a_task_error_is_also_the_original_class(local, original, monkeypatch):
     assert str(original) in str(caught.value)
 
 
+def test_a_task_error_has_a_class_whose_second_base_is_memory_error(local):
+    class NoRoomError(OSError, MemoryError):
+        pass
+
+    with pytest.raises(NoRoomError):
+        get(fail.remote(NoRoomError(12, "no room")))
+
+
 def test_a_task_error_keeps_the_originals_attributes(local):
     with pytest.raises(FileNotFoundError) as caught:
         get(tenure.remote(lambda: open("/no/such/curve").close()).remote())

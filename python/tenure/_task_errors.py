@@ -207,7 +207,8 @@ def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict
 
 def _new(kind: type[BaseException], both: type[TaskError], args: tuple[Any, ...]) -> Any:
     if issubclass(kind, MemoryError):  # Its `__new__` refuses a class whose first base is another.
-        return BaseException.__new__(both)
+        with contextlib.suppress(TypeError):  # It has a base with fields of its own, such as `OSError`.
+            return BaseException.__new__(both)
     return kind.__new__(both, *args)
 
 

@@ -1,0 +1,22 @@
+# L41: an exception lost its class if `MemoryError` was its second base
+
+## How it showed
+
+A task raised a class that derives from `OSError` and `MemoryError`. It arrived as a bare `TaskError`.
+
+## Cause
+
+[P7](P7-memory-error.md) makes every `MemoryError` with `BaseException.__new__`, which refuses a class that has the fields of
+`OSError`.
+
+## Fix
+
+The class's own `__new__` is used then (`_task_errors.py`).
+
+## Tests
+
+`second_base_is_memory_error` in `tests/test_errors.py`.
+
+## Cost
+
+None.
