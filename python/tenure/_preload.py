@@ -154,14 +154,14 @@ def _import_for_forking(name: str) -> str | None:
         open(marker, "w").close()
     try:
         importlib.import_module(name)
+        # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
+        if (child := fork()) == 0:
+            os._exit(0)
+        os.waitpid(child, 0)
     except BaseException:
         return f"importing it failed:\n{traceback.format_exc()}"
     finally:
         cache.remove(marker)
-    # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
-    if (child := fork()) == 0:
-        os._exit(0)
-    os.waitpid(child, 0)
     if left := sorted(_shared_state() - before):
         return f"forked workers could not share what importing it leaves: {', '.join(left)}."
     return None

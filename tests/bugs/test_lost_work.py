@@ -697,6 +697,10 @@ def test_a_preloaded_module_whose_import_crashes_is_left_out_or_refused_by_name(
     sandboxed(preloaded_module_runs, "import os; os.abort()")
 
 
+def test_a_preloaded_module_that_crashes_at_a_fork_is_left_out_too(sandboxed):
+    sandboxed(preloaded_module_runs, "import os; os.register_at_fork(before=os.abort)")
+
+
 def workers_cannot_start(seconds):
     stage = Stage(0)
     dying = f"os.path.exists({str(flag('broken'))!r}) and os._exit(1)"
