@@ -398,6 +398,16 @@ def test_output_that_the_driver_cannot_show_does_not_fill_its_memory(script):
     assert int(driver.stderr.split()[0]) < 400
 
 
+def test_driver_shows_output_though_eventlet_has_removed_poll(script):
+    driver = script("""
+        import select, tenure
+        del select.poll
+        tenure.init(num_cpus=1)
+        tenure.get(tenure.remote(print).remote(6 * 7_000))
+        """)
+    assert driver.exit_code() == 0 and ") 42000" in driver.output
+
+
 def test_driver_whose_threads_gevent_has_replaced_is_refused(monkeypatch):
     monkeypatch.setitem(sys.modules, "gevent.monkey", SimpleNamespace(is_module_patched="threading".__eq__))
     with pytest.raises(RuntimeError, match="thread=False"):

@@ -113,9 +113,7 @@ class Notices:
 
     def _write_unbuffered(self, text: str, stream: TextIO) -> None:
         """A thread that is blocked inside the stream has its lock, and the interpreter aborts at exit."""
-        writable = select.poll()
-        writable.register(stream, select.POLLOUT)
-        writable.poll()
+        _wait_until_writable(stream)
         stream.flush()  # What the driver has printed itself comes first.
         data = memoryview(text.encode(stream.encoding, "backslashreplace"))
         while data:
@@ -123,4 +121,13 @@ class Notices:
                 data = data[os.write(stream.fileno(), data[:_CHUNK_BYTES]) :]
                 self._writes += 1
             except BlockingIOError:
-                writable.poll()
+                _wait_until_writable(stream)
+
+
+def _wait_until_writable(stream: TextIO) -> None:
+    if hasattr(select, "poll"):
+        writable = select.poll()
+        writable.register(stream, select.POLLOUT)
+        writable.poll()
+    else:  # eventlet removes it.
+        select.select([], [stream], [])
