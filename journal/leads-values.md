@@ -7,7 +7,7 @@
 | A Polars column named like a regex | Fixed: [W41](bugs/W41-polars-column-like-a-pattern.md). |
 | A wheel's `.data/purelib` | It was fixed already. `test_module_in_the_data_folder_of_a_wheel_is_found` now shows it. |
 | A task's dataclass with a lambda default | It was fixed already, and "classes that tasks made outlast a rebuild" shows it. |
-| Polars' float `group_by` sums | No bug of ours: a lazy query gave 12 different sums in 12 runs on one thread, so refusing the rebuild is right. Eager queries and `engine="in-memory"` gave one. The guide now says so. |
+| Polars' float `group_by` sums | No bug of ours: a lazy query gave 12 different sums in 12 runs on one thread, so refusing the rebuild is right. Eager queries and `engine="in-memory"` gave one. [A later review](bugs/L9-equal-values.md#review) saw those vary too. The guide says so. |
 | Masked dates | No error was found, with three units, records, strides and 100,000 elements. An array with no mask comes back with a mask of `False`, and prints differently, as it does with plain `pickle`. |
 
 These also differ from one process, and are no bugs:

@@ -25,3 +25,9 @@ The three `fork_server_is_stuck` tests in `tests/bugs`, and `a_fork_server_that_
 ## Cost
 
 None that was measured. How a worker died is unknown if its fork server is more than 2 s late.
+
+## Review
+
+Three fork servers in a row were stopped, each with a running task. New tasks started within 15 s, and `timeout=` held. A forced cancel
+worked under a stopped one, and the other tasks finished with no retries, also when their fork server resumed. Killing the node left no
+process.

@@ -21,3 +21,8 @@ module out, and logs its name. Trying each import in a child first would have do
 
 One failed start of a worker for each such module. If something else kills the fork server during an import, that module
 is not preloaded until the node restarts.
+
+## Review
+
+Four such modules at once were each left out by name, for a segmentation fault, `os._exit(0)` and an abort in a thread. A task with no
+retries succeeded within 15 s. A crash at the fork still broke the node: [H70](H70-preload-that-crashes-at-a-fork.md).

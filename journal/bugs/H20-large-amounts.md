@@ -24,3 +24,9 @@ A worker's requests have since been checked and fuzzed: see [H35](H35-requests-t
 ## Cost
 
 A task with over 65,536 CPUs is refused at the call, where it used to wait for ever.
+
+## Review
+
+Seven options were given values from 1e-300 to infinity and NaN, alone and with the largest `memory` and `num_cpus`. Each was refused
+at the call or accepted, and a task submitted 300 more that no node fits. The node and the head ran on, and `explain`, `status` and a
+later task worked.

@@ -19,3 +19,8 @@ The head repeats them when a member says `Hello` again on the same connection.
 ## Cost
 
 One message.
+
+## Review
+
+Two real jobs with weights 3 and 1 shared one node, and the head was paused for 2.2, 3 and 8 s. After each pause they finished tasks at
+3.0 to 3.3 to one.

@@ -24,3 +24,9 @@ were seen to work with the real gevent. eventlet was not tried.
 
 A driver that replaces its threads after `init` could use futures before, though each stopped all its green threads while it
 was pending. It now gets the error.
+
+## Review
+
+Run with the real gevent and eventlet, patched before `init`, after it and in a task, with and without `thread=False`. Tasks, futures,
+`await`, `as_completed` and the three pools each worked or raised, and none hung. Patching threads after `init` prints a harmless
+`KeyError` at exit. Under eventlet the driver showed no output: [H71](H71-output-under-eventlet.md).

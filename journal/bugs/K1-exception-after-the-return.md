@@ -26,3 +26,9 @@ Both cases of `raises_after_its_lender_is_back` in `tests/bugs/test_checked.py`.
 ## Cost
 
 A task that was told of such a loss runs twice if the driver returns before it ends, even if it did not need the value.
+
+## Review
+
+Run with a lender that was paused for over 21 s, and a task that caught the error and returned a fallback after the return. With `get`,
+`await`, a thread and a child's top-level argument, it ran again at once and was right. **If a child made the read and raised, its
+parent's fallback stood**, though the lender was back before the parent ended. That is [L25](L25-fallback-values.md).

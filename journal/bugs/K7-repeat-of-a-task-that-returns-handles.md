@@ -23,3 +23,7 @@ That of T14.
 ## Cost
 
 None beyond T14's.
+
+## Review
+
+See [that of T14](T14-download-broken-by-a-cut.md#review), which found no repeat.

@@ -23,3 +23,9 @@ in the moment before it has started.
 ## Cost
 
 A plain `kill` no longer ends a worker. `kill -9` does.
+
+## Review
+
+Tasks in asyncio, a thread pool, Polars or a `get` finished in one run. Three signals in a row stopped the node, and used no retry. A
+task with a subprocess or a process pool failed for good or returned a wrong value, and one that had used asyncio's
+`add_signal_handler` used a retry: [W151](W151-subprocesses-in-a-shutdown.md).

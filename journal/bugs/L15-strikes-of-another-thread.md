@@ -20,3 +20,8 @@ Seed 1389 of `make test-sim`, for as long as its timing stays the same.
 ## Cost
 
 Reasoned: a poison task that is submitted through an earlier task's thread pool starts with no strike, so it may cost one more node.
+
+## Review
+
+On four real nodes, a leftover thread submitted tasks for its own node all the time, while a long task lost two nodes. Its third
+attempt ran in such a thread's worker, and none of that thread's tasks took over 0.1 s. This was not run without the fix.

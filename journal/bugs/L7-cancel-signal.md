@@ -26,3 +26,9 @@ The signal is `SIGSTKFLT`, which the kernel never sends and libraries leave alon
 
 A library that watches `SIGINT` no longer ends a long native call early. The task is interrupted when that call returns, as with any
 other library, or by `force=True`.
+
+## Review
+
+With Polars imported, `cancel` interrupted a socket, a pipe, a queue, asyncio, a subprocess, `get`, a loop of queries, and a task that
+ignores `SIGINT`. Every other one of a stream of tasks of up to 2 ms was cancelled: none of the other 6,530 failed, nor any of 780 with
+`force=True` and no retries.

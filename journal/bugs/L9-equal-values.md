@@ -38,3 +38,9 @@ restarts for `env_vars`, takes about 30 ms more CPU to start (measured).
 
 An independent search read the change of the hash, and tried `None` in constants, `typing` and pandas. It found only
 that `None.__hash__()`, called by name, still gives the address.
+
+A second review had nine values rebuilt on a node with fewer cores, whose worker had not imported Dask. Eight were accepted: a Polars
+`std`, sets of dataclasses and of frozensets with `None`, a chained exception, an exception group, and a task's own named tuple,
+dataclass and enum. The sum of an eager `group_by` was refused, rightly: Polars 2.2 gave nine different values in 25 runs by itself, on
+one thread.
+The guide said that `engine="in-memory"` avoids that. It gave 11 values in 20 runs, so the guide has been corrected.

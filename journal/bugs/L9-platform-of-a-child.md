@@ -21,3 +21,8 @@ another kind all the same, and the parent then differs, that failure is provisio
 ## Cost
 
 Such a child can wait 15 s for a node that never returns, though another kind would have given the same value (reasoned).
+
+## Review
+
+Run with a grandchild, a child of a thread pool's thread and an Executor's call, with their platform's only node away for 4 s. Each
+parent was rebuilt with its first value, and no read failed.

@@ -19,3 +19,9 @@ That class is made with `BaseException.__new__` (`_task_errors.py`).
 ## Cost
 
 None.
+
+## Review
+
+NumPy's, Arrow's and a program's own memory errors kept their class through a child, a dependent, `await` and the three pools. So did
+every built-in subclass of `Exception` at `get`. One with `OSError` as its first base did not:
+[L41](L41-memory-error-as-a-second-base.md).

@@ -20,3 +20,8 @@ A folder that is left with nothing in it is listed too. `timeline` takes the fla
 ## Cost
 
 None.
+
+## Review
+
+Nested empty folders, one whose name is not UTF-8, and one that has only `__pycache__` reached a task, its child and an Executor, in a
+package, `working_dir` and `py_modules`. `timeline --json` exited with 0.

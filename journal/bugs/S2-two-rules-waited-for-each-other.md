@@ -19,3 +19,7 @@ A node from which it is barred is no reason to keep away (`owner/poison.rs`).
 ## Cost
 
 Such a task may take its parent's node down 5 minutes sooner.
+
+## Review
+
+Only read. `has_another_node` passes over barred nodes as it does over ancestors', and nothing wrong was found.

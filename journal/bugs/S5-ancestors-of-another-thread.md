@@ -19,3 +19,8 @@ It passes on neither (`runner/running.rs`).
 ## Cost
 
 None is known.
+
+## Review
+
+Read, and nothing wrong was found. The run in [L15's review](L15-strikes-of-another-thread.md#review) had such a thread, but the
+running task had no ancestors.

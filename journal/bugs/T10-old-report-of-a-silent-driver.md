@@ -20,3 +20,8 @@ A driver is reported only while its clock shows 6 s of silence. Its grace period
 ## Cost
 
 If the driver is really dead, a read that begins under such a head gives up after 8 s, as with no head.
+
+## Review
+
+One run on real processes: a driver's grace period began, all six nodes were paused, and the driver came back out of the head's reach.
+Six reads, each while it was paused for 1.3 s, were right. This was not run without the fix, so it does not confirm the inferred cause.

@@ -21,3 +21,9 @@ A firewall's reset in the first 0.6 s of a cut comes before the driver can know 
 ## Cost
 
 Such a download goes on up to 3 s after the cut has healed.
+
+## Review
+
+Three tasks returned handles as their driver was deafened, muted, unplugged, paused or behind a firewall that resets, for 9 or 14 s.
+The outputs had 100 bytes to 100 MiB, with the driver's handles or the task's own inside, and twice the fault began 0.15 s after the
+return. In all six runs each task ran once, and was right.

@@ -27,3 +27,9 @@ own process, so a repeat does show that it lives, and its readers go on waiting.
 
 A read of a live worker's handle gets the provisional `OwnerLostError` if that worker's node is in one step for 8 s. It used to wait for up to 26 s.
 Protocol: `is_repeat` in `Heartbeat`.
+
+## Review
+
+A driver was killed with a live child from `multiprocessing`, from C's `fork`, from `Popen(close_fds=False)`, and with children that a
+thread had forked while the head restarted. Each time it was dead in the roster within 1.6 s, and its handle raised. The long step was
+not attacked.

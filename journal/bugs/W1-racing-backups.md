@@ -57,3 +57,13 @@ time, on a machine that was shared and heavily loaded, so differences under a se
 | Link of 1 MB/s | 6.26 (83) | **19.0** (0) | 6.48 (78) | 6.40 (12) | **10.71** (0) | 6.46 (8) |
 
 A slower CPU costs more, since what it has begun is waited for: in the simulator, a job of 3 s beside a node that was 300 times slower took 16 s.
+
+## Review
+
+Run on two nodes, in 19 ways, with tasks of 32 to 40 s whose siblings took 10 ms. A task ran once while it waited by `await`, a future,
+`as_completed` or a thread's `get`, for a child, a grandchild or the driver's handle. So it did beside process pools, an Executor and a
+subprocess that woke each second. An Executor's and joblib's calls were not stopped in a long sleep, and Dask's were, as any task is.
+
+A subprocess in another process group outlived the stop: [W150](W150-subprocess-of-a-stopped-attempt.md). `backup=False` protects only
+the parent, as the guide says. So a finished grandchild with it ran a second time when its grandparent slept and was stopped.
+`backup=True` was not attacked.

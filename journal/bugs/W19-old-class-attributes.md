@@ -23,3 +23,9 @@ attributes that it had then, as it did at d808c23: that value is as it was sent.
 ## Cost
 
 That of W30.
+
+## Review
+
+Sixteen changes between calls were compared with one process: to a base, a nested class, a metaclass, a dataclass, a method and a dict,
+a deletion, and `1` to `1.0` to `True`. Each was read directly, by a child, from an argument and from a fetched instance. None
+differed.

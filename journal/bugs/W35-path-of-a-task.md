@@ -20,3 +20,8 @@ in one process.
 ## Cost
 
 The answer to `module/NAME` has one more field.
+
+## Review
+
+It held for an appended folder, a new `sys.path` list, position 1, a zip file, a package and `"."`. It failed for a namespace package,
+and for a folder that only the driver has: [W154](W154-folders-that-a-task-puts-first.md).

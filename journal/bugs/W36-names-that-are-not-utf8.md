@@ -19,3 +19,8 @@ Such a name is stored in hexadecimal.
 ## Cost
 
 None.
+
+## Review
+
+Run with such a folder, such a name of 200 bytes, a backslash, a newline, and both Unicode forms of one name, in a package,
+`working_dir` and `py_modules`. A task, its child and an Executor saw the driver's names and contents.

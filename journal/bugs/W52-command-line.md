@@ -19,3 +19,8 @@ It travels with the directory and the variables (`_surroundings.py`), if it has 
 ## Cost
 
 If the arguments change after `init`, joblib and Dask have other workers than the job's ordinary tasks. The arguments reach the nodes.
+
+## Review
+
+It held in all three pools for empty, undecodable and 200 kB arguments, for ones that changed between runs, and in a pool within a
+pool. Ordinary tasks had none: [W152](W152-command-line-of-tasks.md).

@@ -21,3 +21,10 @@ In `tests/test_pools.py`: "dates are globals", `reading_a_frame`, and "a global 
 ## Cost
 
 None.
+
+## Review
+
+Nineteen kinds of global were compared with one process, among them strided, masked, big-endian and record arrays of dates, and frames
+with time zones, periods, categories and Arrow columns. So were six changes to a frame that calls had read. One was refused:
+[L40](L40-frame-of-the-scripts-class.md). By reading, a frame's added attribute is still left out if its name begins with `_` and is
+not in `_metadata`.

@@ -19,3 +19,10 @@ The worker applies the decorator again (`_wrappers.py`). In a pool's own worker 
 ## Cost
 
 None.
+
+## Review
+
+Run in tasks, children and all three pools with recursive, stacked, local and typed caches, cached methods and properties, and
+`singledispatch` on unions, abstract classes and methods. None differed from one process. Tasks missed a later registration:
+[W153](W153-type-registered-in-the-script.md). As the empty cache implies, a worker neither has the caller's stale entries nor hears of
+its `cache_clear()`.
