@@ -1,4 +1,4 @@
-# K24: a read in a background thread lends the CPU of a task that runs on (open)
+# K24: a read in a background thread lent the CPU of a task that ran on
 
 ## How it showed
 
@@ -7,16 +7,28 @@ The link is inferred from the times. Cut down, two tasks run at once on one CPU.
 
 ## Cause
 
-Not traced in the code. A task seems to count as blocked when any of its threads is.
+The node could not tell a worker's threads apart, so every read that had to wait blocked the running task.
 
 ## Fix
 
-None has been tried.
+A worker marks the reads of every thread but the one that runs tasks (`SideRead`). Never lending for those would deadlock a task that joins
+such a thread. So while there are any, a native thread asks the kernel what the task's own thread is doing, and tells the node
+(`channel/side_reads.rs`). They block the task only while its process is nearly idle, and its own thread waits on a lock, a queue or
+`asyncio`, or keeps waking and sleeping again. When it runs again, the task has its CPU back (`runner/side_reads.rs`).
+
+## What is left
+
+A task may also wait for its thread by spinning on a flag, or through a pipe. That looks just like work, and never lending would hang it. So once
+such a read has waited for 4 s, they all block that task, as [a task's own polls](H2-tasks-that-poll.md) do. A single long `sleep` is exempt, since it ends by itself.
+
+On an overloaded machine, a thread that waits for the GIL can pass for one that waits for a lock, until the next sample.
 
 ## Tests
 
-`does_not_lend_a_running` in `tests/bugs/test_checked.py`, which is expected to fail.
+In `tests/bugs/test_checked.py`: `does_not_lend_a_running`, which was expected to fail, and `does_not_lend_a_sleeping`.
+`waits_for_its_reading_thread` tries eight ways to wait, none of which may hang. The simulator's workers do not make side reads.
 
 ## Cost
 
-None.
+If no CPU is free, the child of a task that waits for its reading thread starts 1 to 32 ms later, by reasoning. If the task polls, it starts one more
+poll later, and if it spins or waits through a pipe, 4 s later. Such a worker has one more thread, which wakes every 1 to 16 ms. The protocol has two new requests.

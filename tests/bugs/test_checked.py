@@ -836,7 +836,6 @@ def test_two_drivers_that_are_cut_off_together_repeat_no_work(sandboxed):
     sandboxed(two_drivers_are_cut_off_together)
 
 
-@pytest.mark.xfail(reason="K24", strict=False)
 def test_a_read_in_a_background_thread_does_not_lend_a_running_tasks_cpu(site):
     site.add_nodes(cpus=1)
     driver = site.start("""
@@ -855,3 +854,61 @@ def test_a_read_in_a_background_thread_does_not_lend_a_running_tasks_cpu(site):
         report(began < other < ended)
         """)
     assert driver.read() is False, "two tasks ran at once on one CPU"
+
+
+def test_an_earlier_tasks_long_read_does_not_lend_a_sleeping_tasks_cpu(site):
+    site.add_nodes(cpus=1)
+    driver = site.start("""
+        import threading
+
+        @tenure.remote
+        def leave_thread():
+            nap = tenure.remote(num_cpus=0)(lambda: time.sleep(8))
+            threading.Timer(1, lambda: tenure.get(nap.remote())).start()
+            return os.getpid()
+
+        first = tenure.get(leave_thread.remote())
+        working = tenure.remote(lambda: time.sleep(6.5) or (time.monotonic(), os.getpid())).remote()
+        time.sleep(0.1)
+        (ended, worker), other = tenure.get([working, tenure.remote(lambda: time.monotonic()).remote()])
+        report([worker == first, other > ended])
+        """)
+    assert driver.read() == [True, True], driver.output()
+
+
+# How a thread reads the child's value, and how the task's own thread waits for that thread.
+READS_AND_WAITS = {
+    "get": ("tenure.get(ref)", "future.result()"),
+    "poll": ("poll(ref)", "future.result()"),
+    "future": ("ref.future().result()", "pool.shutdown()"),
+    "sleep": ("tenure.get(ref)", "while not future.done(): time.sleep(0.05)"),
+    "asyncio": ("tenure.get(ref)", "asyncio.run(awaited(future))"),
+    "spin": ("tenure.get(ref)", "while not future.done(): pass"),
+    "pipe": ("tenure.get(ref) and os.write(writer, b'x')", "os.read(reader, 1)"),
+    "poll and spin": ("poll(ref)", "while not future.done(): pass"),
+}
+
+
+@pytest.mark.parametrize("way", READS_AND_WAITS)
+def test_a_task_that_waits_for_its_reading_thread_lends_what_it_holds(site, way):
+    read, wait = READS_AND_WAITS[way]
+    site.add_nodes(cpus=1)
+    driver = site.start(f"""
+        import asyncio, concurrent.futures
+
+        def poll(ref):
+            while not tenure.wait([ref], timeout=0)[0]: time.sleep(0.02)
+            return 1
+
+        async def awaited(future): return await asyncio.wrap_future(future)
+
+        def parent():
+            ref, (reader, writer) = tenure.remote(lambda: 1).remote(), os.pipe()
+            pool = concurrent.futures.ThreadPoolExecutor()
+            future = pool.submit(lambda: {read})
+            {wait}
+            return future.result()
+
+        report(run(parent))
+        """)
+    assert driver.read() == 1, driver.output()

@@ -46,7 +46,9 @@ enum Role {
 
 impl Client {
     pub fn for_worker(session: Session, pass: Pass) -> Self {
-        Self { session, activity: Arc::default(), role: Role::Worker(pass), notices: Mutex::default() }
+        let activity = Arc::default();
+        session.channel.report_side_reads(&activity);
+        Self { session, activity, role: Role::Worker(pass), notices: Mutex::default() }
     }
 
     fn cluster(&self, py: Python<'_>) -> PyResult<Cluster> {

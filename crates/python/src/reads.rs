@@ -62,7 +62,7 @@ fn get_at_once<'py>(
                 .collect();
         }
         let remaining = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-        let reply = session.channel.ask(py, remaining, |request| Request::Get { request, results })?;
+        let reply = session.channel.read(py, remaining, |request| Request::Get { request, results })?;
         if let Some(values) = values(py, session, handles, reply, deadline)? {
             return Ok(values);
         }
@@ -135,7 +135,7 @@ fn error_of(
     let Some(exception) = failure.exception() else { return Ok(Some(errors::failed(py, failure))) };
     let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
     let reply =
-        session.channel.ask(py, timeout, |request| Request::Get { request, results: vec![exception] })?;
+        session.channel.read(py, timeout, |request| Request::Get { request, results: vec![exception] })?;
     let Reply::Got { got, .. } = reply else { unreachable!("{reply:?} answers a Get") };
     let source = match got {
         Got::Values(views) => match session.sources(py, views)? {
@@ -183,7 +183,7 @@ pub fn wait<'py>(
     let missing = enough.saturating_sub(handles.len() - results.len()) as u32;
     if missing > 0 {
         let wait = |request| Request::Wait { request, results, enough: missing, fetch };
-        let reply = session.channel.ask(py, timeout, wait)?;
+        let reply = session.channel.read(py, timeout, wait)?;
         let Reply::Waited { ready, .. } = reply else { unreachable!("{reply:?} answers a Wait") };
         let (mut asked, mut next) = (is_ready.iter_mut().filter(|is_dead| !**is_dead), 0);
         for index in ready {

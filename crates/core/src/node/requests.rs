@@ -113,6 +113,8 @@ impl Node {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::StrayRead => self.runner.on_stray_read(process),
+            Request::SideRead(request) => self.runner.on_side_read(process, request),
+            Request::Meanwhile(doing) => self.runner.on_meanwhile(process, doing, &mut services.cx),
             Request::AwaitLease { request, has_begun } => {
                 self.runner.on_await_lease(process, request, has_begun, &mut services.cx)
             }
@@ -218,7 +220,7 @@ impl Node {
 
     fn on_read(&mut self, id: ReadId, mode: ReadMode, enough: usize, results: Vec<ResultId>) {
         if self.open_read(id, mode, enough, results) {
-            self.runner.on_blocked(id.process, id.request, &mut self.services.cx);
+            self.runner.on_read_waits(id, &mut self.services.cx);
         }
     }
 

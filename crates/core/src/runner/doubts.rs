@@ -62,7 +62,9 @@ impl Runner {
         let Some(worker) = self.pool.get_mut(read.process) else { return };
         worker.doubts.insert(miss.node);
         // A read that began before the running task is some earlier task's.
-        let is_awaited = worker.reads.contains(&read.request) || worker.watches.contains(&read.request);
+        let is_awaited = worker.reads.contains(&read.request)
+            || worker.watches.contains(&read.request)
+            || worker.side_reads.contains(read.request);
         // So may one that began later. The task then runs again at once, on a worker that is not in doubt.
         if let Some(id) = worker.running().filter(|_| (!has_waited || is_awaited) && !worker.has_stray_reads)
         {

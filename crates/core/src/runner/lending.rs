@@ -27,7 +27,7 @@ use crate::{Map, ProcessId, Resources, ResultId, Time};
 
 /// A task that has had its CPU for this long no longer keeps a blocked one from going on. It takes four times as long
 /// for each time over that the node's CPUs are in use already.
-const LONG_HOLD: Duration = Duration::from_secs(4);
+pub(super) const LONG_HOLD: Duration = Duration::from_secs(4);
 
 /// A task that has given up on a wait goes on after this long, if its borrower has been running for as long.
 const LONGEST_LOAN: Duration = Duration::from_secs(10);
@@ -88,6 +88,10 @@ impl Runner {
     pub fn hold_answer(&mut self, read: ReadId, end: ReadEnd, now: Time) -> bool {
         let Some(worker) = self.pool.get_mut(read.process) else { return false };
         worker.watches.remove(&read.request);
+        // If another of its threads has lent what the task holds, this one must not go on without it.
+        if worker.side_reads.on_ended(read.request, end, now) && !worker.reads.is_empty() {
+            worker.reads.insert(read.request);
+        }
         if !worker.reads.contains(&read.request) {
             return false;
         }
@@ -228,7 +232,7 @@ impl Runner {
         }
     }
 
-    fn return_cpu(&mut self, process: ProcessId, now: Time) {
+    pub(super) fn return_cpu(&mut self, process: ProcessId, now: Time) {
         if let Some(id) = self.pool.worker(process).running() {
             self.pool.take_cpu(process, &mut self.slots.queue, now);
             self.slots.set_activity(id, Activity::Active);

@@ -41,6 +41,7 @@ mod recent;
 mod reservation;
 mod running;
 mod service;
+mod side_reads;
 mod slot;
 mod slots;
 mod time_limits;
@@ -268,6 +269,7 @@ impl Runner {
             services.cx.signal(Signal::Kill(worker.id, Doom::Stopped));
         }
         self.end_polling(now);
+        self.note_overdue_side_reads(&mut services.cx);
         for id in self.dispatch.hopeless(&mut self.slots, &self.pool, now) {
             self.slots.end(id, Outcome::HandedBack, services);
         }

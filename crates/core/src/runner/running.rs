@@ -92,7 +92,7 @@ impl Runner {
         }
     }
 
-    pub fn on_blocked(&mut self, process: ProcessId, request: RequestId, cx: &mut Context) {
+    pub(super) fn on_blocked(&mut self, process: ProcessId, request: RequestId, cx: &mut Context) {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let Some(id) = worker.running() else { return };
         let hurry_at = cx.now + HURRY_AFTER;
@@ -143,7 +143,9 @@ impl Runner {
             depth: slot.attempt.rank.depth.saturating_add(1),
             rebuild: false,
         };
-        let requests = worker.reads.iter().copied().chain(worker.hurried_page.watches(&worker.watches, now));
+        let beside = worker.side_reads.requests().filter(|it| !worker.reads.contains(it));
+        let reads = worker.reads.iter().copied().chain(beside);
+        let requests = reads.chain(worker.hurried_page.watches(&worker.watches, now));
         Some((
             requests.map(|request| ReadId { process, request }).collect(),
             worker.hurried_page.number,

@@ -13,6 +13,7 @@ use super::imports::ImportClock;
 use super::lease_waits::LeaseWait;
 use super::lending::Polling;
 use super::running::HurriedPage;
+use super::side_reads::SideReads;
 use super::slot::{Slot, SlotId};
 use crate::context::{Context, Services};
 use crate::timing::HICCUP;
@@ -41,6 +42,7 @@ pub(super) struct Worker {
     pub grant: Option<Arc<Template>>,
     /// The running task's unanswered reads. While there are any, it is blocked.
     pub reads: BTreeSet<RequestId>,
+    pub side_reads: SideReads,
     /// The process's unanswered watches, whichever task made them.
     pub watches: BTreeSet<RequestId>,
     /// Whether a read that is open during the running task may be an earlier task's.
@@ -135,6 +137,7 @@ impl Worker {
             line: VecDeque::new(),
             grant: None,
             reads: BTreeSet::new(),
+            side_reads: SideReads::default(),
             watches: BTreeSet::new(),
             has_stray_reads: false,
             polling: None,
@@ -193,6 +196,7 @@ impl Worker {
     /// Its task has ended. Any read that is left belongs to a thread that has outlived the task, and blocks nothing.
     pub fn stop_waiting(&mut self) {
         self.reads.clear();
+        self.side_reads = SideReads::default();
         self.has_stray_reads = !self.watches.is_empty();
         (self.polling, self.has_given_up) = (None, false);
     }

@@ -118,6 +118,21 @@ pub enum Request {
         request: RequestId,
         has_begun: bool,
     },
+    /// The `Get`, `Wait` or `Block` that follows is not from the thread that runs tasks.
+    SideRead(RequestId),
+    /// What the running task is doing while there are side reads.
+    Meanwhile(Meanwhile),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Meanwhile {
+    /// It computes, or waits for something such as a subprocess.
+    #[default]
+    Runs,
+    /// It is in a single sleep, which ends whatever other threads do.
+    Sleeps,
+    /// It does nothing but wait, perhaps for the threads that read.
+    Waits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

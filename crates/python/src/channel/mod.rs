@@ -5,6 +5,7 @@
 
 mod heirs;
 mod mailbox;
+mod side_reads;
 mod socket;
 
 use std::os::unix::net::UnixStream;
@@ -19,6 +20,7 @@ use tenure_node::{Backlog, Requests};
 use self::heirs::Heirs;
 pub use self::heirs::Pin;
 pub use self::mailbox::{Closed, Mailbox, StreamId, Topic};
+use self::side_reads::SideReads;
 use self::socket::Socket;
 use crate::errors::TenureError;
 use crate::fork::Generation;
@@ -38,6 +40,7 @@ pub struct Channel {
     leases: AtomicUsize,
     heirs: Heirs,
     read_cache: ReadCache,
+    side_reads: SideReads,
 }
 
 enum Transport {
@@ -57,9 +60,9 @@ impl Channel {
     }
 
     fn new(transport: Transport, mailbox: Arc<Mailbox>) -> Arc<Self> {
-        let (next_request, leases, heirs, read_cache) = Default::default();
+        let (next_request, leases, heirs, read_cache, side_reads) = Default::default();
         let generation = Generation::current();
-        Arc::new(Self { transport, mailbox, generation, next_request, leases, heirs, read_cache })
+        Arc::new(Self { transport, mailbox, generation, next_request, leases, heirs, read_cache, side_reads })
     }
 
     pub fn mailbox(&self) -> &Mailbox {
@@ -163,10 +166,27 @@ impl Channel {
         self.answer(py, id, deadline).inspect_err(|_| py.detach(|| self.abandon(id)))
     }
 
+    /// The same, for a `Get` or a `Wait`, which may block the running task.
+    pub fn read(
+        self: &Arc<Self>,
+        py: Python<'_>,
+        timeout: Option<Duration>,
+        request: impl FnOnce(RequestId) -> Request,
+    ) -> PyResult<Reply> {
+        let mut begun = None;
+        let reply = self.ask(py, timeout, |id| {
+            self.begin_read(*begun.insert(id));
+            request(id)
+        });
+        begun.into_iter().for_each(|id| self.end_read(id));
+        reply
+    }
+
     /// Tells a worker's node that its task is about to wait for watches, so that it lends out what it holds.
-    pub fn block(&self) -> Option<RequestId> {
+    pub fn block(self: &Arc<Self>) -> Option<RequestId> {
         let is_worker = matches!(self.transport, Transport::Socket(_));
         let id = (is_worker && self.is_open()).then(|| self.new_request())?;
+        self.begin_read(id);
         self.post(Request::Block(id));
         Some(id)
     }
@@ -174,6 +194,7 @@ impl Channel {
     /// Waits until the task has that back. If it has given up waiting, it does not wait for a CPU.
     pub fn unblock(&self, py: Python<'_>, id: Option<RequestId>, is_ready: bool) -> PyResult<()> {
         let Some(id) = id.filter(|_| self.is_open()) else { return Ok(()) };
+        self.end_read(id);
         self.cork();
         self.post(if is_ready { Request::Unblock(id) } else { Request::Expire(id) });
         self.answer(py, id, None).map(drop).inspect_err(|_| py.detach(|| self.abandon(id)))

@@ -14,6 +14,7 @@ use crate::output::Lines;
 thread_local! {
     /// The turn whose task this thread runs, or descends from.
     pub(super) static TURN: Cell<Option<u64>> = const { Cell::new(None) };
+    static RUNS_TASKS: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ pub struct Running {
 impl Activity {
     pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>, lineage: u64) {
         TURN.set(Some(turn));
+        RUNS_TASKS.set(true);
         self.is_in_attempt.store(true, Ordering::Relaxed);
         *self.running.lock() = Some(Running {
             turn,
@@ -79,6 +81,20 @@ impl Activity {
             _ if self.is_in_attempt.load(Ordering::Relaxed) => Caller::Other,
             _ => Caller::Idle,
         }
+    }
+
+    /// Whether this is the thread that runs tasks.
+    pub fn is_own_thread(&self) -> bool {
+        RUNS_TASKS.get()
+    }
+
+    pub fn turn(&self) -> Option<u64> {
+        self.running.lock().as_ref().map(|running| running.turn)
+    }
+
+    /// Acts only if that turn's task is running, and before it can end.
+    pub fn during<T>(&self, turn: Option<u64>, act: impl FnOnce() -> T) -> Option<T> {
+        self.running.lock().as_ref().filter(|running| Some(running.turn) == turn).map(|_| act())
     }
 
     /// Whether this thread descends from a task that has ended.
