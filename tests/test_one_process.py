@@ -40,6 +40,14 @@ see = seen.append
 """
 
 MODULES = {
+    "once": """
+        import decimal, functools, os
+        @functools.cache
+        def set_up():
+            os.environ.setdefault("DESK", "rates")
+            decimal.getcontext().prec = 5
+        def read(): return set_up() or [os.environ["DESK"], str(decimal.Decimal(1) / 3)]
+    """,
     "dispatch": """
         import functools
         @functools.singledispatch
@@ -245,6 +253,61 @@ MODULES = {
 }
 
 PROGRAMS = {
+    "a child has its parent's environment variables": """
+        import os
+        read = remote(lambda: os.environ.get("RATE"))
+        child = remote(lambda: [os.environ.get("RATE"), get(read.remote())])
+        def parent(*rates):
+            found = []
+            for rate in rates:
+                os.environ.update(RATE=rate) if rate else os.environ.pop("RATE", None)
+                found.append(child.remote())
+            return get(found)
+        see([call(parent, *rates) for rates in ("2", "2", "34", ["5", None], "2")])
+    """,
+    "a task has its caller's decimal context and NumPy's settings": """
+        import decimal, numpy as np
+        child = remote(lambda: [str(decimal.Decimal(2) / 3), str(np.ones(1) / 3), np.geterr()["divide"]])
+        def parent(digits):
+            with decimal.localcontext(prec=digits), np.printoptions(digits), np.errstate(divide="raise"):
+                inside = child.remote()
+            return get([inside, child.remote()])
+        see([call(parent, digits) for digits in (2, 3, 2)])
+        for rounding in (decimal.ROUND_DOWN, decimal.ROUND_HALF_EVEN):
+            decimal.getcontext().rounding = rounding
+            see([get(child.remote()), call(parent, 4)])
+    """,
+    "a set-up that ran once is not undone by a parent's settings": """
+        import once
+        leaf = remote(lambda: once.read())
+        middle = remote(lambda: [once.read(), get(leaf.remote())])
+        root = remote(lambda: get(middle.remote()))
+        see([get(each.remote()) for each in (root, leaf, middle, root, leaf)])
+    """,
+    "a child has the changes of a module that its default argument names": """
+        import importlib, market
+        def rate(name="market"): return importlib.import_module(name).rate()
+        child = remote(rate)
+        def parent(shift):
+            importlib.import_module("mar" + "ket"[:len(str(shift))]).shift(shift)
+            return get(child.remote())
+        see([call(parent, shift) for shift in (0.1, 0.2)])
+    """,
+    "a parent resets what earlier children have counted": """
+        def count():
+            global CALLS
+            CALLS, count.calls = CALLS + 1, getattr(count, "calls", 0) + 1
+            return CALLS, count.calls
+        CALLS, child = 0, remote(lambda: count())
+        def parent():
+            global CALLS
+            CALLS = 0
+            vars(count).clear()
+            return get(child.remote())
+        clear = remote(lambda: vars(count).clear() or get(child.remote())[1])
+        parent = remote(parent)
+        see([get(each.remote()) for each in [parent] * 4 + [clear] * 4])
+    """,
     "global generators, by any route": """
         import numpy as np, pandas as pd, scipy.stats, sklearn.utils
         from numpy.random import normal
@@ -950,18 +1013,20 @@ STILL_DIFFERENT = {
             register(number)
             see(get(task.remote()))
     """,
-    "W112-variable": """
-        import os
-        child = remote(lambda: os.environ.get("RATE"))
-        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
-        see([get(parent.remote(rate)) for rate in "234"])
+    "W112-options": """
+        import pandas
+        child = remote(lambda: pandas.get_option("display.precision"))
+        parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
+        see([get(parent.remote(digits)) for digits in (2, 3)])
     """,
-    "W112-attribute": """
-        def count():
-            count.calls = getattr(count, "calls", 0) + 1
-            return count.calls
-        child = remote(lambda: count())
-        parent = remote(lambda: vars(count).clear() or get(child.remote()))
+    "W112-reset": """
+        COUNT = 0
+        def count(is_reset):
+            global COUNT
+            COUNT = 0 if is_reset else COUNT + 1
+            return COUNT
+        child = remote(lambda: count(False))
+        parent = remote(lambda: count(True) or get(child.remote()))
         see([get(parent.remote()) for _ in range(4)])
     """,
     "W40": """

@@ -8,8 +8,9 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 """
 
 from collections.abc import Callable
+from types import CodeType
 
-from tenure import _arguments, _classes, _globals, _torch
+from tenure import _arguments, _call_settings, _classes, _globals, _torch
 from tenure._code import unsent
 
 
@@ -26,6 +27,10 @@ class Loaded:
         self._missed: dict[str, str] = {}
         """The driver's files that its tasks went on without. Later ones may use what those have cached."""
         self._generators: list[_torch.Copy] = []
+        self._settings: _call_settings.Settings | None = None
+        self._code: set[CodeType] = set()
+        """That of the script's functions."""
+        _call_settings.loading = None
         _globals.loading, _globals.of_the_script, _torch.loading = {}, [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
@@ -36,6 +41,7 @@ class Loaded:
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
         self._script = _arguments.Script.of(functions)
+        self._code, self._settings = {it.__code__ for it in functions}, _call_settings.loading
         for overlay in overlays:
             overlay.drop_unchanged()
         self._overlays = [overlay for overlay in overlays if overlay.own]
@@ -72,6 +78,10 @@ class Loaded:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
             generator.note_start()
+        if (settings := self._settings) is not None:
+            settings.apply()
+            # As with globals, the driver's later calls see what the earlier ones have changed.
+            self._settings = settings if settings.is_from_a_task else None
         return self._function
 
     def confirm(self) -> None:
@@ -98,6 +108,10 @@ is_worker = False
 
 at_end: list[Callable[[], object]] = []
 """What to call when the running task ends."""
+
+
+def code_of_running_task() -> set[CodeType]:
+    return set() if _entered is None else _entered._code
 
 
 def begin(lineage: int) -> None:

@@ -88,6 +88,7 @@ class Reach:
     def _note_names(self, function: FunctionType, is_needed: bool) -> None:
         names, namespace = _names_in(function.__code__), function.__globals__
         self.names |= names
+        self.names.update(it for it in _defaults(function) if type(it) is str and len(it) < 100)
         self.names.add(str(namespace.get("__name__")))
         if not _LOOKUPS.isdisjoint(names):
             modules = [it.__name__ for it in map(namespace.get, names) if type(it) is ModuleType]

@@ -104,7 +104,7 @@ class _Function:
         if sending.watch.has_changed():
             # Even if the new value equals the old, since tasks may have changed their copies of that.
             self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None
-        elif not sending.has_all_changes():
+        elif sending.has_old_settings or not sending.has_all_changes():
             self.sending = None
 
     def _expire(self) -> None:
@@ -114,6 +114,10 @@ class _Function:
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
             code = Code(sending := Sending(self.function), self.name, self._identity, _classes.now())
+            if sending.may_be_reset:
+                # Setting it to the value that it has cannot be seen, and must undo what earlier children did.
+                identity = int.from_bytes(os.urandom(8))
+                known, code = None, Code(sending, self.name, identity, _classes.now())
             if known is not None and code.has_pickle_of(known.code):
                 known = known._replace(sending=sending)
             else:
@@ -126,10 +130,11 @@ class _Function:
 
 
 def _with_group(options: Options, sending: Sending) -> Options:
-    if sending.changes is None:
+    changes, settings = sending.changes, sending.settings
+    if changes is None and settings is None:
         return options
     grouped = GroupedOptions(*options)
-    grouped.group = sending.changes.group, False
+    grouped.group = (changes.group if changes else 0) ^ (settings.group() if settings else 0), False
     return grouped
 
 
@@ -189,7 +194,7 @@ class RemoteFunction(Generic[Handles_co]):
                 self._template = None if _is_kept_by_a_worker(known[0]) else known
                 if self._function.expires and _classes.running is not None:
                     _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-            handles = client.submit(known[0], args, kwargs, known[1].has_all_changes)
+            handles = client.submit(known[0], args, kwargs, known[1].is_current)
         return handles
 
     @overload

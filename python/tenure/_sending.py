@@ -1,14 +1,17 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
+import dis
 import functools
 import io
 import pickle
 import weakref
 from collections.abc import Callable
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _contents, _globals, _torch, _wrappers
+from cloudpickle import cloudpickle
+
+from tenure import _call_settings, _changes, _classes, _contents, _globals, _loaded, _reach, _torch, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -24,7 +27,7 @@ class _TaskPickler(FunctionPickler):
     def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._watch = watch
-        self.has_script = False
+        self.script_code: set[CodeType] = set()
         self._homes: dict[int, str | None] = {}
 
     def reducer_override(self, obj: object) -> Any:
@@ -44,7 +47,7 @@ class _TaskPickler(FunctionPickler):
             arguments = (home, _classes.running is not None, *arguments)
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
-            self.has_script = True
+            self.script_code.add(obj.__code__)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 
@@ -63,6 +66,18 @@ class Sending:
         """Those that it brings along for `__subclasses__` to find, by their ids."""
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
+        self._reading = _call_settings.read() if self.has_changes else None
+        self.settings = self._reading and self._reading.settings()
+        self.has_old_settings = False
+        self.may_be_reset = False
+        """Whether the running task's own code mentions a global that this function's code changes."""
+
+    def is_current(self) -> bool:
+        """The last check before a call is submitted. Each thread has its own settings."""
+        if self._reading is not None and not _call_settings.is_current(self._reading):
+            self.has_old_settings = True
+            return False
+        return self.has_all_changes()
 
     def has_all_changes(self) -> bool:
         """It is asked again once a call's arguments are pickled, since their code may reach further."""
@@ -107,12 +122,27 @@ def dump_function(sending: object) -> Pickled:
         )
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         let_go_soon(sending.watch, lambda: sender.current is not None)
+    if sending.has_changes and (own_code := _loaded.code_of_running_task() - pickler.script_code):
+        changed = set[str]().union(*map(_globals_changed_by, pickler.script_code))
+        sending.may_be_reset = any(
+            not changed.isdisjoint(cloudpickle._extract_code_globals(it)) for it in own_code
+        )
     # Only that first pickle shows what the function can reach.
     if sending.has_changes and (steps := _first_steps(sending, pickler)):
         handles = _dump_after(steps, sending.function, file := io.BytesIO())
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
+
+
+@functools.lru_cache(maxsize=4096)
+def _globals_changed_by(code: CodeType) -> frozenset[str]:
+    """By an assignment to one, to its attribute or to its item, or by a method such as `append`."""
+    uses, steps = _reach.uses_in(code), list(dis.get_instructions(code))
+    stores = {_reach._start_of(it) for it in steps if it.opname == "STORE_ATTR"}
+    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _reach._start_of(it) in stores)
+    inner = (_globals_changed_by(it) for it in code.co_consts if type(it) is CodeType)
+    return frozenset(uses.assigned).union(uses.filled, holders, *inner)
 
 
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
@@ -125,10 +155,12 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
+    if sending.settings is not None:
+        steps.append(_Loads(_call_settings.note_loaded, sending.settings))
     subclasses = [] if reach is None else reach.subclasses()
     sending.subclasses.update({id(it): it for it in subclasses})
     steps += subclasses
-    pickled = pickler.memo.copy() if pickler.has_script and _classes.modules_of_the_job() else {}
+    pickled = pickler.memo.copy() if pickler.script_code and _classes.modules_of_the_job() else {}
     for key, variables in _globals.objects_of_modules(pickled).items() if pickled else ():
         if reach is None or any(reach.is_reached(it.module) for it in variables):
             steps.append(_Loads(_globals.unite, pickled[key][1], variables[0]))

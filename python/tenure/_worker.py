@@ -14,7 +14,17 @@ import traceback
 from types import FrameType
 from typing import NoReturn
 
-from tenure import _changes, _companions, _digests, _fencing, _output, _pool, _session, _surroundings  # noqa: F401 (the pickler is loaded before the fork)
+from tenure import (
+    _call_settings,
+    _changes,
+    _companions,
+    _digests,
+    _fencing,
+    _output,
+    _pool,
+    _session,
+    _surroundings,
+)  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._native import Newborn, Worker
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
@@ -85,6 +95,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     if setup.logging_level is not None or setup.logging_format is not None:
         log_format = setup.logging_format or logging.BASIC_FORMAT
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
+    _call_settings.watch_variables()
     _trace_descent_of_threads()
     _let_children_be_terminated()
     _fencing.install(worker.await_lease)
