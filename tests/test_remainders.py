@@ -27,6 +27,7 @@ CASES = {
         "",
         """
         import torch
+        run(lambda: bool(torch.manual_seed(5)))
         report(run(lambda it: torch.manual_seed(5) and it.draw(), torch.default_generator) in (6, "error"))
         """,
         True,
@@ -92,6 +93,26 @@ def test_a_task_that_seeds_pytorch_does_not_draw_from_the_scripts_copy_of_its_ge
         ])
         """)
     assert [driver.read(), driver.read()] == [["error"] * 3, [1, 8, 9]], driver.output()
+
+
+def test_a_task_that_seeds_pytorch_does_not_draw_from_a_copy_in_an_argument_or_in_a_pool(site):
+    install_torch(site)
+    site.add_nodes()
+    driver = site.start("""
+        import torch
+        kept = torch.manual_seed(0)
+        def seed(): torch.manual_seed(5)
+        def draw(): return kept.draw()
+        report([run(lambda it: it.draw(), kept), run(lambda it: seed() or it.manual_seed(5).draw(), kept)])
+        given = [kept, kept, tenure.put(kept)]
+        report([run(lambda it: torch.manual_seed(6) and it.draw(), it) for it in given])
+        for initializer in (None, seed):
+            with tenure.Executor(1, initializer) as pool:
+                pool.submit(lambda: bool(kept)).result()
+                report([outcome(pool.submit(draw).result) for _ in range(2)])
+        """)
+    expected = [[1, 6], ["error"] * 3, [1, 2], ["error"] * 2]
+    assert [driver.read() for _ in expected] == expected, driver.output()
 
 
 def test_a_task_finds_a_subclass_that_was_defined_after_its_functions_first_call(site):

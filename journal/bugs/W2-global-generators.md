@@ -41,5 +41,8 @@ they get today. So a function keeps its copy, and a task fails if it seeds the w
 
 The test is `seeds_pytorch` in `tests/test_remainders.py`. It uses a stand-in with the interface of `torch.Generator`, and nothing was run against PyTorch itself.
 
-Still open: the generator as an argument or in a pool, the generators of other libraries, and a task that sets the very seed which its worker
-already has. `test_the_remainder_of_a_bug_is_gone[W2]` is expected to fail.
+The same check now covers a copy in an argument, in a `put` value and in a pool, where the initializer's seed counts too. The test is `in_an_argument_or_in_a_pool`.
+Such a task reads the generator's state twice more.
+
+Still open: the generators of other libraries, which nothing marks as global, and a task that sets the very seed which another function has left in its worker.
+That changes nothing that can be seen. `test_the_remainder_of_a_bug_is_gone[W2]` now shows that case, and is expected to fail.

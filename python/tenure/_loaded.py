@@ -27,6 +27,7 @@ class Loaded:
         self._missed: dict[str, str] = {}
         """The driver's files that its tasks went on without. Later ones may use what those have cached."""
         self._generators: list[_torch.Copy] = []
+        self._ignored_seeds: set[int] = set()
         self._settings: _call_settings.Settings | None = None
         self._code: set[CodeType] = set()
         """That of the script's functions."""
@@ -87,7 +88,8 @@ class Loaded:
     def confirm(self) -> None:
         """Raises if the task's result must not count."""
         for generator in self._generators:
-            generator.confirm()
+            generator.confirm(self._ignored_seeds)
+        _torch.confirm_others(self._ignored_seeds)
         if unsent.missed or self._missed:
             self._missed.update(unsent.missed)
             unsent.check_missed(self._missed)
@@ -118,6 +120,7 @@ def begin(lineage: int) -> None:
     global is_worker
     is_worker, _classes.running = True, _classes.Task(lineage)
     unsent.begin_task()
+    _torch.loading = []
 
 
 def end() -> None:

@@ -20,7 +20,7 @@ from typing import Any, ParamSpec, TypeVar
 
 import cloudpickle
 
-from tenure import _arguments, _classes, _globals, _ufuncs, _wrappers
+from tenure import _arguments, _classes, _globals, _torch, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
@@ -46,6 +46,8 @@ reach: Reach | None = None
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     handles: dict[ObjectRef[Any], int]
     dates_classes = True
+    watches_torch = False
+    """Arguments are watched too. Results and fingerprints are not."""
 
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is ObjectRef:
@@ -69,6 +71,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reduce_exception(obj)
         if type(obj).__name__ in GENERATOR_TYPES and (shared := _reduce_global_generator(obj)) is not None:
             return shared
+        if (
+            type(obj).__name__ == "Generator"
+            and (self.watches_torch or type(self) is ValuePickler)
+            and (watched := _torch.reduce(obj)) is not NotImplemented
+        ):
+            return watched
         if type(obj).__name__ == "ufunc" and (by_name := _ufuncs.reduce(obj)) is not None:
             return by_name
         reduce = REDUCERS.get((getattr(type(obj), "__module__", ""), type(obj).__name__))

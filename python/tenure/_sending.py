@@ -11,7 +11,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _call_settings, _changes, _classes, _contents, _globals, _loaded, _reach, _torch, _wrappers
+from tenure import _call_settings, _changes, _classes, _contents, _globals, _loaded, _reach, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -24,6 +24,8 @@ _LARGE_BYTES = 32 << 10
 class _TaskPickler(FunctionPickler):
     """For the function of a task, which shares the globals of the worker's modules."""
 
+    watches_torch = True
+
     def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._watch = watch
@@ -31,8 +33,6 @@ class _TaskPickler(FunctionPickler):
         self._homes: dict[int, str | None] = {}
 
     def reducer_override(self, obj: object) -> Any:
-        if type(obj).__name__ == "Generator" and (watched := _torch.reduce(obj)) is not NotImplemented:
-            return watched
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)

@@ -1,4 +1,4 @@
-"""A function's copy of PyTorch's global generator. No task may seed the worker's and draw from that.
+"""Copies of PyTorch's global generator. No task may seed the worker's and draw from one.
 
 It cannot be sent by name, as NumPy's is. `torch.manual_seed` returns it, and a script that keeps that
 means its state.
@@ -8,8 +8,13 @@ import copy
 import sys
 from typing import Any
 
+from tenure import _classes
+
 loading: list["Copy"] = []
-"""Those that the task's function is being loaded with."""
+"""Those that the task's function is being loaded with, and then those of its arguments or of a pool's call."""
+
+_kept: list["Copy"] = []
+"""Those of the second kind that are still in use, as in a pool's globals."""
 
 
 def reduce(value: object) -> Any:
@@ -21,28 +26,40 @@ def _global_generator() -> Any:
 
 
 def _load(generator: object) -> object:
-    loading.append(Copy(generator))
+    if _classes.running is not None:
+        loading.append(Copy(generator))
     return generator
+
+
+def confirm_others(ignored_seeds: set[int]) -> None:
+    """A seed counts for as long as these live, since a pool's initializer may have set it."""
+    if loading or _kept:
+        copies = [*_kept, *loading]
+        loading.clear()
+        _kept[:] = filter(Copy.is_in_use, copies)
+        for each in copies:
+            each.confirm(ignored_seeds)
 
 
 class Copy:
     def __init__(self, generator: Any) -> None:
         self._generator = generator
-        self._is_seed_ignored = False
-        """It stays so, since a later task that sets the same seed changes nothing that can be seen."""
+        self.note_start()
+
+    def is_in_use(self) -> bool:
+        return sys.getrefcount(self._generator) > 2  # The attribute, and that function's argument.
 
     def note_start(self) -> None:
         self._workers_seed = _global_generator().initial_seed()
         self._seed, self._state = self._generator.initial_seed(), self._generator.get_state().tolist()
 
-    def confirm(self) -> None:
-        if (
-            self._generator.initial_seed() != self._seed
-            or self._generator.get_state().tolist() == self._state
-        ):
+    def confirm(self, ignored_seeds: set[int]) -> None:
+        """A seed stays ignored, since a later task that sets the same one changes nothing that can be seen."""
+        before, self._state = self._state, self._generator.get_state().tolist()
+        if self._generator.initial_seed() != self._seed or self._state == before:
             return
-        if self._is_seed_ignored or _global_generator().initial_seed() != self._workers_seed:
-            self._is_seed_ignored = True
+        if (seed := _global_generator().initial_seed()) != self._workers_seed or seed in ignored_seeds:
+            ignored_seeds.add(seed)
             raise RuntimeError(
                 "This task seeded PyTorch, but drew from a copy of its caller's torch.default_generator, "
                 "which ignores that seed. Use the generator that torch.manual_seed returns in the task."

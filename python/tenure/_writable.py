@@ -36,6 +36,8 @@ class WritablePickler(_pickling.FunctionPickler):
 class CallPickler(WritablePickler):
     """A process pool's calls can fill in shared memory. Writes to a copy would be lost, so they raise."""
 
+    watches_torch = True
+
     def __init__(self, *args: Any, reducer: Reducer | None = None, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._reducer = reducer
