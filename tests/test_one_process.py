@@ -987,7 +987,12 @@ STILL_DIFFERENT = {
         MARKET = {"rate": 0.0}
         class Bond:
             def price(self): return 100 / (1 + MARKET["rate"])
-        see(call(lambda bond: MARKET.update(rate=0.25) or bond.price(), remote(lambda: Bond()).remote()))
+        def stressed(bond):
+            MARKET.update(rate=0.25)
+            price = bond.price()
+            MARKET.update(rate=0.0)
+            return price
+        see(call(stressed, remote(lambda: Bond()).remote()))
     """,
     "W42": """
         import config
@@ -1042,6 +1047,45 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
+
+
+def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site):
+    site.add_nodes()
+    driver = site.start("""
+        MARKET, SPREAD, TABLE = {"rate": 0.0}, 0, None
+        def spread(): return SPREAD
+        def table():
+            global TABLE
+            TABLE = TABLE or [os.urandom(4), 7]
+            return TABLE[1]
+        def widen():
+            global SPREAD
+            SPREAD = 2
+        class Bond:
+            def __init__(self): self.market, self.size = MARKET, 3
+            def price(self): return 100 / (1 + MARKET["rate"])
+            def looked_up(self): return table()
+            @property
+            def cost(self): return spread()
+            def stressed(self):
+                self.market["rate"] = 0.25
+                return self.price()
+        made = tenure.remote(lambda: Bond()).remote()
+        report([
+            run(lambda bond: MARKET.update(rate=0.25) or bond.price(), made),
+            run(lambda bond: widen() or isinstance(bond, Bond) and bond.cost, made),
+            run(lambda refs: widen() or tenure.get(refs[0]).cost, [made]),
+        ])
+        report([
+            run(lambda bond: MARKET and bond.stressed(), made),
+            run(lambda bond: MARKET.update(rate=0.25) or bond.size, made),
+            run(lambda bond: MARKET.update(rate=0.0) or bond.price(), made),
+            run(lambda bond: widen() or bond.price(), made),
+            run(lambda bond: table() + bond.looked_up(), made),
+            run(lambda bond: MARKET.update(rate=0.25) or bond.price(), Bond()),
+        ])
+        """)
+    assert [driver.read(), driver.read()] == [["error"] * 3, [80, 3, 100, 100, 14, 80]], driver.output()
 
 
 def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(site):

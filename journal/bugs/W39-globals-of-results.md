@@ -1,4 +1,4 @@
-# W39: the methods of another task's result have their own copy of the script's globals (open)
+# W39: the methods of another task's result have their own copy of the script's globals (partly open)
 
 ## How it showed
 
@@ -10,7 +10,13 @@ That task's copy of the globals travels with the class.
 
 ## Fix
 
-None. We built one, and undid it. A worker took fingerprints of the script's globals as it loaded a function. If they were unchanged
+The usual case now raises (`Script.confirm` in `_arguments.py`). When a task returns, it fails if its code changes a global, names a result's method
+that reads that global, and the two copies differ. What the method changes itself, such as a cache, does not count.
+
+It does not see a change that the task has taken back, a function that is itself the result, an operator such as `+`, or a method under a decorator that has no
+code of the script's. To see those, each read of a global would have to be watched.
+
+We also built a fix that gave the right value, and undid it. A worker took fingerprints of the script's globals as it loaded a function. If they were unchanged
 when a task returned, the functions in its result shared the globals of the task that read it, as those of an argument do.
 
 That mended the example, and kept a global that the maker had changed. But it broke this program, which is right today:
@@ -33,8 +39,10 @@ in a result to any part of a global would have to be found and redirected. Pass 
 
 ## Tests
 
-`test_a_known_difference_from_one_process_is_gone[W39]` is expected to fail.
+`test_a_known_difference_from_one_process_is_gone[W39]` sets the value back, and is expected to fail.
+`a_results_method_has_missed_its_change` has three programs that must raise, and six that must not.
 
 ## Cost
 
-None.
+A task is also refused if it calls the method only before its change, or if it does not run the code that makes the change and the maker did.
+A task that gets a result of the script's classes looks through their methods, and takes fingerprints of the globals in question.

@@ -6,18 +6,20 @@ one process they have one namespace. So the functions of the call's own argument
 """
 
 import builtins
+import dis
+import functools
 import math
 import sys
 import weakref
 from collections import Counter
-from collections.abc import Iterable
-from types import FunctionType
+from collections.abc import Iterable, Iterator
+from types import CodeType, FunctionType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals
-from tenure._reach import has_identity
+from tenure._reach import _start_of, has_identity, uses_in
 
 
 class Script:
@@ -59,6 +61,31 @@ class Script:
         while self._covered:
             name, value = self._covered.popitem()
             self.namespace[name] = value
+
+    def confirm(self, classes: Iterable[type], own_code: set[CodeType]) -> None:
+        """Raises if the task may have called a result's method, which did not see what it set."""
+        methods = [
+            (name, it)
+            for cls in classes
+            for name, it in _methods_of(cls)
+            if it.__globals__ is not self.namespace and _globals.is_of_the_script(it)
+        ]
+        # The task's function may have been sent with the same methods.
+        callers = own_code - {it.__code__ for _, it in methods} if methods else ()
+        if not (changed := set[str]().union(*map(globals_changed_by, callers))):
+            return
+        called = _with_helpers(methods, {"__call__"}.union(*map(_names_in, callers)))
+        # What they change themselves is their own, such as a table that they load on first use.
+        changed.difference_update(*(globals_changed_by(it.__code__) for it in called))
+        for function in called:
+            for name in changed.intersection(cloudpickle._extract_code_globals(function.__code__)):
+                own, theirs = self.namespace.get(name), function.__globals__.get(name)
+                if _globals.fingerprint_of(own) != _globals.fingerprint_of(theirs):
+                    raise RuntimeError(
+                        f"This task changes the script's {name!r}, but {function.__qualname__} came with another "
+                        "task's result, and has that task's value. Pass it as an argument, or put it in a module "
+                        "with the class."
+                    )
 
     def admit(self, function: FunctionType, values: _globals.Namespace, time: int) -> None:
         if others := values.keys() - self._names:
@@ -108,6 +135,43 @@ class Script:
 
 current: Script | None = None
 """That of the running task."""
+
+
+@functools.lru_cache(maxsize=4096)
+def globals_changed_by(code: CodeType) -> frozenset[str]:
+    """By an assignment to one, to its attribute or to its item, or by a method such as `append`."""
+    uses, steps = uses_in(code), list(dis.get_instructions(code))
+    stores = {_start_of(it) for it in steps if it.opname == "STORE_ATTR"}
+    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _start_of(it) in stores)
+    inner = (globals_changed_by(it) for it in code.co_consts if type(it) is CodeType)
+    return frozenset(uses.assigned).union(uses.filled, holders, *inner)
+
+
+def _methods_of(cls: type) -> Iterator[tuple[str, FunctionType]]:
+    for name, value in vars(cls).copy().items():
+        function = getattr(value, "__func__", None) if type(value) in (classmethod, staticmethod) else value
+        if type(function := value.fget if type(value) is property else function) is FunctionType:
+            yield name, function
+
+
+def _names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(_names_in(it) for it in code.co_consts if type(it) is CodeType))
+
+
+def _with_helpers(methods: list[tuple[str, FunctionType]], names: set[str]) -> list[FunctionType]:
+    """Those that code with these names may call, and the functions that they call."""
+    found: dict[FunctionType, None] = {}
+    while new := [it for name, it in methods if name in names and it not in found]:
+        found |= dict.fromkeys(new)
+        for function in new:
+            names |= (mentioned := _names_in(function.__code__))
+            values = ((name, function.__globals__.get(name)) for name in mentioned)
+            methods += (
+                (name, it)
+                for name, it in values
+                if type(it) is FunctionType and _globals.is_of_the_script(it)
+            )
+    return list(found)
 
 
 def is_callers(function: FunctionType) -> bool:

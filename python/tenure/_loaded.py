@@ -90,6 +90,8 @@ class Loaded:
         for generator in self._generators:
             generator.confirm(self._ignored_seeds)
         _torch.confirm_others(self._ignored_seeds)
+        if self._script is not None and (task := _classes.running) is not None and task.settled:
+            self._script.confirm((it for it in task.settled if task.settled[it] != self._time), self._code)
         if unsent.missed or self._missed:
             self._missed.update(unsent.missed)
             unsent.check_missed(self._missed)

@@ -1,6 +1,5 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
-import dis
 import functools
 import io
 import pickle
@@ -11,7 +10,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _call_settings, _changes, _classes, _contents, _globals, _loaded, _reach, _wrappers
+from tenure import _arguments, _call_settings, _changes, _classes, _contents, _globals, _loaded, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -123,7 +122,7 @@ def dump_function(sending: object) -> Pickled:
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     if sending.has_changes and (own_code := _loaded.code_of_running_task() - pickler.script_code):
-        changed = set[str]().union(*map(_globals_changed_by, pickler.script_code))
+        changed = set[str]().union(*map(_arguments.globals_changed_by, pickler.script_code))
         sending.may_be_reset = any(
             not changed.isdisjoint(cloudpickle._extract_code_globals(it)) for it in own_code
         )
@@ -133,16 +132,6 @@ def dump_function(sending: object) -> Pickled:
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
-
-
-@functools.lru_cache(maxsize=4096)
-def _globals_changed_by(code: CodeType) -> frozenset[str]:
-    """By an assignment to one, to its attribute or to its item, or by a method such as `append`."""
-    uses, steps = _reach.uses_in(code), list(dis.get_instructions(code))
-    stores = {_reach._start_of(it) for it in steps if it.opname == "STORE_ATTR"}
-    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _reach._start_of(it) in stores)
-    inner = (_globals_changed_by(it) for it in code.co_consts if type(it) is CodeType)
-    return frozenset(uses.assigned).union(uses.filled, holders, *inner)
 
 
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
