@@ -1073,7 +1073,7 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
         made = tenure.remote(lambda: Bond()).remote()
         report([
             run(lambda bond: MARKET.update(rate=0.25) or bond.price(), made),
-            run(lambda bond: widen() or isinstance(bond, Bond) and bond.cost, made),
+            run(lambda bond: widen() or bond.cost, made),
             run(lambda refs: widen() or tenure.get(refs[0]).cost, [made]),
         ])
         report([

@@ -105,7 +105,8 @@ def test_a_task_that_seeds_pytorch_does_not_draw_from_a_copy_in_an_argument_or_i
         def draw(): return kept.draw()
         report([run(lambda it: it.draw(), kept), run(lambda it: seed() or it.manual_seed(5).draw(), kept)])
         given = [kept, kept, tenure.put(kept)]
-        report([run(lambda it: torch.manual_seed(6) and it.draw(), it) for it in given])
+        seeded = tenure.remote(lambda it: torch.manual_seed(6) and it.draw())
+        report([outcome(lambda: tenure.get(seeded.remote(it), timeout=60)) for it in given])
         for initializer in (None, seed):
             with tenure.Executor(1, initializer) as pool:
                 pool.submit(lambda: bool(kept)).result()

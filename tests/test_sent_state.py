@@ -225,7 +225,29 @@ def test_native_code_may_write_a_file_that_git_ignores(site):
     assert driver.read() is True, driver.output()
 
 
+def test_a_task_may_write_a_file_that_git_ignores_by_its_resolved_path(site):
+    source = """
+        import pathlib
+        def write():
+            path = pathlib.Path(__file__).with_name("scratch.out").resolve()
+            path.write_text("own")
+            return path.name, path.read_text(), path.stat().st_size
+        """
+    driver = with_ignored_files(site, source, ["scratch"])
+    assert driver.read() == ["scratch.out", "own", 3], driver.output()
+
+
 @pytest.mark.xfail(reason="W15")
+def test_a_listing_does_not_give_a_wrong_size_for_a_file_that_git_ignores(site):
+    source = """
+        import os
+        def write():
+            return [it.stat().st_size for it in os.scandir(os.path.dirname(__file__)) if ".out" in it.name]
+        """
+    site.write("home/job/package/prices.out", "1,2,3")
+    assert with_ignored_files(site, source, []).read() in ("error", [5])
+
+
 def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
     source = """
         import os

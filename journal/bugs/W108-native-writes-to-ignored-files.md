@@ -14,12 +14,22 @@ temporary name.
 
 ## Fix
 
-The placeholder is replaced under a lock (`_code/unsent.py`). No fix was built for native code, whose writes cannot be told from the reads
-that the placeholder is there to refuse. Remove the file in the task first, or write outside the package.
+The placeholder is replaced under a lock (`_code/unsent.py`). `os.lstat` now shows it as a plain file, so a resolved path stays in the package,
+and Python can write there. SQLite and `"a+"` read what the file has, so an error is right for them: at d808c23 they silently began without the driver's data.
+
+What is left is native code that empties the file first. It needs something at that path which any process can empty and write, and none can read. These were weighed:
+
+- No file, or a link to none. A reader then takes the file for absent, which is the wrong answer of [W12](W12-vanishing-package-data.md).
+- A file of our own with mode 0200. Root reads it as empty, and no other user could read back what native code has written.
+- A named pipe or a socket. It is no regular file, which is the wrong answer of [W15](W15-ignored-data-files.md).
+- Sending the file, which may be a secret.
+- Intercepting `open` in every process, by a file system of our own or a filter of system calls. That needs privileges, or takes them from the task's subprocesses.
+
+So the error stays, since those wrong answers are worse. Remove the file in the task first, or write outside the package.
 
 ## Tests
 
-`append_to_a_file_that_git_ignores_at_once` in `tests/test_sent_state.py`. `native_code_may_write` is expected to fail.
+`append_to_a_file_that_git_ignores_at_once` and `by_its_resolved_path` in `tests/test_sent_state.py`. `native_code_may_write` is expected to fail.
 
 ## Cost
 

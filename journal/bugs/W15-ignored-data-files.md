@@ -35,5 +35,12 @@ changed test, which is as strict as before: a placeholder has no content, and a 
 
 Arrow's `memory_map` took the placeholder for an empty file, and so did a task that skipped files of size 0. It now links to a write-only file
 of sysfs, whose size is 4,096 and which not even root can open for reading. The test is `native_code_that_trusts_its_size`, and there is no cost.
-A node without `/sys/bus` keeps the old placeholder. On any node, a task that asks only for the size gets the placeholder's.
-`wrong_size` in `tests/test_sent_state.py` shows that, and is expected to fail.
+A node without `/sys/bus` keeps the old placeholder.
+
+## Its size in Python
+
+`os.stat`, and so `getsize` and `Path.stat`, now give the size of the driver's file. That costs a round trip to the driver, once for each such file in a worker.
+The test is `task_does_not_get_a_wrong_size` in `tests/test_sent_state.py`, which was expected to fail.
+
+Native code and the entries of `os.scandir` ask the kernel themselves, and get the placeholder's size. A sparse file would have the right one, but root could
+read its zeros, which is worse. In a `working_dir` the worker does not know the driver's path. `listing_does_not_give_a_wrong_size` is expected to fail.

@@ -40,8 +40,14 @@ The test is `no_path_of_the_drivers_reads_other_data`. The cost, by reasoning, i
 and a checksum on both sides for each version of it. A job that kept different data under one name inside each machine's checkout now fails.
 Jobs with `working_dir` get the audit hook too, and the check of listings under the driver's absolute paths.
 
-Still open: native code and subprocesses raise no audit event, and a file of over 64 MiB is compared only by its size. Nor is a `working_dir`
-watched that is outside the driver's directory and import paths. `native_code_does_not_read_other_data` is expected to fail.
+Native code and subprocesses raise no audit event. So a path that is one of a task's arguments counts as read, unless the task has written that file.
+So does a database that `sqlite3` opens. A file of over 64 MiB was compared only by its size. It is now read whole on both sides, unless its time of change is equal too.
+The tests are `native_code_does_not_read_other_data_in`, which was expected to fail, and `large_file_or_a_database`. The cost is that reading, once in each
+worker, and a refusal for a task that is given the path of such a file and does not use it.
+
+Still open: native code with a path that the task has made, or found in a global or inside a value. Only the kernel sees that read, and it tells an
+unprivileged process that a file was opened, but not by whom. Nor is a `working_dir` watched that is outside the driver's directory and import paths.
+`by_a_path_that_it_has_made` is expected to fail.
 
 ## Review of the comparison
 

@@ -18,11 +18,15 @@ the first has cached. Raising at once would have failed `if not exists("out"): m
 
 The driver no longer keeps its answers (`_code/questions.py`). It used to, so a listing missed a file that the driver had made since the first one.
 
+What an import looks for in vain is noted too, but often no task depends on that. So if the driver has the file, the worker compares the variables that the job's
+tasks can reach, in that module and in its users, with the driver's (`_code/import_results.py`). Tasks fail if one differs. Paths, generators, and what has changed
+since the import are left out. Another that differs by chance, such as a time, makes them fail too. That costs a round trip for each function in such a worker.
+
 ## What is left
 
 Each of these looks the same as a program that is right today, so it is not refused:
 
-- A module that looks for the file as it is imported. Often no task depends on the answer.
+- An import that keeps the answer only in a default argument, a closure, a library or a variable that a task has since changed, or that only a pool's calls use.
 - A task that finds no file, and writes one with defaults. That is what a cache or an output looks like.
 - Hidden files such as `.env`, which may be each machine's own, and the searches of installed libraries and native code.
 
@@ -32,8 +36,8 @@ the file, and it may be a secret.
 ## Tests
 
 In `tests/bugs/test_shipped_code.py`: `task_does_not_go_on_without`, `driver_makes_after_a_task_has_looked` and `output_or_a_cache_that_it_then_makes`.
-`test_a_known_difference_from_one_process_is_gone[W40]` takes only `True` for an answer, and no error. It is expected to fail,
-and so is `import_does_not_go_on_without`.
+`test_a_known_difference_from_one_process_is_gone[W40]` takes only `True` for an answer, and no error. It is expected to fail.
+`import_does_not_go_on_without` no longer is, and `import_may_miss_a_file` has imports that must not be refused.
 
 ## Cost
 

@@ -82,9 +82,9 @@ class Script:
                 own, theirs = self.namespace.get(name), function.__globals__.get(name)
                 if _globals.fingerprint_of(own) != _globals.fingerprint_of(theirs):
                     raise RuntimeError(
-                        f"This task changes the script's {name!r}, but {function.__qualname__} came with another "
-                        "task's result, and has that task's value. Pass it as an argument, or put it in a module "
-                        "with the class."
+                        f"This task changes the script's {name!r}, but {function.__qualname__} came with "
+                        "another task's result, and has that task's value. Pass it as an argument, or put it "
+                        "in a module with the class."
                     )
 
     def admit(self, function: FunctionType, values: _globals.Namespace, time: int) -> None:

@@ -26,6 +26,7 @@ class Loaded:
         self._script: _arguments.Script | None = None
         self._missed: dict[str, str] = {}
         """The driver's files that its tasks went on without. Later ones may use what those have cached."""
+        self._checked_imports: set[str] = set()
         self._generators: list[_torch.Copy] = []
         self._ignored_seeds: set[int] = set()
         self._settings: _call_settings.Settings | None = None
@@ -83,7 +84,7 @@ class Loaded:
             settings.apply()
             # As with globals, the driver's later calls see what the earlier ones have changed.
             self._settings = settings if settings.is_from_a_task else None
-        return self._function
+        return unsent.with_paths_checked(self._function)
 
     def confirm(self) -> None:
         """Raises if the task's result must not count."""
@@ -95,6 +96,11 @@ class Loaded:
         if unsent.missed or self._missed:
             self._missed.update(unsent.missed)
             unsent.check_missed(self._missed)
+        for module in (
+            unsent.missed_by_imports.keys() - self._checked_imports if unsent.missed_by_imports else ()
+        ):
+            unsent.check_import(module)
+            self._checked_imports.add(module)
 
     def leave(self) -> None:
         """The function's later tasks see what this one did to its classes, as they do with its globals."""

@@ -11,7 +11,7 @@ from typing import Any
 from tenure import _classes
 
 loading: list["Copy"] = []
-"""Those that the task's function is being loaded with, and then those of its arguments or of a pool's call."""
+"""Those that the task's function is being loaded with, and then those of its arguments or a pool's call."""
 
 _kept: list["Copy"] = []
 """Those of the second kind that are still in use, as in a pool's globals."""
@@ -54,7 +54,7 @@ class Copy:
         self._seed, self._state = self._generator.initial_seed(), self._generator.get_state().tolist()
 
     def confirm(self, ignored_seeds: set[int]) -> None:
-        """A seed stays ignored, since a later task that sets the same one changes nothing that can be seen."""
+        """A seed stays ignored, since a later task that sets it again changes nothing that can be seen."""
         before, self._state = self._state, self._generator.get_state().tolist()
         if self._generator.initial_seed() != self._seed or self._state == before:
             return

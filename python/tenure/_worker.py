@@ -18,13 +18,13 @@ from tenure import (
     _call_settings,
     _changes,
     _companions,
-    _digests,
+    _digests,  # noqa: F401 (the pickler is loaded before the fork)
     _fencing,
     _output,
     _pool,
     _session,
     _surroundings,
-)  # noqa: F401 (the pickler is loaded before the fork)
+)
 from tenure._native import Newborn, Worker
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup

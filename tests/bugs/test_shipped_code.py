@@ -329,7 +329,6 @@ def test_task_may_look_for_an_output_or_a_cache_that_it_then_makes(site):
     assert driver.read() == ["made", "made", [False] * 5, 1], driver.output()
 
 
-@pytest.mark.xfail(reason="W40", raises=AssertionError)
 def test_import_does_not_go_on_without_a_file_that_only_the_driver_has(site):
     site.write("home/job/override.csv")
     site.write(
@@ -337,6 +336,28 @@ def test_import_does_not_go_on_without_a_file_that_only_the_driver_has(site):
     )
     site.add_nodes()
     assert site.start("import model; report(run(model.found))").read() in (True, "error")
+
+
+def test_import_may_miss_a_file_if_no_task_can_tell(site):
+    site.write("home/job/style.txt", "dark")
+    site.write("home/job/rate.txt", "0")
+    source = """
+        import os, random, tenure
+        def read(name, default): return open(name).read() if os.path.exists(name) else default
+        STYLE, SENT, RATE = read("style.txt", "light"), read("style.txt", ""), read("rate.txt", "0")
+        HERE, RNG, CACHE = os.path.dirname(__file__), random.Random(), {}
+        def rate(): return CACHE.setdefault(1, HERE and RNG and RATE)
+        @tenure.remote
+        def sent(): return SENT
+        """
+    site.write("home/job/model.py", source)
+    site.write("home/job/user.py", "from model import STYLE as SHADE\ndef shade(): return SHADE")
+    site.add_nodes()
+    driver = site.start("""
+        import model, user
+        report([run(model.rate), tenure.get(model.sent.remote()), run(model.rate), run(user.shade)])
+        """)
+    assert driver.read() == ["0", "dark", "0", "error"], driver.output()
 
 
 def write_checkouts(site):
@@ -413,7 +434,36 @@ def test_task_may_use_its_machines_own_logs_caches_and_outputs_in_a_checkout(sit
     assert [driver.read() for _ in expected] == expected, driver.output()
 
 
+def test_a_large_file_or_a_database_in_the_nodes_old_checkout_is_not_read(site):
+    write_checkouts(site)
+    for home, last, time_s in (("home", "new", 2000), ("node/home", "old", 1000)):
+        for name, content in (("large.bin", last), ("equal.bin", "end")):
+            with site.write(f"{home}/job/{name}").open("w") as file:
+                file.seek(65 << 20)
+                file.write(content)
+            os.utime(file.name, (time_s, time_s))
+    site.add_nodes()
+    driver = site.start("""
+        import sqlite3
+        here = os.getcwd()
+        report([run(lambda name: len(open(f"{here}/{name}.bin").read(1)), it) for it in ("large", "equal")])
+        report(run(lambda: bool(sqlite3.connect(f"{here}/rate.csv"))))
+        report(run(lambda path: os.system(f"echo made > {path}"), f"{here}/out.csv"))
+        """)
+    assert [driver.read() for _ in range(3)] == [["error", 1], "error", 0], driver.output()
+
+
 @pytest.mark.xfail(reason="W23", raises=AssertionError)
+def test_native_code_does_not_read_other_data_by_a_path_that_it_has_made(site):
+    write_checkouts(site)
+    site.add_nodes()
+    driver = site.start("""
+        import pyarrow
+        report(run(lambda folder: pyarrow.memory_map(f"{folder}/rate.csv").read().decode(), os.getcwd()))
+        """)
+    assert driver.read() in ("new", "error")
+
+
 def test_native_code_does_not_read_other_data_in_the_nodes_old_checkout(site):
     write_checkouts(site)
     site.add_nodes()

@@ -16,7 +16,6 @@ from tenure._native import Client, file_checksum
 PREFIX = "question/"
 
 _MOST_NAMES = 1000
-_MOST_COMPARED_BYTES = 64 << 20
 
 
 def ask(client: Client, subject: str, *arguments: object) -> Any:
@@ -31,6 +30,9 @@ def answer(key: str, job_start: float) -> bytes:
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
+        "imported": _imported,
+        "size": os.path.getsize,
+        "stamp": stamp_of,
         "age": lambda: time.monotonic() - job_start,
         "content": lambda path: (content_of(path), time.monotonic() - job_start),
     }
@@ -38,6 +40,12 @@ def answer(key: str, job_start: float) -> bytes:
         _, subject, arguments = json.loads(key.removeprefix(PREFIX))
         return json.dumps(subjects[subject](*arguments)).encode()
     return b"null"
+
+
+def _imported(module: str) -> object:
+    from tenure._code import import_results  # That module needs this one.
+
+    return import_results.of_the_driver(module)
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
@@ -48,12 +56,17 @@ def _data_in(folder: str, pattern: str) -> Iterator[str]:
             yield name
 
 
+def stamp_of(path: str) -> list[int]:
+    """A copy that has kept its file's time of change has the same."""
+    status = os.stat(path)
+    return [status.st_size, int(status.st_mtime)]
+
+
 def content_of(path: str) -> str | None:
-    """Equal for equal files, and `None` for anything else. A large file is known only by its size."""
+    """Equal for equal files, and `None` for anything else."""
     with contextlib.suppress(OSError):
         if stat.S_ISREG((status := os.stat(path)).st_mode):
-            is_large = status.st_size > _MOST_COMPARED_BYTES
-            return str(status.st_size) if is_large else _checksum(path, status.st_size, status.st_ctime_ns)
+            return _checksum(path, status.st_size, status.st_ctime_ns)
     return None
 
 

@@ -4,6 +4,7 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 
 - the job's own code lists a folder that stands for one of the driver's, and the driver would find more;
 - that code looks for a file that only the driver has, and the task ends without having made it;
+- an import looks for such a file, and gives its module other values than the driver's has;
 - it reads a file in the node's own checkout, and the driver's at that path differs.
 """
 
@@ -12,11 +13,12 @@ import errno
 import fcntl
 import functools
 import os
+import stat
 import sys
 import time
 from collections.abc import Callable, Iterable
 from types import FrameType
-from typing import Any
+from typing import Any, cast
 
 from tenure._code import folders, local, questions
 from tenure._native import Client
@@ -48,6 +50,7 @@ _REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
 _OF_TOOLS = ("/.", "/__pycache__/", ".egg-info/", ".dist-info/")
 _PATHS_PER_QUESTION = 100
 _LOCK_WAIT_S = 5
+_LARGE_BYTES = 64 << 20
 
 _client: Client | None = None
 _current: tuple[str, str] | None = None
@@ -66,6 +69,8 @@ _compared: set[str] = set()
 """The files of a checkout that the running task may read."""
 missed: dict[str, str] = {}
 """The files that the running task has looked for in vain, each with the path that it has for the driver."""
+missed_by_imports: dict[str, dict[str, str]] = {}
+"""The same for each module's import, in any task."""
 
 
 class UnsentDataError(RuntimeError):
@@ -138,13 +143,42 @@ class _Lookup:
     def __call__(self, path: object, *args: object, **options: object) -> object:
         found: object = False
         try:
-            return (found := self.__wrapped__(path, *args, **options))
+            found = self.__wrapped__(path, *args, **options)
+            if _withheld and isinstance(found, os.stat_result) and options.get("dir_fd") is None:
+                return _status_for_the_job(path, sys._getframe().f_back) or found
+            return found
         finally:
             if found is False and options.get("dir_fd") is None:
                 _note_if_missed(path, sys._getframe().f_back)
 
     def __reduce__(self) -> str:
         return self.__name__
+
+
+def _status_for_the_job(file: object, frame: FrameType | None) -> os.stat_result | None:
+    """A placeholder has the size of the driver's file. It is no link, or `resolve` would follow it."""
+    if not (path := _text(file)) or os.path.basename(path) not in _withheld or not is_placeholder(path):
+        return None
+    function = "stat"
+    while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
+        function, frame = frame.f_code.co_name, frame.f_back
+    if frame is not None and str(frame.f_globals.get("__name__")).startswith("tenure."):
+        return None
+    fields, others = cast(Any, os.stat(PLACEHOLDER).__reduce__()[1])
+    if (
+        function in ("getsize", "lstat", "stat")
+        and (size := _drivers_size(os.path.abspath(path))) is not None
+    ):
+        fields = (*fields[: stat.ST_SIZE], size, *fields[stat.ST_SIZE + 1 :])
+    return cast(os.stat_result, cast(Any, os.stat_result)(fields, others))
+
+
+@functools.cache
+def _drivers_size(path: str) -> Any:
+    for copy, location in _modules.items():
+        if _client is not None and _is_within(path, copy):
+            return questions.ask(_client, "size", _moved(path, copy, os.path.dirname(location)))
+    return None
 
 
 def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
@@ -158,11 +192,14 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
                 _check_reading(args[0])
             if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
                 _note_if_missed(args[0], sys._getframe().f_back)
+    elif event == "sqlite3.connect" and _checkouts:
+        _check_reading(args[0])
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
         _check_listing(*_pattern_of(event, args))
-    elif missed and event in _REMOVALS and (path := _text(args[0])):
+    elif (missed or missed_by_imports) and event in _REMOVALS and (path := _text(args[0])):
         with contextlib.suppress(OSError):
-            missed.pop(os.path.abspath(path), None)  # It was a scratch file.
+            for files in (missed, *missed_by_imports.values()):
+                files.pop(os.path.abspath(path), None)  # It was a scratch file.
 
 
 def _text(path: object) -> str | None:
@@ -281,10 +318,7 @@ def _check_reading(file: object) -> None:
         return
     if _is_within(path, os.environ["TENURE_CODE_FOLDER"]) or not os.path.isfile(path):
         return
-    drivers, age_of_job_s = questions.ask(_client, "content", path) or (None, 0)
-    # The job's own tasks may have written one that is newer than the job.
-    is_older = os.stat(path).st_ctime < time.time() - age_of_job_s
-    if drivers is not None and is_older and questions.content_of(path) not in (drivers, None):
+    if _is_out_of_date(_client, path):
         raise UnsentDataError(
             f"This task reads {path}, but {os.uname().nodename} has another checkout there, whose file "
             "differs from the driver's. Make the path in the task, from the __file__ of a package that has "
@@ -294,26 +328,63 @@ def _check_reading(file: object) -> None:
     _compared.add(path)
 
 
+def _is_out_of_date(client: Client, path: str) -> bool:
+    """The job's own tasks may have written one that is newer than the job."""
+    status = os.stat(path)
+    if status.st_size > _LARGE_BYTES:  # Both sides would take long to read it.
+        if status.st_ctime >= time.time() - (questions.ask(client, "age") or 0):
+            return False
+        if (stamp := questions.ask(client, "stamp", path)) in (None, questions.stamp_of(path)):
+            return False
+        if stamp[0] != status.st_size:
+            return True
+    drivers, age_of_job_s = questions.ask(client, "content", path) or (None, 0)
+    is_older = status.st_ctime < time.time() - age_of_job_s
+    return drivers is not None and is_older and questions.content_of(path) not in (drivers, None)
+
+
+def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:
+    """Native code raises no audit event. So a task's argument counts as read, unless it was written."""
+
+    if not _checkouts:
+        return function
+
+    def call(*args: object, **kwargs: object) -> object:
+        result = function(*args, **kwargs)
+        for value in (*args, *kwargs.values()):
+            if type(value) is str or type(value).__name__ == "PosixPath":
+                _check_reading(value)
+        return result
+
+    return call
+
+
 def _note_if_missed(file: object, frame: FrameType | None) -> None:
     """It does not raise, since a task also looks for an output or a cache that it is about to make."""
-    if not _is_asked_by_a_task(frame) or not (path := _text(file)):
+    if (frame := _asking_frame(frame)) is None or not (path := _text(file)) or os.path.exists(path):
         return
-    if path not in missed and not os.path.exists(path) and (drivers := _drivers_file(path)) is not None:
-        missed[os.path.abspath(path)] = drivers
+    if (drivers := _drivers_file(path)) is not None:
+        module = _importing_module(frame)
+        files = missed if module is None else missed_by_imports.setdefault(module, {})
+        files[os.path.abspath(path)] = drivers
 
 
-def _is_asked_by_a_task(frame: FrameType | None) -> bool:
-    """Not by an import, whose answer may matter to no task. Nor in passing, as by `resolve`."""
+def _asking_frame(frame: FrameType | None) -> FrameType | None:
+    """That of the job's code, unless it only asks in passing, as by `resolve`."""
     function = "stat"
     while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
         function, frame = frame.f_code.co_name, frame.f_back
-    if frame is None or function not in _LOOKUPS | _READS or not _is_of_the_job(frame):
-        return False
-    if frame.f_code.co_name == "<module>":
-        return False
+    return frame if frame is not None and function in _LOOKUPS | _READS and _is_of_the_job(frame) else None
+
+
+def _importing_module(asking: FrameType) -> str | None:
+    frame: FrameType | None = asking
     while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+        is_imported = frame.f_back and frame.f_back.f_code.co_filename.startswith("<frozen importlib.")
+        if frame.f_code.co_name == "<module>" and (is_imported or frame is asking):
+            return str(frame.f_globals.get("__name__"))
         frame = frame.f_back
-    return frame is None
+    return None if frame is None else ""
 
 
 def _drivers_file(path: str) -> str | None:
@@ -333,14 +404,33 @@ def begin_task() -> None:
     _compared.clear()
 
 
-def check_missed(files: dict[str, str]) -> None:
-    """Raises if the driver has any of these that is still missing here. Removes the others."""
+def _keep_only_the_drivers(files: dict[str, str]) -> None:
+    """Those that the driver has, and that are still missing here."""
     assert _client is not None
     absent = [drivers for path, drivers in files.items() if not os.path.lexists(path)]
     batches = (absent[at : at + _PATHS_PER_QUESTION] for at in range(0, len(absent), _PATHS_PER_QUESTION))
     existing = {path for batch in batches for path in questions.ask(_client, "existing", batch) or ()}
     for path in [path for path, drivers in files.items() if drivers not in existing]:
         del files[path]
+
+
+def check_import(module: str) -> None:
+    """Raises if the lack of a file has changed a variable that tasks can reach."""
+    from tenure._code import import_results  # That module needs this one.
+
+    assert _client is not None
+    _keep_only_the_drivers(files := missed_by_imports[module])
+    for path, drivers in list(files.items())[:1]:
+        if name := import_results.first_difference(questions.ask(_client, "imported", module) or []):
+            raise UnsentDataError(
+                f"The import of {module} went on without {path}, where the driver found {drivers}, and "
+                f"{name} has another value than in the driver. {_not_sent()}"
+            )
+
+
+def check_missed(files: dict[str, str]) -> None:
+    """Raises if the driver has any of these that is still missing here. Removes the others."""
+    _keep_only_the_drivers(files)
     for path, drivers in files.items():
         raise UnsentDataError(
             f"This task, or an earlier call of its function in this worker, went on without {path}, where "

@@ -1,0 +1,60 @@
+"""Whether an import that did not find one of the driver's files has given its module other values.
+
+Many such files matter to no task, so only the variables that the job's tasks can reach are compared.
+"""
+
+import functools
+import os
+import sys
+
+from tenure import _changes, _globals, _inheritance, _modules, _pickling
+from tenure._reach import Variable
+
+Digests = list[tuple[str, tuple[str, ...], str]]
+"""Each variable's module and path, and the digest of its value."""
+
+
+def of_the_driver(module: str) -> Digests:
+    """Those of the module and of its users, except what travels with a call anyway."""
+    if (caller := _changes.caller) is None:
+        return []
+    with caller._lock:
+        reached = list(caller.reach.variables)
+    modules = _inheritance._with_dependents({module}, _modules.records.copy())
+    wanted = (it for it in reached if it.module in modules and _is_as_imported(it) and not _is_sent(it))
+    return [(*it, digest) for it in wanted if (digest := _digest_of(it, id(it.read()))) is not None]
+
+
+def first_difference(drivers: Digests) -> str | None:
+    """The worker's side."""
+    for module, path, digest in drivers:
+        if module not in sys.modules or not _is_as_imported(variable := Variable(module, tuple(path))):
+            continue
+        if _digest_of(variable, id(variable.read())) not in (digest, None):
+            return ".".join([module, *path])
+    return None
+
+
+def _is_as_imported(variable: Variable) -> bool:
+    try:
+        return not _changes._is_changed(variable, is_thorough=True)
+    except AttributeError:  # Its class is missing.
+        return False
+
+
+def _is_sent(variable: Variable) -> bool:
+    """A module's remote function takes along the globals that it mentions."""
+    remotes = filter(_globals._is_remote, vars(sys.modules[variable.module]).copy().values())
+    codes = (getattr(it._function.function, "__code__", None) for it in remotes)
+    return any(variable.path[0] in it.co_names for it in codes if it is not None)
+
+
+@functools.lru_cache(maxsize=4096)
+def _digest_of(variable: Variable, identity: int) -> str | None:
+    """`None` for what differs between processes anyway."""
+    value = variable.read()
+    is_path = isinstance(value, str | os.PathLike) and os.path.isabs(value)
+    if is_path or _globals.is_code(value) or _pickling.is_generator(value) or _changes._is_definition(value):
+        return None
+    fingerprint = _globals.fingerprint_of(value)
+    return str(fingerprint[0]) if isinstance(fingerprint, tuple) else None
