@@ -276,6 +276,7 @@ PROGRAMS = {
         for rounding in (decimal.ROUND_DOWN, decimal.ROUND_HALF_EVEN):
             decimal.getcontext().rounding = rounding
             see([get(child.remote()), call(parent, 4)])
+        see([np.set_printoptions(digits) or get(child.remote()) for digits in (1, 5, 8)])
     """,
     "a set-up that ran once is not undone by a parent's settings": """
         import once

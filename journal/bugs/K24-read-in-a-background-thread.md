@@ -31,4 +31,5 @@ In `tests/bugs/test_checked.py`: `does_not_lend_a_running`, which was expected t
 ## Cost
 
 If no CPU is free, the child of a task that waits for its reading thread starts 1 to 32 ms later, by reasoning. If the task polls, it starts one more
-poll later, and if it spins or waits through a pipe, 4 s later. Such a worker has one more thread, which wakes every 1 to 16 ms. The protocol has two new requests.
+poll later, and if it spins or waits through a pipe, 4 s later. Such a worker has one more thread, which wakes every 1 to 16 ms. A worker has two new requests to its node.
+Two tasks that each read 300 children in turn through a thread took 0.74 s and not 0.32 s.

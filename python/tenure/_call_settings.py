@@ -77,50 +77,59 @@ def note_loaded(settings: Settings) -> None:
 # Reading
 
 
-class Reading(NamedTuple):
-    """What this thread has now. Every call takes one, so it is only compared until it has changed."""
+class Reading:
+    """What this thread has now. Every call asks whether that has changed, so asking must be cheap."""
 
-    decimal: Any
-    numpy: Any
-    variables: dict[bytes, bytes | None]
-    context: object
-    """The decimal context whose traps those are. They must not outlive it."""
-
-    def settings(self) -> Settings | None:
+    def __init__(self) -> None:
         global _has_differed
-        decimal: dict[str, Any] = {}
-        if self.decimal is not None:
-            defaults = dict(zip(_DECIMAL_FIELDS, _DEFAULT_DECIMAL[0], strict=True), traps=_DEFAULT_DECIMAL[1])
-            traps = sorted(kind.__name__ for kind, is_set in self.decimal[1].items() if is_set)
-            decimal = _unlike(defaults, dict(zip(defaults, (*self.decimal[0], traps), strict=True)))
-        modes, printing = self.numpy or ({}, {})
+        getcontext = getattr(sys.modules.get("decimal"), "getcontext", None)
+        self._context = getcontext and getcontext().copy()  # Its traps must not outlive it.
+        self._decimal = self._context and (_fields_of(self._context), self._context.traps)
+        self._numpy, self._variables = _state_of_numpy(), _variables.copy()
+        self._options = _options_of_numpy()
+        modes, printing = self._options or ({}, {})
         modes = {error: mode for error, mode in modes.items() if mode not in ("call", "log")}
-        found = decimal, _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing), self.variables
+        numpy = _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing)
+        found = _unlike_default_context(self._context), *numpy, self._variables
         is_task = _classes.running is not None
         _has_differed |= is_task and any(found)
-        return Settings(*found, is_task) if any(found) or _has_differed else None
+        self.settings = Settings(*found, is_task) if any(found) or _has_differed else None
+
+    def is_current(self) -> bool:
+        if (getcontext := getattr(sys.modules.get("decimal"), "getcontext", None)) is not None:
+            context = getcontext()
+            if (_fields_of(context), context.traps) != self._decimal:
+                return False
+        if (numpy := _state_of_numpy()) != self._numpy:
+            if _options_of_numpy() != self._options:
+                return False
+            self._numpy = numpy
+        return _variables == self._variables
 
 
-def read() -> Reading:
-    decimal, numpy = _read()
-    if decimal is not None:  # Its traps are a live view. Those of a copy compare faster than a dict would.
-        decimal = decimal[0], (context := sys.modules["decimal"].getcontext().copy()).traps
-        return Reading(decimal, numpy, _variables.copy(), context)
-    return Reading(None, numpy, _variables.copy(), None)
+def _unlike_default_context(context: Any) -> dict[str, Any]:
+    if context is None:
+        return {}
+    defaults = dict(zip(_DECIMAL_FIELDS, _DEFAULT_DECIMAL[0], strict=True), traps=_DEFAULT_DECIMAL[1])
+    traps = sorted(kind.__name__ for kind, is_set in context.traps.items() if is_set)
+    return _unlike(defaults, dict(zip(defaults, (*_fields_of(context), traps), strict=True)))
 
 
-def _read() -> tuple[Any, Any]:
-    decimal = numpy = None
-    if (getcontext := getattr(sys.modules.get("decimal"), "getcontext", None)) is not None:
-        decimal = _fields_of(context := getcontext()), context.traps
-    library: Any = sys.modules.get("numpy")
-    if hasattr(library, "get_printoptions") and hasattr(library, "geterr"):
-        numpy = library.geterr(), library.get_printoptions()
-    return decimal, numpy
+def _options_of_numpy() -> tuple[dict[str, str], dict[str, object]] | None:
+    numpy: Any = sys.modules.get("numpy")
+    is_imported = hasattr(numpy, "get_printoptions") and hasattr(numpy, "geterr")
+    return (numpy.geterr(), numpy.get_printoptions()) if is_imported else None
 
 
-def is_current(reading: Reading) -> bool:
-    return (reading.decimal, reading.numpy) == _read() and reading.variables == _variables
+def _state_of_numpy() -> object:
+    """Recent versions replace two objects at each change. To compare those is far faster than to ask."""
+    if "numpy" not in sys.modules:
+        return None
+    try:
+        modes = sys.modules["numpy._core.umath"]._extobj_contextvar.get()
+        return modes, sys.modules["numpy._core.printoptions"].format_options.get()
+    except (AttributeError, LookupError):
+        return _options_of_numpy()
 
 
 def _unlike(defaults: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:

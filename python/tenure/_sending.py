@@ -65,15 +65,15 @@ class Sending:
         """Those that it brings along for `__subclasses__` to find, by their ids."""
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
-        self._reading = _call_settings.read() if self.has_changes else None
-        self.settings = self._reading and self._reading.settings()
+        self._reading = _call_settings.Reading() if self.has_changes else None
+        self.settings = self._reading and self._reading.settings
         self.has_old_settings = False
         self.may_be_reset = False
         """Whether the running task's own code mentions a global that this function's code changes."""
 
     def is_current(self) -> bool:
         """The last check before a call is submitted. Each thread has its own settings."""
-        if self._reading is not None and not _call_settings.is_current(self._reading):
+        if self._reading is not None and not self._reading.is_current():
             self.has_old_settings = True
             return False
         return self.has_all_changes()
