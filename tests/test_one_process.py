@@ -40,6 +40,14 @@ see = seen.append
 """
 
 MODULES = {
+    "once": """
+        import decimal, functools, os
+        @functools.cache
+        def set_up():
+            os.environ.setdefault("DESK", "rates")
+            decimal.getcontext().prec = 5
+        def read(): return set_up() or [os.environ["DESK"], str(decimal.Decimal(1) / 3)]
+    """,
     "dispatch": """
         import functools
         @functools.singledispatch
@@ -253,6 +261,62 @@ PROGRAMS = {
         for number in range(4):
             see(get(task.remote()))
             register(number)
+    """,
+    "a child has its parent's environment variables": """
+        import os
+        read = remote(lambda: os.environ.get("RATE"))
+        child = remote(lambda: [os.environ.get("RATE"), get(read.remote())])
+        def parent(*rates):
+            found = []
+            for rate in rates:
+                os.environ.update(RATE=rate) if rate else os.environ.pop("RATE", None)
+                found.append(child.remote())
+            return get(found)
+        see([call(parent, *rates) for rates in ("2", "2", "34", ["5", None], "2")])
+    """,
+    "a task has its caller's decimal context and NumPy's settings": """
+        import decimal, numpy as np
+        child = remote(lambda: [str(decimal.Decimal(2) / 3), str(np.ones(1) / 3), np.geterr()["divide"]])
+        def parent(digits):
+            with decimal.localcontext(prec=digits), np.printoptions(digits), np.errstate(divide="raise"):
+                inside = child.remote()
+            return get([inside, child.remote()])
+        see([call(parent, digits) for digits in (2, 3, 2)])
+        for rounding in (decimal.ROUND_DOWN, decimal.ROUND_HALF_EVEN):
+            decimal.getcontext().rounding = rounding
+            see([get(child.remote()), call(parent, 4)])
+        see([np.set_printoptions(digits) or get(child.remote()) for digits in (1, 5, 8)])
+    """,
+    "a set-up that ran once is not undone by a parent's settings": """
+        import once
+        leaf = remote(lambda: once.read())
+        middle = remote(lambda: [once.read(), get(leaf.remote())])
+        root = remote(lambda: get(middle.remote()))
+        see([get(each.remote()) for each in (root, leaf, middle, root, leaf)])
+    """,
+    "a child has the changes of a module that its default argument names": """
+        import importlib, market
+        def rate(name="market"): return importlib.import_module(name).rate()
+        child = remote(rate)
+        def parent(shift):
+            importlib.import_module("mar" + "ket"[:len(str(shift))]).shift(shift)
+            return get(child.remote())
+        see([call(parent, shift) for shift in (0.1, 0.2)])
+    """,
+    "a parent resets what earlier children have counted": """
+        def count():
+            global CALLS
+            CALLS, count.calls = CALLS + 1, getattr(count, "calls", 0) + 1
+            return CALLS, count.calls
+        CALLS, child = 0, remote(lambda: count())
+        def parent():
+            global CALLS
+            CALLS = 0
+            vars(count).clear()
+            return get(child.remote())
+        clear = remote(lambda: vars(count).clear() or get(child.remote())[1])
+        parent = remote(parent)
+        see([get(each.remote()) for each in [parent] * 4 + [clear] * 4])
     """,
     "global generators, by any route": """
         import numpy as np, pandas as pd, scipy.stats, sklearn.utils
@@ -933,7 +997,12 @@ STILL_DIFFERENT = {
         MARKET = {"rate": 0.0}
         class Bond:
             def price(self): return 100 / (1 + MARKET["rate"])
-        see(call(lambda bond: MARKET.update(rate=0.25) or bond.price(), remote(lambda: Bond()).remote()))
+        def stressed(bond):
+            MARKET.update(rate=0.25)
+            price = bond.price()
+            MARKET.update(rate=0.0)
+            return price
+        see(call(stressed, remote(lambda: Bond()).remote()))
     """,
     "W42": """
         import config
@@ -959,18 +1028,20 @@ STILL_DIFFERENT = {
             register(number)
             see(get(task.remote()))
     """,
-    "W112-variable": """
-        import os
-        child = remote(lambda: os.environ.get("RATE"))
-        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
-        see([get(parent.remote(rate)) for rate in "234"])
+    "W112-options": """
+        import pandas
+        child = remote(lambda: pandas.get_option("display.precision"))
+        parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
+        see([get(parent.remote(digits)) for digits in (2, 3)])
     """,
-    "W112-attribute": """
-        def count():
-            count.calls = getattr(count, "calls", 0) + 1
-            return count.calls
-        child = remote(lambda: count())
-        parent = remote(lambda: vars(count).clear() or get(child.remote()))
+    "W112-reset": """
+        COUNT = 0
+        def count(is_reset):
+            global COUNT
+            COUNT = 0 if is_reset else COUNT + 1
+            return COUNT
+        child = remote(lambda: count(False))
+        parent = remote(lambda: count(True) or get(child.remote()))
         see([get(parent.remote()) for _ in range(4)])
     """,
     "W40": """
@@ -986,6 +1057,45 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
+
+
+def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site):
+    site.add_nodes()
+    driver = site.start("""
+        MARKET, SPREAD, TABLE = {"rate": 0.0}, 0, None
+        def spread(): return SPREAD
+        def table():
+            global TABLE
+            TABLE = TABLE or [os.urandom(4), 7]
+            return TABLE[1]
+        def widen():
+            global SPREAD
+            SPREAD = 2
+        class Bond:
+            def __init__(self): self.market, self.size = MARKET, 3
+            def price(self): return 100 / (1 + MARKET["rate"])
+            def looked_up(self): return table()
+            @property
+            def cost(self): return spread()
+            def stressed(self):
+                self.market["rate"] = 0.25
+                return self.price()
+        made = tenure.remote(lambda: Bond()).remote()
+        report([
+            run(lambda bond: MARKET.update(rate=0.25) or bond.price(), made),
+            run(lambda bond: widen() or bond.cost, made),
+            run(lambda refs: widen() or tenure.get(refs[0]).cost, [made]),
+        ])
+        report([
+            run(lambda bond: MARKET and bond.stressed(), made),
+            run(lambda bond: MARKET.update(rate=0.25) or bond.size, made),
+            run(lambda bond: MARKET.update(rate=0.0) or bond.price(), made),
+            run(lambda bond: widen() or bond.price(), made),
+            run(lambda bond: table() + bond.looked_up(), made),
+            run(lambda bond: MARKET.update(rate=0.25) or bond.price(), Bond()),
+        ])
+        """)
+    assert [driver.read(), driver.read()] == [["error"] * 3, [80, 3, 100, 100, 14, 80]], driver.output()
 
 
 def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(site):

@@ -8,8 +8,9 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 """
 
 from collections.abc import Callable
+from types import CodeType
 
-from tenure import _arguments, _classes, _globals, _torch
+from tenure import _arguments, _call_settings, _classes, _globals, _torch
 from tenure._code import unsent
 
 
@@ -25,7 +26,13 @@ class Loaded:
         self._script: _arguments.Script | None = None
         self._missed: dict[str, str] = {}
         """The driver's files that its tasks went on without. Later ones may use what those have cached."""
+        self._checked_imports: set[str] = set()
         self._generators: list[_torch.Copy] = []
+        self._ignored_seeds: set[int] = set()
+        self._settings: _call_settings.Settings | None = None
+        self._code: set[CodeType] = set()
+        """That of the script's functions."""
+        _call_settings.loading = None
         _globals.loading, _globals.of_the_script, _torch.loading = {}, [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
@@ -36,6 +43,7 @@ class Loaded:
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
         self._script = _arguments.Script.of(functions)
+        self._code, self._settings = {it.__code__ for it in functions}, _call_settings.loading
         for overlay in overlays:
             overlay.drop_unchanged()
         self._overlays = [overlay for overlay in overlays if overlay.own]
@@ -72,15 +80,27 @@ class Loaded:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
             generator.note_start()
-        return self._function
+        if (settings := self._settings) is not None:
+            settings.apply()
+            # As with globals, the driver's later calls see what the earlier ones have changed.
+            self._settings = settings if settings.is_from_a_task else None
+        return unsent.with_paths_checked(self._function)
 
     def confirm(self) -> None:
         """Raises if the task's result must not count."""
         for generator in self._generators:
-            generator.confirm()
+            generator.confirm(self._ignored_seeds)
+        _torch.confirm_others(self._ignored_seeds)
+        if self._script is not None and (task := _classes.running) is not None and task.settled:
+            self._script.confirm((it for it in task.settled if task.settled[it] != self._time), self._code)
         if unsent.missed or self._missed:
             self._missed.update(unsent.missed)
             unsent.check_missed(self._missed)
+        for module in (
+            unsent.missed_by_imports.keys() - self._checked_imports if unsent.missed_by_imports else ()
+        ):
+            unsent.check_import(module)
+            self._checked_imports.add(module)
 
     def leave(self) -> None:
         """The function's later tasks see what this one did to its classes, as they do with its globals."""
@@ -100,10 +120,15 @@ at_end: list[Callable[[], object]] = []
 """What to call when the running task ends."""
 
 
+def code_of_running_task() -> set[CodeType]:
+    return set() if _entered is None else _entered._code
+
+
 def begin(lineage: int) -> None:
     global is_worker
     is_worker, _classes.running = True, _classes.Task(lineage)
     unsent.begin_task()
+    _torch.loading = []
 
 
 def end() -> None:
