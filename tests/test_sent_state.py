@@ -327,6 +327,11 @@ def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
 READ = "\nreport(run(read))"
 CHANGED = "import package.config, case\npackage.config.RATE = 1\n"
 LATE = "import package.config as config\nconfig.RATE = 1\nimport case\nconfig.RATE = 2\nread = case.read"
+BY_A_LIBRARY = "from dask.utils import import_required\ndef load(name): return import_required(name, '')\n"
+BESIDE_A_THREAD = (
+    "from concurrent.futures import ThreadPoolExecutor\n"
+    "def beside(call):\n with ThreadPoolExecutor() as pool: return pool.submit(call).result()\n"
+)
 
 # Each has the source of `case`, and a program in which `read` must return 1.
 AS_IN_ONE_PROCESS = {
@@ -419,10 +424,37 @@ AS_IN_ONE_PROCESS = {
         "import case, pickle; case.Model.SCALE = 1; SAVED = pickle.dumps(case.Model())\n"
         "def read(): return pickle.loads(SAVED).SCALE",
     ),
-    "W101-string": (
+    "what a module that only a library imports took before a change": (
         "from package.config import RATE\ndef seen(): return RATE + 1",
         CHANGED + "from dask.utils import import_required\n"
         "def read(): return import_required('case', '').seen() * package.config.RATE",
+    ),
+    "or between two changes": (
+        "from package.config import RATE as SEEN",
+        LATE.replace(
+            "read = case.read", BY_A_LIBRARY + "def read(): return load('case').SEEN * config.RATE / 2"
+        ),
+    ),
+    "or from a table that is changed in place": (
+        "from package.config import TABLE\nSEEN = len(TABLE)",
+        "import package.config as config\nconfig.TABLE.append(1)\nimport case\nconfig.TABLE.append(2)\n"
+        + BY_A_LIBRARY
+        + "def read(): return load('case').SEEN * (load('case').TABLE == config.TABLE == [1, 2])",
+    ),
+    "or before the task's own change": (
+        "from package.config import RATE as SEEN",
+        CHANGED + BY_A_LIBRARY + "def read():\n package.config.RATE += 1\n"
+        " return load('CASE'.lower()).SEEN + package.config.RATE - 1",
+    ),
+    "a module that only the task imports, by a library": (
+        "from package.config import RATE as SEEN",
+        "import package.config\npackage.config.RATE = 1\n"
+        + BY_A_LIBRARY
+        + "def read(): return load('case').SEEN * package.config.RATE",
+    ),
+    "a library's import beside a thread, which reads no change": (
+        "import package.config\ndef rate(): return package.config.RATE",
+        CHANGED + BY_A_LIBRARY + BESIDE_A_THREAD + "def read(): return beside(lambda: load('case').rate())",
     ),
 }
 
@@ -433,10 +465,17 @@ AS_IN_ONE_PROCESS = {
 )
 def test_a_task_agrees_with_one_process_about(site, what):
     case, program = AS_IN_ONE_PROCESS[what]
-    modules = {"package/__init__": "", "package/config": "RATE = 0", "later": "import case"}
+    modules = {"package/__init__": "", "package/config": "RATE, TABLE = 0, []", "later": "import case"}
     modules["package/early"] = "from .config import RATE"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
+
+
+def test_a_librarys_import_beside_a_thread_does_not_take_a_later_value(site):
+    read = "def read(): return config.RATE and beside(lambda: load('case').RATE)"
+    program = "import config, case\nconfig.RATE = 1\n" + BY_A_LIBRARY + BESIDE_A_THREAD + read + READ
+    driver = start(site, program, config="RATE = 0", case="from config import RATE")
+    assert driver.read(180) in (0, "error"), driver.output()
 
 
 def test_a_pool_does_not_repeat_what_one_import_did_to_a_large_value_that_another_reads(site):

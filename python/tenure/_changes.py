@@ -16,12 +16,12 @@ import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import groupby
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach
+from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach, _task_imports
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
 from tenure._summaries import is_data_of, registry_of, summary_of
@@ -57,6 +57,8 @@ class _Imports(NamedTuple):
     """These must not see the changes as they are imported, since here they did not."""
     after: list[str]
     """These must."""
+    late: dict[str, _task_imports.Found]
+    """The others, which a worker imports only if some code turns out to."""
 
 
 class _Entries(NamedTuple):
@@ -108,7 +110,7 @@ class Caller:
         """How many names had been reached when `changes` was worked out."""
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
-        self._last_imports = _Imports([], [])
+        self._last_imports = _Imports([], [], {})
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -192,7 +194,11 @@ class Caller:
         reached = [it for it in records if it in users and (it in homes or self.reach.is_reached(it))]
         before = [name for name in reached if not records[name].follows_a_change and records[name].marks]
         after = {name for name in reached if records[name].follows_a_change}
-        return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
+        others = (it for it in records if it in users and it not in reached and records[it].marks)
+        # With every module that follows a change, each of the driver's later imports would need new workers.
+        late = [it for it in others if not records[it].follows_a_change or self.reach._is_named(it)]
+        found = _task_imports.found_by(late, [it for it in changed if not _is_by_imports(it)])
+        return _Imports(before, [it for it in sys.modules.copy() if it in after] if after else [], found)
 
     def _changed(self) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
@@ -457,6 +463,7 @@ def enter_group(group: int, layers: Any) -> None:
     global inherited
     if inherited is not None:
         return
+    finders = []
     for data, handles in layers:
         loaded = set(sys.modules)
         imports, steps = unpickle(data, None, handles)
@@ -468,13 +475,26 @@ def enter_group(group: int, layers: Any) -> None:
             )
         for name in imports.before:
             _can_import(name)
-        _assign_all(it for it in steps if not it.is_by_imports)
+        made = [it for it in steps if not it.is_by_imports]
+        finders.append(_task_imports.TakingBack(imports.late, {it.variable: _parts_of(it) for it in made}))
+        finders[-1].go_first()
+        _assign_all(made, finders[-1].note)
         if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
         _assign_all(it for it in steps if it.is_by_imports)
     inherited = Changes(group, layers)
     _globals.forget_imports()
     start_afresh()
+    for finder in finders:
+        finder.go_first()
+
+
+def _parts_of(step: _Assignment) -> _task_imports.Parts | None:
+    def inside(value: object) -> _task_imports.Parts:
+        entries = value.entries if type(value) is _Entries else {}
+        return {key: inside(it) for key, it in entries.items() if type(it) is _Entries}
+
+    return inside(step.value) if step.is_in_place else None
 
 
 def start_afresh() -> None:
@@ -494,9 +514,10 @@ def _can_import(module: str) -> bool:
     return False
 
 
-def _assign_all(steps: Iterable[_Assignment]) -> None:
+def _assign_all(steps: Iterable[_Assignment], note: Callable[[Variable], None] = lambda _: None) -> None:
     for step in steps:
         if _can_import(step.variable.module):
+            note(step.variable)
             _assign(step)
 
 

@@ -1,0 +1,162 @@
+"""A task's worker has the caller's changes before it imports a module that the task's code does not import.
+
+A library may still import that module, from a string. While it does, the changed variables are put back as
+the caller's own import of it found them, so that `from config import RATE` gets the rate that it got there.
+"""
+
+import contextlib
+import functools
+import pickle
+import sys
+from collections.abc import Callable, Collection, Iterable, Iterator
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from tenure import _inheritance, _late_imports, _modules, _reach, _replay
+from tenure._reach import Variable
+from tenure._watch import slots_of
+
+Parts = dict[object, "Parts"]
+"""Of a value that is changed in place, those that are changed in place too."""
+
+_MISSING: Any = object()
+
+
+class _Earlier(NamedTuple):
+    pickled: bytes
+    """Empty unless the value was small data. Loading it may import, so that waits until it is needed."""
+    is_original: bool
+    is_current: bool
+    """Whether the object is the one that the module's import made, and whether the variable still has it."""
+
+
+class Found(NamedTuple):
+    """What one of the caller's imports found in the changed variables. The others had not changed yet."""
+
+    current: list[Variable]
+    """They have not changed since."""
+    earlier: dict[Variable, _Earlier]
+
+
+# The caller's side
+
+
+def found_by(modules: Iterable[str], changed: Collection[Variable]) -> dict[str, Found]:
+    """It leaves out the imports that found all as they are now."""
+    records, result = _modules.records.copy(), {}
+    mark_now = functools.cache(_modules.mark_now)
+    for name in modules:
+        marks = records[name].changes_found
+        current = [it for it in changed if it in marks and marks[it] == mark_now(*it)]
+        earlier = {it: _earlier(it, marks[it]) for it in changed if it in marks and it not in current}
+        if len(current) < len(changed):
+            result[name] = Found(current, earlier)
+    return result
+
+
+def _earlier(variable: Variable, mark: _modules.Mark | None) -> _Earlier:
+    for record in _modules.records.copy().values():
+        if mark is not None and (it := record.earlier.get(variable)) is not None and it.mark == mark:
+            with contextlib.suppress(Exception):  # It has no copy, or has a lambda.
+                return _Earlier(pickle.dumps(it.copies[0]), it.is_in_place, mark.is_of(variable.read()))
+    return _Earlier(b"", False, False)
+
+
+# The worker's side
+
+
+class TakingBack(_modules.Finder):
+    """Make it before the changes. `parts` has `None` for a variable that is only assigned to."""
+
+    def __init__(self, found: dict[str, Found], parts: dict[Variable, Parts | None]) -> None:
+        self._found = {name: it for name, it in found.items() if name not in sys.modules}
+        self._parts = parts if self._found else {}
+        self._undo: dict[Variable, Callable[[], None]] = {}
+
+    def note(self, variable: Variable) -> None:
+        """It is about to be changed."""
+        if variable in self._parts and variable not in self._undo:
+            self._undo[variable] = _save(variable, self._parts[variable])
+
+    def go_first(self) -> None:
+        """The finder of `_modules` watches only the loaders that no other has wrapped."""
+        with contextlib.suppress(ValueError):
+            sys.meta_path.remove(self)
+        if self._found:
+            sys.meta_path.insert(0, self)
+
+    def adapt(self, spec: ModuleSpec) -> None:
+        if spec.name in self._found and hasattr(spec.loader, "exec_module"):
+            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
+
+    def execute(self, loader: Any, module: ModuleType, name: str) -> None:
+        found = self._found.get(name) if sys.modules.get(name) is module else None
+        if found is None:  # It is somebody's private copy, or is being imported again.
+            loader.exec_module(module)
+            return
+        left = [it for it in self._undo if it not in found.current]
+        with contextlib.ExitStack() as stack:
+            if not _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
+                left = [it for it in left if not self._take_back(it, found.earlier.get(it), stack)]
+            loader.exec_module(module)
+        _refuse_if_read(module, name, left)
+        self._found.pop(name, None)
+
+    def _take_back(self, variable: Variable, earlier: _Earlier | None, stack: contextlib.ExitStack) -> bool:
+        try:
+            value = None if earlier is None else pickle.loads(earlier.pickled)
+        except Exception:
+            return False
+        is_current = earlier is not None and earlier.is_current
+        parts = self._parts[variable]
+        stack.callback(_save(variable, parts or {} if is_current else parts))
+        if not is_current:
+            self._undo[variable]()
+        if earlier is not None:
+            # After `from config import TABLE`, the module must have the object that later changes go to.
+            if not ((is_current or earlier.is_original) and _inheritance._refill(variable.read(), value)):
+                setattr(variable.holder(), variable.path[-1], value)
+        return True
+
+
+_replay.hide(TakingBack.execute)
+
+
+def _refuse_if_read(module: ModuleType, name: str, left: list[Variable]) -> None:
+    if not left or name not in _modules.records:
+        return
+    source = _modules.records[name].source()
+    read = _reach.variables_read_by_import(source, vars(module))
+    imported = _modules.records[name].imported_names()
+    for variable in left:
+        is_imported = not {f"{variable.module}.{it}" for it in (variable.path[0], "*")}.isdisjoint(imported)
+        if variable in read or is_imported:
+            raise RuntimeError(
+                f"The program changed {'.'.join([variable.module, *variable.path])} after it had imported "
+                f"{name}, and this worker cannot give that import the earlier value. "
+                f"Import {name} in the task's own code."
+            )
+
+
+def _save(variable: Variable, sent: Parts | None) -> Callable[[], None]:
+    """Returns what puts it back as it is now."""
+    holder, name = variable.holder(), variable.path[-1]
+    own = vars(holder).get(name, _MISSING)
+    put_back = [] if sent is None else list(_save_contents(own, sent))
+
+    def restore() -> None:
+        for each in put_back:
+            each()
+        if vars(holder).get(name, _MISSING) is not own:
+            delattr(holder, name) if own is _MISSING else setattr(holder, name, own)
+
+    return restore
+
+
+def _save_contents(own: object, sent: Parts) -> Iterator[Callable[[], object]]:
+    yield from _inheritance._save_contents(own, None)
+    yield from (functools.partial(object.__setattr__, own, it, getattr(own, it)) for it in slots_of(own))
+    entries = _inheritance._entries_of(own) or {}
+    for key in sent.keys() & entries.keys():
+        yield from _save_contents(entries[key], sent[key])
