@@ -309,6 +309,33 @@ PROJECTS = {
             print([pathlib.Path(os.environ["FOLDER"], name).read_text() for name in ("report", "log")])
             """,
     },
+    "imports add to environment variables once": {
+        "inner": "import os\nos.environ['FLAGS'] += ' -i'\nSEEN = os.environ['FLAGS']",
+        "outer": """
+            import os
+            os.environ["FLAGS"] = os.getenv("FLAGS", "") + "-v"
+            import inner
+            os.environ["FLAGS"] += " -o"
+            SEEN = os.environ["FLAGS"]
+            """,
+        "other": """
+            import os, uuid
+            more = os.getenv("MORE") or ""
+            os.environ["MORE"], os.environ["LEVEL"] = more + "-m", "import"
+            RUN = os.environ.setdefault("RUN", uuid.uuid4().hex)
+            """,
+        "main": """
+            import tenure, outer, other
+            RUN = other.RUN
+            def set_up(): os.environ["LEVEL"] = "initializer"
+            def read():
+                import outer, inner, other
+                return outer.SEEN, inner.SEEN, other.RUN == RUN, *map(os.getenv, ["FLAGS", "MORE", "LEVEL"])
+            print(in_a_pool(read, set_up))
+            os.environ["FLAGS"] += " -s"
+            print(in_a_pool(read))
+            """,
+    },
     "a late import leaves a dict in the order that the initializer gave it": {
         "config": "WEIGHTS = dict(a=1, b=2)",
         "late": "import config\nFIRST = list(config.WEIGHTS)\ndef read(): return FIRST, config.WEIGHTS",

@@ -246,11 +246,6 @@ STILL_DIFFERENT = {
         "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES = numpy.zeros(1)"
         + IN_A_POOL,
     ),
-    "W105-variable": (
-        "import os\nos.environ['FLAGS'] = os.getenv('FLAGS', '') + '-v'\n"
-        "def check(): return os.environ['FLAGS'] == '-v'",
-        "import case" + IN_A_POOL,
-    ),
     "W105-draws": (
         "import random\nSHOCK = random.random()\ndef check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",

@@ -11,9 +11,10 @@ import itertools
 import os
 import pickle
 import random
+import re
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from tenure import _settings, _surroundings
@@ -21,6 +22,9 @@ from tenure._code import folders
 
 _GENERATORS = ("random", "numpy.random")
 _SPAWNED_WITH = ("environment", "folder")
+_OF_THE_NODE = (b"TENURE_", b"PYTHONPATH")
+_ADDS = rb"""["']%s["'], *["']{2}\) *[+}]|[+{] *[\w.]+\(["']%s["']"""
+"""As in `os.getenv("FLAGS", "") + " -v"`."""
 _DECIMAL_FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 _DEFAULT_DECIMAL: Any = (
     [28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0],
@@ -38,6 +42,18 @@ class Context(NamedTuple):
     """The numbers of the snapshots during the import."""
     parts: dict[str, Any]
     """What it began with. It has only those that the worker may have otherwise."""
+    variables: tuple["_Variable", ...] = ()
+    """Those of the environment that it has set."""
+
+
+class _Variable(NamedTuple):
+    name: bytes
+    first: bytes | None
+    last: bytes
+    is_added_to: bool
+    """Otherwise the import does not begin with `first`, since it may make up a value only if there is none."""
+    is_shared: bool
+    """Whether an inner import goes on to change it."""
 
 
 # The caller's side
@@ -56,7 +72,9 @@ def snapshot() -> Snapshot:
     return Snapshot(next(_numbers), parts)
 
 
-def contexts_of(imports: dict[str, list[Snapshot]], *, is_fork: bool) -> dict[str, Context]:
+def contexts_of(
+    imports: dict[str, list[Snapshot]], source_of: Callable[[str], bytes], *, is_fork: bool
+) -> dict[str, Context]:
     """The imports are in the order in which they began, each with its first and last snapshot."""
     now, found = snapshot().parts, dict[str, Context]()
     for part in now if is_fork else now.keys() - _SPAWNED_WITH:
@@ -76,7 +94,31 @@ def contexts_of(imports: dict[str, list[Snapshot]], *, is_fork: bool) -> dict[st
                 continue
             if first or part not in _SPAWNED_WITH:
                 found.setdefault(name, Context(range(start.number, end.number), {})).parts[part] = first
+    for name, (start, end) in imports.items() if is_fork else ():
+        if start.parts.get("environment") != end.parts.get("environment"):
+            context = found.get(name, Context(range(start.number, end.number), {}))
+            variables = _variables_set(start, end, imports.values(), source_of(name))
+            found[name] = context._replace(variables=tuple(variables))
     return found
+
+
+def _variables_set(
+    start: Snapshot, end: Snapshot, imports: Iterable[list[Snapshot]], source: bytes
+) -> Iterator[_Variable]:
+    """By the import's own statements, which run between its inner imports."""
+    edges = [start]
+    for inner in imports:
+        if edges[-1].number < inner[0].number < end.number:
+            edges += inner
+    for name, last in end.parts.get("environment", {}).items():
+        values = [it.parts.get("environment", {}).get(name) for it in (*edges, end)]
+        steps = [index for index, (one, other) in enumerate(itertools.pairwise(values)) if one != other]
+        if (own := [it for it in steps if it % 2 == 0]) and not name.startswith(_OF_THE_NODE):
+            first = values[own[0]]
+            is_added_to = (
+                first in last if first else bool(re.search(_ADDS % ((re.escape(name),) * 2), source))
+            )
+            yield _Variable(name, first, last, is_added_to, any(it % 2 and it > own[0] for it in steps))
 
 
 def _is_unseeded() -> bool:
@@ -86,7 +128,7 @@ def _is_unseeded() -> bool:
 
 def _earlier_variables(then: dict[bytes, bytes], now: dict[bytes, bytes]) -> dict[bytes, bytes | None]:
     names = {name for name, _ in then.items() ^ now.items()}
-    return {it: then.get(it) for it in names if not it.startswith((b"TENURE_", b"PYTHONPATH"))}
+    return {it: then.get(it) for it in names if not it.startswith(_OF_THE_NODE)}
 
 
 # The worker's side
@@ -97,10 +139,15 @@ _importing = threading.local()
 @contextlib.contextmanager
 def within(context: Context) -> Iterator[None]:
     """An inner import leaves its changes if the outer one has gone on from what it began with."""
+    environment = dict(os.environb) if context.variables else {}
+    # An outer import that is adding to one of these has given it the value of the time, and goes on from it.
+    added_to = vars(_importing).get("added_to", frozenset())
+    followed = added_to - {it.name for it in context.variables if environment.get(it.name) != it.first}
     with contextlib.ExitStack() as stack:
         for part, value in context.parts.items():
             read, write = _PARTS[part]
             if part == "environment":
+                value = {name: it for name, it in value.items() if name not in followed}
                 stack.callback(write, {name: os.environb.get(name) for name in value})
             elif part == "folder":
                 with contextlib.suppress(OSError):  # It has been removed.
@@ -114,7 +161,28 @@ def within(context: Context) -> Iterator[None]:
                 setattr(_importing, part, (context.span, value))
                 stack.callback(setattr, _importing, part, outer)
             write(value)
+        for variable in (it for it in context.variables if it.name not in followed):
+            stack.enter_context(_setting_once(variable, environment.get(variable.name)))
         yield
+
+
+@contextlib.contextmanager
+def _setting_once(variable: _Variable, before: bytes | None) -> Iterator[None]:
+    """The worker has the caller's last value already, and the import must not add to that again."""
+    name, outer = variable.name, vars(_importing).get("added_to", frozenset())
+    if variable.is_added_to:
+        _write_environment({name: variable.first})
+        _importing.added_to = outer | {name}
+    try:
+        yield
+    finally:
+        _importing.added_to, now = outer, os.environb.get(name, b"")
+        is_doubled = now.count(variable.last) > 1 and not now.isdigit()
+        # Any other value may have a path on this machine, or the id of this process.
+        if now == variable.last or is_doubled or variable.is_shared:
+            _write_environment({name: before})
+        elif variable.is_added_to and before not in (None, variable.last):  # The initializer has set it.
+            _write_environment({name: now.replace(variable.first or b"", before or b"", 1)})
 
 
 # The parts

@@ -78,7 +78,8 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
     subclasses = _subclasses(records)
     bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
     imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
-    contexts, changed = _import_context.contexts_of(imports, is_fork=is_fork), changed | bases
+    contexts = _import_context.contexts_of(imports, lambda it: records[it].source(), is_fork=is_fork)
+    changed |= bases
     if not changed and not subclasses and not contexts:
         return []
     repeated = _with_dependents(changed, records)
