@@ -296,7 +296,6 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="W107")
 def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
     program = """
         SETTINGS = {"paths": 1, "calls": 0}
@@ -317,6 +316,25 @@ def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
     site.add_nodes()
     driver.go_on()
     assert driver.read() in (before, "error"), driver.output()
+
+
+def test_a_worker_follows_a_setting_unless_it_may_have_kept_what_it_made_of_the_old_one(site):
+    program = """
+        class Model:
+            def __init__(self): self.rate, self.table, self.log, self.done = 1, None, [], 0
+        LOGGED, CACHED, UNREAD = Model(), Model(), Model()
+        def logged(): return LOGGED.log.append(0) or LOGGED.rate
+        def table_of(model):
+            if model.table is None: model.table = [model.rate]
+            return model.table[0]
+        with tenure.Executor(2) as pool:
+            rates = [pool.submit(logged).result() for LOGGED.rate in (1, 2, 3, 1)]
+            cached = [outcome(pool.submit(lambda: table_of(CACHED)).result) for CACHED.rate in (1, 2)]
+            unread = [pool.submit(lambda: table_of(UNREAD)).result() for UNREAD.done in range(2)]
+        report([rates, cached[1] in (2, "error"), unread])
+        """
+    driver = start(site, program)
+    assert driver.read() == [[1, 2, 3, 1], True, [1, 1]], driver.output()
 
 
 READ = "\nreport(run(read))"

@@ -66,6 +66,7 @@ class Start(NamedTuple):
     """A `Deferred` of the first call's state, the initializer's state, and the initializer's piece."""
     load_inheritance: Any = None
     """A `Deferred` of the arguments of `_inherit`."""
+    has_one_worker: bool = False
 
 
 # The caller's side
@@ -142,7 +143,7 @@ class Pool:
         is_watched = self._inherits and start.is_stateful
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
         inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
-        start = start._replace(load_inheritance=inheritance)
+        start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
@@ -225,6 +226,7 @@ def prepare(start: Start, state: State | None) -> None:
     if _started is None:
         start.changes.apply()
         _script_copy.current.has_callers_modules = start.inherits
+        _script_copy.current.is_only_worker = start.has_one_worker
         if start.load_inheritance is not None:
             _inherit(*start.load_inheritance())
         elif start.is_stateful:

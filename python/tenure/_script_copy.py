@@ -3,7 +3,7 @@
 **A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
 the worker's stands, as in a process pool. Where that would hide an assignment of the caller's, split one
 object in two, or keep only some of the caller's changes to a part that the worker has left alone, the
-call raises.
+call raises. `_script_settings` has the one exception.
 """
 
 import builtins
@@ -22,7 +22,16 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _inheritance, _modules, _native, _pickling, _summaries, _wrappers
+from tenure import (
+    _classes,
+    _inheritance,
+    _modules,
+    _native,
+    _pickling,
+    _script_settings,
+    _summaries,
+    _wrappers,
+)
 from tenure._native import ObjectRef
 from tenure._results import get
 
@@ -89,6 +98,8 @@ class _Variable(NamedTuple):
     piece: _Piece | None
     value: object
     """What it was last set to for the caller."""
+    merged: Callable[[], object] | None = None
+    """Loads the caller's version whose settings this worker has taken, if that is not the piece."""
 
 
 class Copy:
@@ -96,6 +107,8 @@ class Copy:
         self.has_run_code = False
         self.has_callers_modules = False
         """Whether the modules began with the caller's changes."""
+        self.is_only_worker = False
+        """Then any later worker goes on from this one's values, and so cannot disagree with it."""
         self._holders: dict[int, Any] = {}
         self._filled: set[int] = set()
         """The holders that have been given their variables."""
@@ -172,6 +185,8 @@ class Copy:
             last = _Variable(
                 number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
             )
+        if not self.is_only_worker and (key, name) not in self._of_initializer:
+            last = self._with_settings(holder, name, last, number, assignments)
         is_overruled = functools.partial(self._is_overruled, last.piece, number)
         if _is_workers(holder, name, last, assignments, is_overruled) or (key, name) in self._of_initializer:
             self._variables[key, name] = last._replace(number=number, assignments=assignments)
@@ -180,12 +195,45 @@ class Copy:
             _write(holder, name, piece.value)
             self._variables[key, name] = _Variable(number, assignments, piece, _read(holder, name))
 
+    def _with_settings(
+        self, holder: object, name: str, last: _Variable, number: int, assignments: int
+    ) -> _Variable:
+        """Takes the caller's new settings into an object in which this worker has only counted."""
+        own = last.piece
+        if own is None or _read(holder, name) is not last.value or not assignments == last.assignments == 1:
+            return last
+        if not _script_settings.has_named_parts(own.value) or not own.has_any_change():
+            return last
+        try:
+            load = self._loader_of(number)
+        except RuntimeError:  # Both have changed another variable that is inside it, and that one decides.
+            return last
+        names = functools.cache(lambda: _script_settings.names_in(self._codes()))
+        both = _script_settings.Comparison(name, own.value, load(), (last.merged or own.reload)(), _is_same)
+        if not (settings := list(both.settings(names))):
+            return last
+        if not both.has_only_counted(names()):
+            raise _conflict(f"the script's {name!r}")
+        for part in settings:
+            part.take()
+        return last._replace(merged=load)
+
+    def _codes(self) -> Iterator[CodeType]:
+        """Of the script's functions that are here or on their way, and of those of the program's modules."""
+        for key in self._state.holders:
+            self.holder(key)
+        values = (it for name in list(_modules.records) for _, it in _modules.variables_of(name))
+        return (it.__code__ for it in (*self._holders.values(), *values) if type(it) is FunctionType)
+
+    def _loader_of(self, number: int) -> Callable[[], Any]:
+        parcel = self._state.pieces[number]
+        needs = {needed: self._piece(needed) for needed in parcel.needs}
+        return lambda: _Unpickler(parcel, needs).load()[0]
+
     def _is_overruled(self, own: _Piece | None, number: int) -> bool:
         """Whether this worker too has changed every part that the caller has, as when both fill a cache."""
         assert own is not None
-        parcel = self._state.pieces[number]
-        callers, _ = _Unpickler(parcel, {needed: self._piece(needed) for needed in parcel.needs}).load()
-        return _overrules(own.value, callers, own.reload(), set())
+        return _overrules(own.value, self._loader_of(number)(), own.reload(), set())
 
     def _piece(self, number: int) -> _Piece:
         if (piece := self._pieces.get(number)) is not None:

@@ -1,0 +1,134 @@
+"""The settings in an object that both a pool's caller and its calls change.
+
+A worker that has changed an object keeps its own, while one that starts later has the caller's newest. That
+is harmless for a cache or a count. But the two must not disagree on a *setting*: a part that the calls' code
+reads by its name and does not keep up itself, such as `SETTINGS["paths"]` or `MODEL.rate`.
+"""
+
+import dis
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from itertools import pairwise
+from types import CodeType, ModuleType
+from typing import Any, NamedTuple
+
+from tenure import _inheritance, _reach
+
+_MISSING: Any = object()
+_MOST_ENTRIES = 1000
+"""A larger dict is a table, which would be slow to compare."""
+_ADDING = ("add", "append", "extend")
+
+
+class Names(NamedTuple):
+    """Of keys and attributes."""
+
+    read: set[object]
+    kept_up: set[object]
+    """One function both reads and writes each, as it does a cache."""
+    counted: set[object]
+    """As in `+= 1` or `.append(row)`."""
+    unpacked: set[str]
+    """The variables in functions that have a call such as `simulate(**SETTINGS)`."""
+
+
+class Part(NamedTuple):
+    own: Any
+    callers: dict[Any, Any]
+    key: object
+
+    def take(self) -> None:
+        if self.key in self.callers:
+            self.own[self.key] = self.callers[self.key]
+        else:
+            del self.own[self.key]
+
+
+def names_in(codes: Iterable[CodeType]) -> Names:
+    found = Names(set(), set(), set(), set())
+    for code in (it for it in codes if it.co_name not in ("__repr__", "__str__")):
+        for names, more in zip(found, _names_in(code), strict=True):
+            names |= more  # type: ignore[operator]
+    return found
+
+
+@functools.lru_cache(maxsize=4096)
+def _names_in(code: CodeType) -> Names:
+    steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
+    counts = {_reach._start_of(it) for it in steps if it.argrepr == "+=" or _is_method(it, _ADDING)}
+    fills = (it for it in steps if it.opname == "STORE_SUBSCR" or _is_method(it, _reach._MUTATORS))
+    writes = {_reach._start_of(it) for it in (*fills, *(it for it in steps if it.opname == "STORE_ATTR"))}
+    gets = {id(after) for step, after in pairwise(steps) if _is_method(step, ("get",))}
+    read, written, counted = set[object](), set[object](), set[object]()
+    for step, after in pairwise(steps):
+        is_subscript = after.opname in ("BINARY_SUBSCR", "STORE_SUBSCR", "COPY") or after.argrepr == "[]"
+        if step.opname in ("LOAD_ATTR", "STORE_ATTR"):
+            start = _reach._start_of(step)
+        elif step.opname == "LOAD_CONST" and type(step.argval) is str and (is_subscript or id(step) in gets):
+            start = _reach._start_of(after) if is_subscript else ()
+        else:
+            continue
+        (counted if start in counts else written if start in writes else read).add(step.argval)
+    is_unpacking = any(it.opname == "DICT_MERGE" for it in steps)
+    inner = names_in(it for it in code.co_consts if type(it) is CodeType)
+    kept_up = set() if code.co_name == "__init__" else read & written
+    unpacked = set(code.co_names if is_unpacking else ())
+    return Names(
+        read | inner.read, kept_up | inner.kept_up, counted | inner.counted, unpacked | inner.unpacked
+    )
+
+
+def _is_method(step: dis.Instruction, names: tuple[str, ...]) -> bool:
+    return step.opname in ("LOAD_ATTR", "LOAD_METHOD") and step.argval in names
+
+
+class Comparison:
+    """Of a variable's two values, which both began as `base`."""
+
+    def __init__(
+        self, variable: str, own: object, callers: object, base: object, is_same: Callable[[Any, Any], bool]
+    ) -> None:
+        self._variable, self._is_same, self._seen = variable, is_same, set[int]()
+        self._of_the_worker: list[tuple[tuple[object, ...], object]] = []
+        """The keys that lead to each, and its value."""
+        self._of_the_caller: list[Part] = []
+        """The worker has left these alone."""
+        self._compare(own, callers, base, ())
+
+    def settings(self, names: Callable[[], Names]) -> Iterator[Part]:
+        """Those that only the caller has changed."""
+        for part in self._of_the_caller:
+            it, key = names(), part.key
+            if (key in it.read or self._variable in it.unpacked) and key not in it.kept_up | it.counted:
+                yield part
+
+    def has_only_counted(self, names: Names) -> bool:
+        """Otherwise the worker may have worked something out from the old settings, and kept it."""
+        logs = names.counted - names.read
+        return all(
+            not logs.isdisjoint(path) or (path[-1] in names.counted and type(value) in (int, float))
+            for path, value in self._of_the_worker
+        )
+
+    def _compare(self, own: Any, callers: Any, base: Any, path: tuple[object, ...]) -> bool:
+        """Returns whether they have named parts."""
+        if not (type(own) is type(callers) is type(base) and has_named_parts(own)):
+            return False
+        if id(own) in self._seen:
+            return True
+        self._seen.add(id(own))
+        mine, theirs, first = (_inheritance._entries_of(it) or {} for it in (own, callers, base))
+        is_cache = isinstance(own, dict) and mine.keys() != first.keys()
+        for key in {**mine, **theirs, **first}:
+            parts = [it.get(key, _MISSING) for it in (mine, theirs, first)]
+            if parts[0] is not parts[2] and not self._is_same(parts[0], parts[2]):
+                if not self._compare(parts[0], parts[1], parts[2], (*path, key)):
+                    self._of_the_worker.append(((*path, key), parts[0]))
+            elif not (is_cache and (key in theirs) != (key in first)) and not self._is_same(*parts[1:]):
+                self._of_the_caller.append(Part(_inheritance._entries_of(own), theirs, key))
+        return True
+
+
+def has_named_parts(value: object) -> bool:
+    entries = None if issubclass(type(value), type | ModuleType) else _inheritance._entries_of(value)
+    return entries is not None and len(entries) <= _MOST_ENTRIES
