@@ -829,6 +829,30 @@ def test_a_call_raises_rather_than_see_only_some_of_the_callers_changes_to_an_ob
     run(program, "tenure").succeed()
 
 
+@pytest.mark.parametrize(
+    "values",
+    [
+        "GRID = np.zeros((3, 1 << 20)); CORNER = GRID[0, :2]; slice_, array = lambda: CORNER, lambda: GRID",
+        "A = [np.zeros(3)]; B = [A[0][:2]]; slice_, array = lambda: B[0], lambda: A[0]",
+    ],
+    ids=["a large array", "inside other values"],
+)
+def test_a_write_to_a_slice_that_came_before_its_array_is_not_missed(run, values):
+    program = f"""
+        {values}
+        def look(): return slice_().sum()
+        def shock(): slice_()[:] = 1
+        def total(): return array().sum()
+        start()
+        with Pool() as pool:
+            shocked, read = pool.submit(shock).result(), pool.submit(total)
+            assert "written to a slice" in str(read.exception())
+        with Pool() as pool:
+            assert [pool.submit(it).result() for it in (look, total, shock, total)] == [0, 0, None, 2]
+        """
+    run(program, "tenure").succeed()
+
+
 STILL_DIFFERENT = {
     "W5g": """
         import mimetypes
@@ -878,16 +902,6 @@ STILL_DIFFERENT = {
         start()
         Pool().submit(report.write, "worker").result(), report.write("caller")
         print(pathlib.Path(FOLDER, "losses").read_text())
-        """,
-    "W5-slice": """
-        GRID = np.zeros((3, 1 << 20))
-        CORNER = GRID[0, :2]
-        def shock(): CORNER[:] = 1
-        def total(): return GRID.sum()
-        start()
-        with Pool() as pool:
-            shocked, read = pool.submit(shock).result(), pool.submit(total)
-            print(read.exception() is not None or read.result() == 2)
         """,
 }
 

@@ -63,6 +63,8 @@ class _Piece:
         self.origins: set[int] = set()
         self.bases_left_out: list[object] = []
         """The arrays of the slices that it has as copies."""
+        self.slices: list[int] = []
+        """The positions of those slices."""
         self.is_stale = False
         self.is_constant = type(value) in _ATOMS or isinstance(value, (*_CONSTANTS, _Recipe))
         self.fingerprint = None if self.is_constant else fingerprint(value)
@@ -74,7 +76,7 @@ class _Piece:
             pickled = put(pickled)
         homes = _homes_of(value) if not self.is_constant and id(value) in self.positions else []
         origins = frozenset(self.origins or [number])
-        self.parcel = Parcel(pickled, handles, list(self.needs), origins, homes)
+        self.parcel = Parcel(pickled, handles, list(self.needs), origins, homes, tuple(self.slices))
 
 
 class Script:
@@ -85,6 +87,8 @@ class Script:
         self._holders: dict[int, tuple[object, _Piece]] = {}
         self._variables: dict[tuple[int, str], tuple[_Piece, int]] = {}
         self._owners: WeakValueDictionary[int, _Piece] = WeakValueDictionary()
+        self._sliced: dict[tuple[int, str], list[object]] = {}
+        """The arrays of which a variable's slices were sent as copies."""
         self._initializer: list[_Piece] = []
         self._checked: set[int] = set()
         """The pieces that have been compared with their values for this call."""
@@ -93,13 +97,16 @@ class Script:
         """The state now of what a call mentions, and of all that it leads to."""
         self._checked, first = set(), next(self._numbers)
         walk = self._walk(mentions)
-        # A slice that came just before its array is pickled again, as a view.
-        new = (it for it in walk.pieces if it.number > first)
+        # A slice that came before its array is pickled again, as a view.
         if parted := [
-            it for it in new if any(self.owner_of(base) not in (None, it) for base in it.bases_left_out)
+            it
+            for it in walk.pieces
+            if any(self.owner_of(base) not in (None, it) for base in it.bases_left_out)
         ]:
-            for piece in parted:  # No worker has had it, so it is the origin of nothing.
-                piece.is_stale, piece.parcel = True, piece.parcel._replace(origins=frozenset(piece.origins))
+            for piece in parted:
+                piece.is_stale = True
+                if piece.number > first:  # No worker has had it, so it is the origin of nothing.
+                    piece.parcel = piece.parcel._replace(origins=frozenset(piece.origins))
             self._checked = set()
             walk = self._walk(mentions)
         return walk.state()
@@ -110,6 +117,10 @@ class Script:
             walk.visit_holder(holder)
         for namespace, name in mentions.globals_:
             walk.visit_variable(namespace, name, namespace[name])
+        # A worker may have written to its copy of a slice, and the call would miss that in the array.
+        for (key, name), bases in list(self._sliced.items()):
+            if any(self.owner_of(it) in walk.pieces for it in bases):
+                walk.visit_variable(self._holders[key][0], name, self._variables[key, name][0].value)
         return walk
 
     def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
@@ -138,9 +149,12 @@ class Script:
         piece, assignments = self._variables.get((id(holder), name), (None, 0))
         if piece is None or piece.value is not value:
             piece, assignments = self.new_piece(value), assignments + 1
+            self._sliced.pop((id(holder), name), None)
         elif not self.is_current(piece):
             piece = self.new_piece(value)
         self._variables[id(holder), name] = piece, assignments
+        if piece.bases_left_out:
+            self._sliced[id(holder), name] = piece.bases_left_out
         return piece, assignments
 
     def owner_of(self, value: object) -> _Piece | None:
@@ -370,6 +384,8 @@ class _PiecePickler(_HolderPickler):
             is_named = view is self._piece.value or id(base) in self._ids_of_globals
             if owner is None and (not is_named or base.nbytes > _LARGEST_BASE_BYTES):
                 self._piece.bases_left_out.append(base)
+                if (position := self._piece.positions.get(id(view))) is not None:
+                    self._piece.slices.append(position)
                 return None
             if owner is None or not self._script.is_current(owner):
                 owner = self._script.new_piece(base)

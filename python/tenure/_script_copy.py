@@ -51,6 +51,8 @@ class Parcel(NamedTuple):
     """The first pieces to have had its objects: itself, or those that the caller's changes made stale."""
     homes: list[tuple[str, str]]
     """The importable modules that have its value too, each with its name there."""
+    slices: tuple[int, ...] = ()
+    """The positions of the objects that are copies of slices, since their arrays were not sent."""
 
 
 class State(NamedTuple):
@@ -77,6 +79,8 @@ class _Piece:
         self.reload: Callable[[], object] = lambda: _MISSING
         self.is_original = True
         """Otherwise the caller had changed it since the pool first sent it."""
+        self.slices: dict[int, object] = {}
+        """By position, their fingerprints as they were loaded."""
 
     def fingerprint(self) -> object:
         """Of its own objects only."""
@@ -87,6 +91,15 @@ class _Piece:
 
     def is_changed(self) -> bool:
         return self.as_loaded is not None and self.fingerprint() != self.as_loaded
+
+    def check_slices(self, newest: Parcel, name: str) -> None:
+        """The caller makes views of them once a call uses their arrays."""
+        are_views = len(newest.slices) < len(self.slices)
+        if are_views and any(fingerprint(self.objects[at]) != it for at, it in self.slices.items()):
+            raise RuntimeError(
+                f"A call has written to a slice in the script's {name!r}, which this worker got without its "
+                "array. A later call uses that array, which lacks the write. Make the slice in the call."
+            )
 
     def has_any_change(self) -> bool:
         return self.is_changed() or any(piece.has_any_change() for piece in self.needs)
@@ -178,6 +191,8 @@ class Copy:
 
     def _update_variable(self, key: int, name: str, number: int, assignments: int) -> None:
         last = self._variables.get((key, name))
+        if last is not None and last.piece is not None and last.assignments == assignments:
+            last.piece.check_slices(self._state.pieces[number], name)
         if last is not None and last.number == number:
             return
         holder = self.holder(key)
@@ -251,6 +266,7 @@ class Copy:
             return piece
         piece = self._pieces[number] = _Piece(value, objects, list(needs.values()), parcel.origins)
         piece.is_original = number in parcel.origins
+        piece.slices = {position: fingerprint(objects[position]) for position in parcel.slices}
         piece.reload = lambda: _Unpickler(parcel, needs).load()[0]
         self._new_pieces.append(piece)
         return piece
