@@ -336,6 +336,23 @@ PROJECTS = {
             print(in_a_pool(read))
             """,
     },
+    "an import reads back what it writes, and leaves the file as the caller has made it": {
+        "files": "import os, pathlib\ndef at(name): return pathlib.Path(os.environ['FOLDER'], name)",
+        "report": """
+            from files import at
+            at("state").write_text("pending")
+            with open(at("state"), "a") as file: file.write("!")
+            FIRST = at("state").read_text()
+            TABLE, LOG = open(at("table"), "w+"), open(at("state"), "a")
+            TABLE.write("1 2"), TABLE.seek(0)
+            def read(): return FIRST, at("state").read_text(), TABLE.read(), print("!", file=LOG, flush=True)
+            """,
+        "main": """
+            import tenure, report
+            report.at("state").write_text("done")
+            print(in_a_pool(report.read), report.at("state").read_text(), type(open))
+            """,
+    },
     "a late import leaves a dict in the order that the initializer gave it": {
         "config": "WEIGHTS = dict(a=1, b=2)",
         "late": "import config\nFIRST = list(config.WEIGHTS)\ndef read(): return FIRST, config.WEIGHTS",

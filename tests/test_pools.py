@@ -349,6 +349,15 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(read).result())
         """,
+    "a plugin does not empty a file that the script has closed": """
+        import pathlib
+        plugin = "import config\\nconfig.PRICERS.append(1)\\nopen(%r, 'w').close()" % f"{FOLDER}/losses"
+        pathlib.Path(FOLDER, "report.py").write_text(plugin)
+        import config, report
+        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
+        start()
+        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk
@@ -885,9 +894,9 @@ STILL_DIFFERENT = {
             rest = pool.submit(finish)
             print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
         """,
-    "W91": """
+    "W91-native": """
         import pathlib
-        plugin = "import config\\nconfig.PRICERS.append(1)\\nopen(%r, 'w').close()" % f"{FOLDER}/losses"
+        plugin = "import config, os\\nconfig.PRICERS.append(1)\\nos.system(': > %s/losses')" % FOLDER
         pathlib.Path(FOLDER, "report.py").write_text(plugin)
         import config, report
         with open(f"{FOLDER}/losses", "a") as file: file.write("1")

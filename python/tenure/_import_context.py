@@ -51,7 +51,7 @@ class _Variable(NamedTuple):
     first: bytes | None
     last: bytes
     is_added_to: bool
-    """Otherwise the import does not begin with `first`, since it may make up a value only if there is none."""
+    """Otherwise the import does not begin with `first`, since it may make a value up if there is none."""
     is_shared: bool
     """Whether an inner import goes on to change it."""
 

@@ -40,7 +40,7 @@ class Imported(NamedTuple):
     """Those with changes that may not reach a worker. Nothing is taken back in them, since the initializer
     may be making up for that."""
     options: dict[str, tuple[object, bool]]
-    files: set[_open_files.File]
+    files: _open_files.Files
     writers: set[str]
     """The modules whose imports may have opened those files."""
 
@@ -54,8 +54,8 @@ def of_this_process(*, is_fork: bool) -> Imported | None:
     }
     if not modules:
         return None
-    files = _open_files.being_written()
-    writers = {it for it in modules if files and re.search(rb"""["'][bt]?w[bt]?["']""", records[it].source())}
+    files = _open_files.of_this_process()
+    writers = {it for it in modules if files and records[it].may_empty_a_file}
     writers = _inheritance._with_dependents(writers, records) if writers else writers
     sources = (it.source() for it in (_inheritance._record_of_main(), *records.values()))
     incomplete = (

@@ -21,7 +21,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_context
+from tenure import _import_context, _open_files
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
@@ -91,6 +91,10 @@ class Record:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
             return file.read()
         return b""
+
+    @functools.cached_property
+    def may_empty_a_file(self) -> bool:
+        return bool(_open_files.MAY_EMPTY_A_FILE.search(self.source()))
 
     def imported_names(self) -> list[str]:
         """What its import statements name, in full. Some are no modules."""
@@ -202,7 +206,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     is_outermost = not vars(_importing)
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
-        _importing.large = set()
+        _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read = _importing.large
     try:
@@ -214,6 +218,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             records[name].snapshots.append(_import_context.snapshot())
     finally:
         if is_outermost:
+            _importing.stack.close()
             vars(_importing).clear()
             with contextlib.suppress(Exception):
                 # Also inside the large values that it has made or read, such as a registry.
@@ -252,6 +257,9 @@ def _note_start(name: str) -> None:
             waiting += uses_of(each)
     records[_importing.outermost].earlier |= _since_last_import
     _since_last_import.clear()
+    if not _importing.notes_files and any(records[it].may_empty_a_file for it in (name, *direct)):
+        _importing.notes_files = True
+        _importing.stack.enter_context(_open_files.noting())
 
 
 def _large_values_read_by(name: str, home: str) -> set[int]:

@@ -1,7 +1,8 @@
-"""A worker that imports one of the caller's modules again must not empty a file that the caller is writing.
+"""A worker that imports one of the caller's modules again must not empty a file of the caller's.
 
-A forked worker would not run the module at all. So what the import writes to such a file is dropped, since
-the caller has written it already, and later writes begin at the file's end.
+That is one that the caller is writing, or that one of its imports has written. A forked worker would not run
+the module at all. So what the import writes to such a file is dropped, since the caller has written it
+already, and later writes begin at the file's end. Until then the import can read back what it wrote.
 """
 
 import builtins
@@ -9,30 +10,53 @@ import contextlib
 import fcntl
 import io
 import os
+import re
 import stat
 import tempfile
 import threading
 from collections.abc import Iterator
-from typing import Any
+from typing import IO, Any
 
 File = tuple[str, int]
 """Its name and inode. Machines that share a disk number its device differently."""
+Files = dict[File, int]
+"""Each with a time when it was modified. An older file with the same inode is another machine's own."""
+
+MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
+
+_STILL_OPEN = 0
+_written_by_imports: set[str] = set()
 
 
-def being_written() -> set[File]:
-    """The regular files that this process has open for writing, apart from its standard streams."""
-    found = set()
+def of_this_process() -> Files:
+    """They are regular files, and none of its standard streams."""
+    found = {}
+    for path in _written_by_imports.copy():
+        with contextlib.suppress(OSError):  # It has been removed.
+            if stat.S_ISREG((status := os.stat(path)).st_mode):
+                found[os.path.basename(path), status.st_ino] = status.st_mtime_ns
     for number in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It has been closed.
             status, mode = os.fstat(number), fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
-            if number > 2 and mode == os.O_WRONLY and stat.S_ISREG(status.st_mode) and status.st_nlink:
-                found.add((os.path.basename(os.readlink(f"/proc/self/fd/{number}")), status.st_ino))
+            file = os.path.basename(os.readlink(_path_of(number))), status.st_ino
+            is_written = mode == os.O_WRONLY or (mode == os.O_RDWR and file in found)
+            if number > 2 and is_written and stat.S_ISREG(status.st_mode) and status.st_nlink:
+                found[file] = _STILL_OPEN
     return found
 
 
+def noting() -> contextlib.AbstractContextManager[None]:
+    """For an import of the caller's."""
+    return _standing_in(_Opened(_written_by_imports, {}))
+
+
+def protecting(files: Files) -> contextlib.AbstractContextManager[None]:
+    return _standing_in(_Opened(set(), files))
+
+
 @contextlib.contextmanager
-def protecting(files: set[File]) -> Iterator[None]:
-    stand_ins = {module: _Open(module.open, files) for module in (builtins, io)}
+def _standing_in(opened: "_Opened") -> Iterator[None]:
+    stand_ins = {module: _Open(module.open, opened) for module in (builtins, io)}
     for module, stand_in in stand_ins.items():
         vars(module)["open"] = stand_in
     try:
@@ -41,59 +65,88 @@ def protecting(files: set[File]) -> Iterator[None]:
         for module, stand_in in stand_ins.items():
             if module.open is stand_in:
                 vars(module)["open"] = stand_in.__wrapped__
-            stand_in.finish()
+        opened.finish()
 
 
-def _open_scratch_file(path: object, flags: int) -> int:
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())
-
-
-def _move_to(path: str, scratch: int) -> None:
-    """It does not use `O_APPEND`, with which a write after a `seek` would go to the wrong place."""
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-        end = file.seek(0, os.SEEK_END)
-        # The caller may still have its heading in a buffer, and will write that over whatever is there.
-        file.write(os.pread(scratch, max(os.fstat(scratch).st_size - end, 0), end))
+def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) -> None:
+    """It does not add `O_APPEND`, with which a write after a `seek` would go to the wrong place."""
+    flags = os.O_CREAT | (os.O_RDWR if is_readable else os.O_WRONLY)
+    with os.fdopen(os.open(path, flags, 0o666), "wb") as file, open(_path_of(scratch), "rb") as written:
+        end, position = file.seek(0, os.SEEK_END), os.lseek(scratch, 0, os.SEEK_CUR)
+        appends = fcntl.fcntl(scratch, fcntl.F_GETFL) & os.O_APPEND
+        if is_still_open and not appends:
+            # The caller may still have its heading in a buffer, and will write that over whatever is there.
+            written.seek(end)
+            file.write(written.read())
+        if is_readable and position < os.fstat(scratch).st_size:  # The import has gone back, to read it.
+            file.seek(position)
         file.flush()
+        fcntl.fcntl(file, fcntl.F_SETFL, appends)
         os.dup2(file.fileno(), scratch, inheritable=False)
 
 
-class _Open:
-    """Stands for `open`. A module may keep it, so once it is finished it only passes calls on."""
+def _path_of(descriptor: int) -> str:
+    return f"/proc/self/fd/{descriptor}"
 
-    def __init__(self, real: Any, files: set[File]) -> None:
-        self.__wrapped__, self._files, self._thread = real, files, threading.get_ident()
+
+class _Opened:
+    """The files that one import opens."""
+
+    def __init__(self, emptied: set[str], protected: Files) -> None:
+        self._emptied, self._protected = emptied, protected
+        self.thread: int | None = threading.get_ident()
+        self._scratch_files: dict[str, IO[bytes]] = {}
         self._held_back: list[tuple[Any, str]] = []
 
-    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if not self._would_empty(file, mode) or options.get("opener"):
-            return self.__wrapped__(file, mode, *args, **options)
-        options["opener"] = _open_scratch_file
-        self._held_back.append(
-            (opened := self.__wrapped__(file, mode, *args, **options), os.path.realpath(file))
-        )
+    def open(self, real: Any, file: Any, mode: str, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
+        if "w" not in mode and not self._scratch_files:
+            return real(file, mode, *args, **options)
+        try:
+            path = os.path.realpath(os.fsdecode(file))
+        except (OSError, TypeError, ValueError):  # It is a descriptor, or `open` has a better error.
+            return real(file, mode, *args, **options)
+        if "w" in mode and not {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`.
+            self._emptied.add(path)
+            if path not in self._scratch_files and self._time_of(path) is not None:
+                self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
+        if (scratch := self._scratch_files.get(path)) is not None:
+            options["opener"] = lambda _, flags: os.open(_path_of(scratch.fileno()), flags)
+        opened = real(file, mode, *args, **options)
+        self._held_back += [] if scratch is None else [(opened, path)]
         return opened
+
+    def finish(self) -> None:
+        held_back, self._held_back, self.thread = self._held_back, [], None
+        for opened, path in held_back:
+            with contextlib.suppress(ValueError):  # It is closed.
+                opened.flush()
+                if opened.writable():
+                    _move_to(path, opened.fileno(), opened.readable(), self._time_of(path) == _STILL_OPEN)
+        for scratch in self._scratch_files.values():
+            scratch.close()
+
+    def _time_of(self, path: str) -> int | None:
+        """`None` unless it is protected."""
+        with contextlib.suppress(OSError, KeyError):
+            status = os.stat(path)
+            time = self._protected[os.path.basename(path), status.st_ino]
+            return time if status.st_mtime_ns >= time else None
+        return None
+
+
+class _Open:
+    """Stands for `open`. A module may keep it, so once the import has ended it only passes calls on."""
+
+    def __init__(self, real: Any, opened: _Opened) -> None:
+        self.__wrapped__, self._opened = real, opened
+
+    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if threading.get_ident() != self._opened.thread or options.get("opener"):
+            return self.__wrapped__(file, mode, *args, **options)
+        return self._opened.open(self.__wrapped__, file, mode, args, options)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "__wrapped__"), name)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return getattr, (builtins, "open")
-
-    def finish(self) -> None:
-        held_back, self._held_back, self._files = self._held_back, [], set()
-        for opened, path in held_back:
-            with contextlib.suppress(ValueError):  # It is closed.
-                opened.flush()
-                _move_to(path, opened.fileno())
-
-    def _would_empty(self, file: Any, mode: str) -> bool:
-        if not self._files or threading.get_ident() != self._thread or "w" not in mode or "+" in mode:
-            return False
-        with contextlib.suppress(OSError, TypeError, ValueError):
-            return (
-                os.path.basename(os.path.realpath(os.fsdecode(file))),
-                os.stat(file).st_ino,
-            ) in self._files
-        return False

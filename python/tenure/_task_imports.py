@@ -108,15 +108,14 @@ class TakingBack(_modules.Finder):
             value = None if earlier is None else pickle.loads(earlier.pickled)
         except Exception:
             return False
-        is_current = earlier is not None and earlier.is_current
-        parts = self._parts[variable]
-        stack.callback(_save(variable, parts or {} if is_current else parts))
+        parts, is_current = self._parts[variable], earlier is not None and earlier.is_current
+        stack.callback(_save(variable, (parts or {}) if is_current else parts))
         if not is_current:
             self._undo[variable]()
-        if earlier is not None:
-            # After `from config import TABLE`, the module must have the object that later changes go to.
-            if not ((is_current or earlier.is_original) and _inheritance._refill(variable.read(), value)):
-                setattr(variable.holder(), variable.path[-1], value)
+        # After `from config import TABLE`, the module must have the object that later changes go to.
+        is_in_place = is_current or (earlier is not None and earlier.is_original)
+        if earlier is not None and not (is_in_place and _inheritance._refill(variable.read(), value)):
+            setattr(variable.holder(), variable.path[-1], value)
         return True
 
 
