@@ -448,11 +448,8 @@ def test_an_import_that_has_not_read_a_change_is_not_sent_whole(site):
 
 @pytest.mark.parametrize(
     "use",
-    [
-        "DAYS.append(day)",
-        pytest.param("day in DAYS or DAYS.append(day)", marks=pytest.mark.xfail(reason="W82")),
-    ],
-    ids=["a log", "W82"],
+    ["DAYS.append(day)", "day in DAYS or DAYS.append(day)"],
+    ids=["a log", "a cache"],
 )
 def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process(site, use):
     case = "import os, reader\nPID = reader.note(2)\ndef check(): return PID == os.getpid()"

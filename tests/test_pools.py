@@ -358,6 +358,17 @@ PROGRAMS = {
         start()
         print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
         """,
+    "a late import does not see what a call has changed in a large table": """
+        import pathlib
+        pathlib.Path(FOLDER, "rates.py").write_text("RATES = dict.fromkeys(range(50_000), 1)")
+        pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
+        import rates, reader
+        def shock(): rates.RATES[0] = 2
+        def read(): return reader.FIRST
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(read).result())
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk
@@ -871,7 +882,7 @@ STILL_DIFFERENT = {
         """,
     "W96": """
         import pathlib
-        pathlib.Path(FOLDER, "rates.py").write_text("RATES = dict.fromkeys(range(50_000), 1)")
+        pathlib.Path(FOLDER, "rates.py").write_text("import pandas\\nRATES = pandas.Series([1])")
         pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
         import rates, reader
         def shock(): rates.RATES[0] = 2

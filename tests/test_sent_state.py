@@ -173,6 +173,28 @@ def test_an_import_sees_what_was_changed_inside_a_large_value_before_it(site):
     assert driver.read() == [100_000] * 2, driver.output()
 
 
+def test_an_import_that_read_a_large_value_between_two_changes_keeps_what_it_made_of_it(site):
+    program = """
+        import data, helper
+        data.PRICES += 1
+        import summed, listed
+        data.PRICES += 1
+        def read(): return [summed.TOTAL, listed.FIRST, listed.PRICES is data.PRICES, listed.is_own()]
+        with tenure.Executor(2) as pool: report([run(read), pool.submit(read).result()])
+        """
+    data = "import numpy\nPRICES = numpy.zeros(100_000)"
+    helper = "import data\ndef total(): return float(data.PRICES.sum())"
+    listed = """
+        import os
+        from data import PRICES
+        FIRST, PID = [float(PRICES[it]) for it in range(2)], os.getpid()
+        def is_own(): return PID == os.getpid()
+        """
+    summed = "import helper\nTOTAL = helper.total()"
+    driver = start(site, program, data=data, helper=helper, summed=summed, listed=listed)
+    assert driver.read() == [[100_000, [1, 1], True, True]] * 2, driver.output()
+
+
 def test_a_modules_seed_does_not_undo_that_of_a_dask_task(site):
     program = """
         import dask, numpy as np, seeded, tenure.dask
@@ -241,11 +263,6 @@ IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).r
 
 # Each has the source of `case`, and the program.
 STILL_DIFFERENT = {
-    "W104": (
-        "import data\nTOTAL = data.PRICES.sum()\ndef check(): return bool(TOTAL)",
-        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES = numpy.zeros(1)"
-        + IN_A_POOL,
-    ),
     "W105-draws": (
         "import random\nSHOCK = random.random()\ndef check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",

@@ -4,6 +4,7 @@ It makes each change as it imports the module (`_replay`), and imports at once o
 changes are sent, so what a module works out from its own machine, such as a path, stays right.
 """
 
+import contextlib
 import copy
 import enum
 import functools
@@ -13,10 +14,10 @@ import re
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
-from types import MethodType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _import_context, _modules, _pickling, _replay
+from tenure import _import_context, _loaders, _modules, _native, _pickling, _reach, _replay
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
 from tenure._writable import Reducer
@@ -25,6 +26,7 @@ Pack = Callable[[object, Reducer | None], object]
 """Pickles a value. What it returns arrives as the function that loads it."""
 
 _MISSING: Any = object()
+_CODE = type, BuiltinFunctionType, FunctionType, ModuleType, enum.Enum
 
 
 class _Deleted(NamedTuple):
@@ -47,6 +49,8 @@ class _Assignment(NamedTuple):
     """What a `Pack` returns, `_Deleted` or `_Unsent`."""
     is_in_place: bool
     is_by_imports: bool = False
+    is_correction: bool = False
+    """Whether it is what an import made from a value that the worker cannot be given."""
 
 
 class _Subclasses(NamedTuple):
@@ -114,8 +118,27 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
     ]
     # A late import would take it back, and with it the connection that the initializer has made in its place.
     last = [it for it in last if not (made.get(it.variable) and _is_left_to_the_worker(it.value))]
+    last += packer.corrections(_with_dependents(_readers_of_lost_values(records), records))
     steps.append(_Subclasses([pack(it, None) for it in subclasses if it.__module__ == "__main__"]))
     return steps + sorted(last, key=lambda step: not step.is_in_place)
+
+
+def _readers_of_lost_values(records: dict[str, Record]) -> set[str]:
+    """Their imports read a value that was too large to copy, and that the program has changed again since."""
+    found = set()
+    for name, record in records.items():
+        lost = {
+            (module, path)
+            for (module, path), mark in record.changes_found.items()
+            if module in records and mark is not None and not mark.summary.is_small
+            if mark != (records[module].marks or {}).get(path)
+            if not records[module].changes.get(path, _modules.Change(True, True)).is_by_imports
+        }
+        with contextlib.suppress(Exception):  # Its source has been edited.
+            read = _reach.variables_read_by_import(record.source(), vars(sys.modules[name])) if lost else ()
+            is_imported = any(f"{module}.{path[0]}" in record.imported_names() for module, path in lost)
+            found |= {name} if is_imported or not lost.isdisjoint(read) else set()
+    return found
 
 
 def _is_left_to_the_worker(packed: object) -> bool:
@@ -199,6 +222,33 @@ class _Packer:
         if id(value) not in self.packed:
             self.packed[id(value)] = self._pack(value, variable[0], ())
         return self.packed[id(value)]
+
+    def corrections(self, modules: set[str]) -> Iterator[_Assignment]:
+        """The plain data that these modules' own imports have made."""
+        of_others = {id(it) for (name, _), it in self._values.items() if name not in modules}
+        packed: dict[int, object] = {}
+        for (name, path), value in self._values.items():
+            record = self._records[name]
+            mark = (record.marks or {}).get(path) if name in modules and not record.is_program else None
+            if (
+                mark is None
+                or path in record.changes
+                or not mark.summary.is_data
+                or issubclass(type(value), _CODE)
+            ):
+                continue
+            is_shared = id(value) in of_others and _reach.has_identity(value)
+            if is_shared or _loaders.is_made_for_one_process(_reach.Variable(name, path), record):
+                continue
+            with contextlib.suppress(Exception):
+                if id(value) not in packed:
+                    # With copies of a generator, all workers would draw the same numbers.
+                    _pickling.measure(value, with_generators=False)
+                    packed[id(value)] = self._pack_whole(value, functools.partial(self._refer, name, value))
+                yield _Assignment((name, path), packed[id(value)], False, is_correction=True)
+
+    def _refer(self, module: str, whole: object, part: object) -> Any:
+        return None if part is whole else self._refer_to_home(module, part)
 
     def _pack(self, value: object, module: str, parents: tuple[int, ...]) -> object:
         try:
@@ -326,6 +376,8 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
             delattr(holder, path[-1])
         return
     value = _load(packed, loaded)
+    if step.is_correction and (isinstance(value, _Unsent) or _are_equal(own, value)):
+        return
     if isinstance(value, _Unsent):
         # A module that makes its connection on first use starts with `None`, and so makes another here.
         if own is None or (step.is_in_place and _refill_entries(own, value, loaded)):
@@ -340,6 +392,12 @@ def _assign(step: _Assignment, loaded: dict[int, object]) -> None:
         value = loaded[id(packed)] = own
     if value is not own:
         setattr(holder, path[-1], value)
+
+
+def _are_equal(own: object, value: object) -> bool:
+    with contextlib.suppress(Exception):
+        return own is not _MISSING and _native.digest(own) == _native.digest(value)
+    return False
 
 
 def _load(packed: Any, loaded: dict[int, object]) -> object:

@@ -25,6 +25,8 @@ _NOT_KEPT: Any = object()
 """Stands for a value such as an open file, which must end when the program drops it."""
 _DICTS = (dict, defaultdict, Counter, OrderedDict)
 _LARGEST_ARRAY_BYTES = 64 << 10
+_LARGEST_TABLE_BYTES = 64 << 20
+"""A large value is copied only if an import that is still to come computes with it."""
 _MOST_ENTRIES = 10_000
 """A cache that calls have filled beyond this is left as it is, or each import would copy it."""
 _IMPORTS_AFRESH = rb"del sys\.modules|sys\.modules\.pop|in sys\.modules"
@@ -43,6 +45,8 @@ class Imported(NamedTuple):
     files: _open_files.Files
     writers: set[str]
     """The modules whose imports may have opened those files."""
+    tables: dict[_modules.Variable, set[str]]
+    """The large values that imports compute with, each with those modules."""
 
 
 def of_this_process(*, is_fork: bool) -> Imported | None:
@@ -61,7 +65,19 @@ def of_this_process(*, is_fork: bool) -> Imported | None:
     incomplete = (
         set(records) if any(re.search(_IMPORTS_AFRESH, it) for it in sources) else _incomplete(records)
     )
-    return Imported(modules, incomplete, _settings.options(), files, writers)
+    return Imported(modules, incomplete, _settings.options(), files, writers, _tables_read_by(modules))
+
+
+def _tables_read_by(modules: Iterable[str]) -> dict[_modules.Variable, set[str]]:
+    marks = {name: record.marks or {} for name, record in _modules.records.copy().items()}
+    homes = {name for name in marks if not all(it.summary.is_small for it in marks[name].values())}
+    found: dict[_modules.Variable, set[str]] = {}
+    for name in modules if homes else ():
+        for home in homes & _modules._all_used_by(name):
+            read = _modules.large_values_read_by(name, home)
+            for path in (path for path, it in marks[home].items() if it.id in read):
+                found.setdefault((home, path), set()).add(name)
+    return found
 
 
 def _incomplete(records: dict[str, _modules.Record]) -> set[str]:
@@ -103,6 +119,8 @@ class _LateImports(_modules.Finder):
         """By module."""
         self._containers: set[int] = set()
         """The ids of those that are saved."""
+        self._tables: set[int] = set()
+        """The ids of the large ones among them."""
         self._is_importing = True
 
     def begin(self) -> None:
@@ -127,7 +145,7 @@ class _LateImports(_modules.Finder):
     def _as_imports_left_them(self, importer: str) -> Iterator[None]:
         self._unsaved = {it for it in self._unsaved if not _is_imported(it)}  # Others came beside a thread.
         used = self._used_by(importer) - self._imported.incomplete
-        used = {name for name in used if not any(map(_has_resized_table, self._saved.get(name, ())))}
+        used = {name for name in used if not any(map(self._has_resized_table, self._saved.get(name, ())))}
         saved = [(name, it) for name in used for it in self._saved.get(name, ())]
         changed = [it for _, it in saved if it.is_changed()]
         left = _being_iterated([it.holder for it in changed])
@@ -145,6 +163,12 @@ class _LateImports(_modules.Finder):
                     if id(each.holder) not in left and each.is_changed():
                         self._save_parts(name, each.save())
                 self._save_new_modules()
+
+    def _has_resized_table(self, saved: "_Entries | _Sequence") -> bool:
+        """That cannot be taken back, so the rest of its module is not either, or the two would not match."""
+        if isinstance(saved, _Variables):
+            return any(len(table) != size for table, size in saved.tables if id(table) not in self._tables)
+        return _is_large(saved.holder) and id(saved.holder) not in self._tables
 
     def _used_by(self, importer: str) -> set[str]:
         found, waiting = set(), [importer]
@@ -167,18 +191,25 @@ class _LateImports(_modules.Finder):
             self._saved[name] = [_Variables(it, kept) for it in {id(it): it for it in holders}.values()]
             small = (it for it in variables.values() if id(it) in kept and summaries[id(it)].is_small)
             self._save_parts(name, small)
+            for path, value in variables.items():
+                is_wanted = not all(map(_is_imported, self._imported.tables.get((name, path), ())))
+                if is_wanted and id(value) in kept and summaries[id(value)].size <= _LARGEST_TABLE_BYTES:
+                    self._save_parts(name, [value], is_table=True)
         if not self._unsaved:
             self._saved = {}
 
-    def _save_parts(self, module: str, values: Iterable[Any]) -> None:
+    def _save_parts(self, module: str, values: Iterable[Any], is_table: bool = False) -> None:
         waiting, tuples = list(values), set()
         while waiting:
             value = waiting.pop()
             if issubclass(type(value), tuple) and id(value) not in tuples:
                 tuples.add(id(value))
                 waiting += tuple.__iter__(value)
-            elif (holder := _container_of(value)) is not None and id(holder) not in self._containers:
+            elif (holder := _container_of(value, is_table)) is not None and id(
+                holder
+            ) not in self._containers:
                 self._containers.add(id(holder))
+                self._tables |= {id(holder)} if is_table else set()
                 self._saved[module].append(saved := (_Entries if _has_keys(holder) else _Sequence)(holder))
                 waiting += saved.save()
 
@@ -203,13 +234,6 @@ def _being_iterated(holders: list[Any]) -> set[int]:
     }
 
 
-def _has_resized_table(saved: "_Entries | _Sequence") -> bool:
-    """That cannot be taken back, so the rest of its module is not either, or the two would not match."""
-    if isinstance(saved, _Variables):
-        return any(len(table) != size for table, size in saved.tables)
-    return _is_large(saved.holder)
-
-
 def _is_large(holder: Any) -> bool:
     return (type(holder) is list or _has_keys(holder)) and len(holder) > _MOST_ENTRIES
 
@@ -218,14 +242,14 @@ def _has_keys(holder: object) -> bool:
     return any(type(holder) is kind for kind in (*_DICTS, set))
 
 
-def _container_of(value: Any) -> Any:
+def _container_of(value: Any, is_table: bool) -> Any:
     kind = type(value)
     if kind is list or _has_keys(value):
         return value
     if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
         owner = value.base if type(value.base) is kind else value  # Other processes may share a buffer.
         is_private = owner.flags.owndata and value.flags.writeable
-        return value if is_private and value.nbytes <= _LARGEST_ARRAY_BYTES else None
+        return value if is_private and (is_table or value.nbytes <= _LARGEST_ARRAY_BYTES) else None
     module = str(_modules._namespace(kind).get("__module__"))
     if (module in _modules.records or kind is SimpleNamespace) and not issubclass(kind, type | ModuleType):
         with contextlib.suppress(AttributeError):  # It has slots.

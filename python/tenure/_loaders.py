@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
-from tenure import _sources
+from tenure import _import_reads, _sources
 from tenure._modules import Record
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
@@ -87,7 +87,22 @@ def is_made_for_one_process(variable: Variable, module: Record) -> bool:
     is_name = issubclass(type(value), int | str | os.PathLike) or _is_a(
         value, "tempfile", "TemporaryDirectory"
     )
-    return is_name and variable.path[0] in _made_for_one_process(module)
+    if is_name and variable.path[0] in _made_for_one_process(module):
+        return True
+    sources = {"getpid"} if type(value) is int and value == os.getpid() else set()
+    sources |= {"gethostname"} if type(value) is str and value == os.uname().nodename else set()
+    return bool(sources) and not sources.isdisjoint(_names_behind(variable, module))
+
+
+@functools.lru_cache(maxsize=256)
+def _names_behind(variable: Variable, module: Record) -> set[str]:
+    """Those in the call that it was given the result of, and in all the functions that this may run."""
+    with contextlib.suppress(SyntaxError, ValueError):
+        for target, value in _assignments_in(ast.parse(module.source())):
+            if type(target) is ast.Name and (target.id,) == variable.path and type(value) is ast.Call:
+                called = getattr(value.func, "attr", None) or getattr(value.func, "id", "")
+                return _import_reads.names_read_by(variable.module, {str(called)})
+    return set()
 
 
 @functools.lru_cache(maxsize=256)

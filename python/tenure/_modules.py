@@ -8,7 +8,6 @@ small data, and around an import looks only at the small values of the modules t
 
 import contextlib
 import copy
-import dis
 import functools
 import itertools
 import os
@@ -82,6 +81,8 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
+        self.names_read: set[str] | None = None
+        """By its import. They are worked out only if it uses a module that has a large value."""
         self.plugs_into: set[str] = set()
         """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
@@ -251,7 +252,7 @@ def _note_start(name: str) -> None:
     while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
         if (each := waiting.popleft()) not in used:
             used.add(each)
-            _importing.large |= (read := _large_values_read_by(name, each) if each in direct else set())
+            _importing.large |= (read := large_values_read_by(name, each))
             size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
@@ -262,18 +263,15 @@ def _note_start(name: str) -> None:
         _importing.stack.enter_context(_open_files.noting())
 
 
-def _large_values_read_by(name: str, home: str) -> set[int]:
-    """By `id`, those of `home` that the module's own statements compute with. Its functions do not count."""
+def large_values_read_by(name: str, home: str) -> set[int]:
+    """By `id`, those of `home` that the module's import may compute with."""
     marks = (records[home].marks or {}).items()
     large = {path[-1]: it.id for path, it in marks if not it.summary.is_small}
-    source = records[name].source() if large else b""
-    if not any(it.encode() in source for it in large):
-        return set()
-    with contextlib.suppress(Exception):
-        steps = dis.get_instructions(compile(source, "<import>", "exec", dont_inherit=True))
-        loaded = {it.argval for it in steps if it.opname in ("LOAD_ATTR", "LOAD_NAME")}
-        return {large[it] for it in loaded & large.keys()}
-    return set()
+    if large and (record := records[name]).names_read is None:
+        from tenure._import_reads import names_read_by  # That module needs this one.
+
+        record.names_read = names_read_by(name)
+    return {large[it] for it in large.keys() & (records[name].names_read or ())}
 
 
 def _note_end(name: str, before_reload: Record | None = None) -> None:
