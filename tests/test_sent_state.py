@@ -208,6 +208,24 @@ def test_a_modules_seed_does_not_undo_that_of_a_dask_task(site):
     assert driver.read() is True, driver.output()
 
 
+def test_a_tasks_import_draws_what_the_drivers_did_and_leaves_the_tasks_seed(site):
+    program = """
+        import numpy as np, random
+        random.seed(3), np.random.seed(4)
+        import shocks
+        def read():
+            random.seed(5)
+            import shocks
+            return [shocks.SHOCKS, shocks.inner.SHOCK, random.random()]
+        report([run(read), read()])
+        """
+    inner = "import random\nSHOCK = random.random()"
+    shocks = "import inner, numpy, random\nSHOCKS = [random.random(), numpy.random.rand()]"
+    driver = start(site, program, shocks=shocks, inner=inner)
+    tasks, own = driver.read()
+    assert tasks == own, driver.output()
+
+
 def with_ignored_files(site, source: str, names: list[str]):
     site.write("home/job/.gitignore", "*.out")
     for name in names:
@@ -263,8 +281,9 @@ IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).r
 
 # Each has the source of `case`, and the program.
 STILL_DIFFERENT = {
-    "W105-draws": (
-        "import random\nSHOCK = random.random()\ndef check(): return SHOCK == random.Random(3).random()",
+    "W105": (
+        "import random\nSHOCK, DICE = random.random(), random.Random()\n"
+        "def check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",
     ),
     "W106-number": (

@@ -59,6 +59,7 @@ class _Imports(NamedTuple):
     """These must."""
     late: dict[str, _task_imports.Found]
     """The others, which a worker imports only if some code turns out to."""
+    draws: dict[str, dict[str, object]]
 
 
 class _Entries(NamedTuple):
@@ -110,7 +111,7 @@ class Caller:
         """How many names had been reached when `changes` was worked out."""
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
-        self._last_imports = _Imports([], [], {})
+        self._last_imports = _Imports([], [], {}, {})
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -175,7 +176,7 @@ class Caller:
         before = inherited or Changes(0, ())
         group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
         layers = *before.layers, _pickling.freeze((imports, steps), _is_original)
-        self.changes = Changes(group, layers) if steps else inherited
+        self.changes = Changes(group, layers) if steps or imports.draws else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
         self._checksums, self._last_imports = checksums, imports
         self._versions += bool(different)
@@ -198,7 +199,9 @@ class Caller:
         # With every module that follows a change, each of the driver's later imports would need new workers.
         late = [it for it in others if not records[it].follows_a_change or self.reach._is_named(it)]
         found = _task_imports.found_by(late, [it for it in changed if not _is_by_imports(it)])
-        return _Imports(before, [it for it in sys.modules.copy() if it in after] if after else [], found)
+        draws = {} if self._is_task else _task_imports.draws_of(filter(self.reach.may_import, records))
+        in_order = [name for name in sys.modules.copy() if name in after] if after else []
+        return _Imports(before, in_order, found, draws)
 
     def _changed(self) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
@@ -463,7 +466,7 @@ def enter_group(group: int, layers: Any) -> None:
     global inherited
     if inherited is not None:
         return
-    finders = []
+    finders: list[_task_imports._Finder] = []
     for data, handles in layers:
         loaded = set(sys.modules)
         imports, steps = unpickle(data, None, handles)
@@ -473,12 +476,14 @@ def enter_group(group: int, layers: Any) -> None:
                 f"This node preloads {name}, which the caller imported after it had changed a module that "
                 f"{name} uses. Do not preload it, or import it before that change."
             )
+        finders.append(_task_imports.Drawing(imports.draws))
+        finders[-1].go_first()
         for name in imports.before:
             _can_import(name)
         made = [it for it in steps if not it.is_by_imports]
-        finders.append(_task_imports.TakingBack(imports.late, {it.variable: _parts_of(it) for it in made}))
-        finders[-1].go_first()
-        _assign_all(made, finders[-1].note)
+        finders.append(late := _task_imports.TakingBack(imports.late, {it[0]: _parts_of(it) for it in made}))
+        late.go_first()
+        _assign_all(made, late.note)
         if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
         _assign_all(it for it in steps if it.is_by_imports)

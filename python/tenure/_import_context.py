@@ -105,13 +105,10 @@ def contexts_of(
 def _variables_set(
     start: Snapshot, end: Snapshot, imports: Iterable[list[Snapshot]], source: bytes
 ) -> Iterator[_Variable]:
-    """By the import's own statements, which run between its inner imports."""
-    edges = [start]
-    for inner in imports:
-        if edges[-1].number < inner[0].number < end.number:
-            edges += inner
+    """By the import's own statements."""
+    edges = _edges(start, end, imports)
     for name, last in end.parts.get("environment", {}).items():
-        values = [it.parts.get("environment", {}).get(name) for it in (*edges, end)]
+        values = [it.parts.get("environment", {}).get(name) for it in edges]
         steps = [index for index, (one, other) in enumerate(itertools.pairwise(values)) if one != other]
         if (own := [it for it in steps if it % 2 == 0]) and not name.startswith(_OF_THE_NODE):
             first = values[own[0]]
@@ -119,6 +116,31 @@ def _variables_set(
                 first in last if first else bool(re.search(_ADDS % ((re.escape(name),) * 2), source))
             )
             yield _Variable(name, first, last, is_added_to, any(it % 2 and it > own[0] for it in steps))
+
+
+def _edges(start: Snapshot, end: Snapshot, imports: Iterable[list[Snapshot]]) -> list[Snapshot]:
+    """An import's own statements run from the first to the second, from the third to the fourth, and so on."""
+    edges = [start]
+    for inner in imports:
+        if edges[-1].number < inner[0].number < end.number:
+            edges += inner
+    return [*edges, end]
+
+
+def has_drawn(snapshots: list[Snapshot]) -> bool:
+    """Or has seeded a generator. An inner import may have done so."""
+    first, last = (it.parts for it in snapshots) if len(snapshots) == 2 else ({}, {})
+    return any(first.get(it) is not last.get(it) for it in _GENERATORS)
+
+
+def states_drawn_from(snapshots: list[Snapshot], imports: list[list[Snapshot]]) -> dict[str, object]:
+    edges, found = _edges(snapshots[0], snapshots[1], imports), dict[str, object]()
+    for start, end in zip(edges[::2], edges[1::2], strict=True):
+        for part in _GENERATORS:
+            is_known = part in start.parts and (part == "random" or not _is_unseeded())
+            if is_known and start.parts[part] != end.parts.get(part):
+                found.setdefault(part, start.parts[part])
+    return found
 
 
 def _is_unseeded() -> bool:
@@ -163,6 +185,19 @@ def within(context: Context) -> Iterator[None]:
             write(value)
         for variable in (it for it in context.variables if it.name not in followed):
             stack.enter_context(_setting_once(variable, environment.get(variable.name)))
+        yield
+
+
+@contextlib.contextmanager
+def drawing_from(states: dict[str, object]) -> Iterator[None]:
+    """A generator that is in that state already goes on from the import, as the caller's did."""
+    with contextlib.ExitStack() as stack:
+        for part, state in states.items():
+            importlib.import_module(part)
+            read, write = _PARTS[part]
+            if (before := read()) != state:
+                stack.callback(write, before)
+                write(state)
         yield
 
 

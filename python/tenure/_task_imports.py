@@ -2,18 +2,21 @@
 
 A library may still import that module, from a string. While it does, the changed variables are put back as
 the caller's own import of it found them, so that `from config import RATE` gets the rate that it got there.
+
+Any import that drew from a global generator, which the caller had seeded, draws the same numbers in a worker.
 """
 
 import contextlib
 import functools
 import pickle
+import re
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _inheritance, _late_imports, _modules, _reach, _replay
+from tenure import _import_context, _import_reads, _inheritance, _late_imports, _modules, _reach, _replay
 from tenure._reach import Variable
 from tenure._watch import slots_of
 
@@ -21,6 +24,8 @@ Parts = dict[object, "Parts"]
 """Of a value that is changed in place, those that are changed in place too."""
 
 _MISSING: Any = object()
+_SEEDING = {"seed", "set_state", "setstate"}
+_NEW_GENERATORS = {"Random", "RandomState", "SeedSequence", "default_rng"}
 
 
 class _Earlier(NamedTuple):
@@ -63,14 +68,67 @@ def _earlier(variable: Variable, mark: _modules.Mark | None) -> _Earlier:
     return _Earlier(b"", False, False)
 
 
+def draws_of(modules: Iterable[str]) -> dict[str, dict[str, object]]:
+    """By module, the states of the generators that its own statements drew from."""
+    records = _modules.records.copy()
+    drawing = (it for it in modules if _import_context.has_drawn(records[it].snapshots))
+    return {name: states for name in drawing if (states := _states_for(name, records[name]))}
+
+
+@functools.lru_cache(maxsize=256)
+def _states_for(name: str, record: _modules.Record) -> dict[str, object]:
+    """An import that seeds needs none. Nor does one that makes a generator, which is each worker's own."""
+    records = _modules.records.copy()
+    drawing = {it for it in records if _import_context.has_drawn(records[it].snapshots)}
+    seeding = {it for it in drawing if not _SEEDING.isdisjoint(_import_reads.names_read_by(it))}
+    if not seeding and not re.search(rb"seed\w*\(", _inheritance._record_of_main().source()):
+        return {}
+    if seeding & {name, *_modules._all_used_by(name)} or _NEW_GENERATORS & _import_reads.names_read_by(name):
+        return {}
+    imports = [it.snapshots for it in records.values() if len(it.snapshots) == 2]
+    return _import_context.states_drawn_from(record.snapshots, imports)
+
+
 # The worker's side
 
 
-class TakingBack(_modules.Finder):
+class _Finder(_modules.Finder):
+    def __init__(self, modules: Collection[str]) -> None:
+        self._modules = modules
+
+    def go_first(self) -> None:
+        """The finder of `_modules` watches only the loaders that no other has wrapped."""
+        with contextlib.suppress(ValueError):
+            sys.meta_path.remove(self)
+        if self._modules:
+            sys.meta_path.insert(0, self)
+
+    def adapt(self, spec: ModuleSpec) -> None:
+        if spec.name in self._modules and hasattr(spec.loader, "exec_module"):
+            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
+
+    def execute(self, loader: Any, module: ModuleType, name: str) -> None:
+        raise NotImplementedError
+
+
+class Drawing(_Finder):
+    def __init__(self, draws: dict[str, dict[str, object]]) -> None:
+        self._draws = dict(draws)
+        super().__init__(self._draws)
+
+    def execute(self, loader: Any, module: ModuleType, name: str) -> None:
+        """A module that is imported again draws afresh."""
+        with _import_context.drawing_from(self._draws.get(name, {})):
+            loader.exec_module(module)
+        self._draws.pop(name, None)
+
+
+class TakingBack(_Finder):
     """Make it before the changes. `parts` has `None` for a variable that is only assigned to."""
 
     def __init__(self, found: dict[str, Found], parts: dict[Variable, Parts | None]) -> None:
         self._found = {name: it for name, it in found.items() if name not in sys.modules}
+        super().__init__(self._found)
         self._parts = parts if self._found else {}
         self._undo: dict[Variable, Callable[[], None]] = {}
 
@@ -78,17 +136,6 @@ class TakingBack(_modules.Finder):
         """It is about to be changed."""
         if variable in self._parts and variable not in self._undo:
             self._undo[variable] = _save(variable, self._parts[variable])
-
-    def go_first(self) -> None:
-        """The finder of `_modules` watches only the loaders that no other has wrapped."""
-        with contextlib.suppress(ValueError):
-            sys.meta_path.remove(self)
-        if self._found:
-            sys.meta_path.insert(0, self)
-
-    def adapt(self, spec: ModuleSpec) -> None:
-        if spec.name in self._found and hasattr(spec.loader, "exec_module"):
-            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
 
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         found = self._found.get(name) if sys.modules.get(name) is module else None
@@ -119,7 +166,7 @@ class TakingBack(_modules.Finder):
         return True
 
 
-_replay.hide(TakingBack.execute)
+_replay.hide(Drawing.execute, TakingBack.execute)
 
 
 def _refuse_if_read(module: ModuleType, name: str, left: list[Variable]) -> None:
