@@ -468,7 +468,17 @@ AS_IN_ONE_PROCESS = {
         """,
         "import case; case.ROWS.append(1); import later; count = len(case.ADDED)\ndef read(): return count",
     ),
-    "W101-pickle": (
+    "what a method of an object in its own pickle reads": (
+        "import package.config\nclass Model:\n def price(self): return package.config.RATE",
+        CHANGED + "from pickle import dumps, loads\nSAVED = dumps(case.Model())\n"
+        "def read(): return loads(SAVED).price()",
+    ),
+    "W101": (
+        "import package.config\nclass Model:\n def __call__(self): return package.config.RATE",
+        CHANGED
+        + "import pickle\nSAVED = pickle.dumps(case.Model())\ndef read(): return pickle.loads(SAVED)()",
+    ),
+    "the class of such an object": (
         "class Model: SCALE = 0",
         "import case, pickle; case.Model.SCALE = 1; SAVED = pickle.dumps(case.Model())\n"
         "def read(): return pickle.loads(SAVED).SCALE",

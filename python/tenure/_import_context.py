@@ -119,7 +119,7 @@ def _variables_set(
 
 
 def _edges(start: Snapshot, end: Snapshot, imports: Iterable[list[Snapshot]]) -> list[Snapshot]:
-    """An import's own statements run from the first to the second, from the third to the fourth, and so on."""
+    """An import's own statements run from the first to the second, the third to the fourth, and so on."""
     edges = [start]
     for inner in imports:
         if edges[-1].number < inner[0].number < end.number:

@@ -81,6 +81,8 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
+        self.has_emptied_a_file = False
+        """Whether its import has, with the imports inside it."""
         self.names_read: set[str] | None = None
         """By its import. They are worked out only if it uses a module that has a large value."""
         self.plugs_into: set[str] = set()
@@ -209,7 +211,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
     used, old, large_before = _importing.used, records.get(name), len(_large)
-    read = _importing.large
+    read, files_before = _importing.large, len(_open_files.written_by_imports)
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
@@ -217,6 +219,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         with contextlib.suppress(Exception):
             _note_end(name, old)
             records[name].snapshots.append(_import_context.snapshot())
+            records[name].has_emptied_a_file = len(_open_files.written_by_imports) > files_before
     finally:
         if is_outermost:
             _importing.stack.close()

@@ -25,13 +25,13 @@ Files = dict[File, int]
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
 
 _STILL_OPEN = 0
-_written_by_imports: set[str] = set()
+written_by_imports: set[str] = set()
 
 
 def of_this_process() -> Files:
     """They are regular files, and none of its standard streams."""
     found = {}
-    for path in _written_by_imports.copy():
+    for path in written_by_imports.copy():
         with contextlib.suppress(OSError):  # It has been removed.
             if stat.S_ISREG((status := os.stat(path)).st_mode):
                 found[os.path.basename(path), status.st_ino] = status.st_mtime_ns
@@ -47,7 +47,7 @@ def of_this_process() -> Files:
 
 def noting() -> contextlib.AbstractContextManager[None]:
     """For an import of the caller's."""
-    return _standing_in(_Opened(_written_by_imports, {}))
+    return _standing_in(_Opened(written_by_imports, {}))
 
 
 def protecting(files: Files) -> contextlib.AbstractContextManager[None]:

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
 from tenure import _classes, _modules
+from tenure._summaries import _attribute_of
 from tenure._watch import Watch
 
 _MOST_PARTS = 1000
@@ -27,6 +28,10 @@ _ADD_IN_PLACE = bytes((dis.opmap["BINARY_OP"], 13))
 _EVALUATORS = {"eval", "query"}
 _IMPORTERS = {"__import__", "importlib", "lazy_loader", "modules", "pkgutil", "pydoc", "runpy"}
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
+_PICKLERS = {"_pickle", "cloudpickle", "dill", "joblib", "pickle", "torch"}
+_UNPICKLING = {"Unpickler", "load", "loads"}
+_READS_PICKLES = "read_pickle"
+"""Among the names, it says that some code does. It is also that of pandas' function."""
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
 
@@ -94,6 +99,8 @@ class Reach:
             self._whole_modules.update(
                 modules, [namespace["__name__"]] if names & {"globals", "modules"} else []
             )
+        if _UNPICKLING & names and _PICKLERS & {*names, *(_package_of(namespace.get(it)) for it in names)}:
+            self.names.add(_READS_PICKLES)
         if not _EVALUATORS.isdisjoint(names):  # As in `frame.query("price > @LIMIT")`.
             self.names.update(_words_in(function.__code__))
         if is_needed:
@@ -117,6 +124,8 @@ class Reach:
                 for variable in new:
                     self._find_code(variable.read(), visited, self.is_reached(variable.module))
                 self._name_defaults(islice(self.functions.values(), known, None), modules)
+                if is_wanted == self._is_named and _READS_PICKLES in self.names:
+                    self._name_pickled_classes(modules)
         watch = Watch()
         watch.add_length(sys.modules)
         for module in filter(self._is_named, modules):
@@ -193,6 +202,22 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self.names.update(names, [module] if names else [])
 
+    def _name_pickled_classes(self, modules: list[str]) -> None:
+        """In `pickle.load(file).price()`, only the attribute tells which classes the file may have."""
+        for module in modules:
+            for name, cls in _modules._entries(sys.modules[module]):
+                if not issubclass(type(cls), type) or _modules._namespace(cls).get("__module__") != module:
+                    continue
+                bases = (
+                    it
+                    for it in _attribute_of(cls, "__mro__")
+                    if _is_users(_modules._namespace(it).get("__module__"))
+                )
+                is_used = any(key in self.names for base in bases for key, _ in _modules._entries(base))
+                # A worker would import the module to change it, and might empty a report for nothing.
+                if is_used and not _modules.records[module].has_emptied_a_file:
+                    self.names.update((module, name))
+
     def _find_code(self, value: object, visited: dict[int, object], is_needed: bool = True) -> None:
         waiting, room = deque[Any]([value]), _MOST_PARTS
         while waiting:
@@ -244,6 +269,12 @@ def has_identity(value: object) -> bool:
 def _names_of_variables(module: str) -> set[str]:
     """They include those that have been deleted."""
     return {*vars(sys.modules[module]), *(path[0] for path in _modules.records[module].marks or ())}
+
+
+def _package_of(value: object) -> str:
+    if type(value) is ModuleType:
+        return value.__name__.partition(".")[0]
+    return str(value.__module__).partition(".")[0] if type(value) in (FunctionType, type(len)) else ""
 
 
 def _defaults(function: FunctionType) -> list[object]:
