@@ -369,6 +369,20 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(shock).result(), pool.submit(read).result())
         """,
+    "a new worker does not go on with an empty compressor": """
+        import signal, zlib
+        def set_up():
+            global PACKER
+            PACKER = zlib.compressobj()
+        def add(): return PACKER.compress(b"trade"), os.getpid()
+        def finish(): return PACKER.flush()
+        start()
+        with Pool(initializer=set_up) as pool:
+            _, worker = pool.submit(add).result()
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            rest = pool.submit(finish)
+            print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk
@@ -892,10 +906,10 @@ STILL_DIFFERENT = {
             print(pool.submit(shock).result(), pool.submit(read).result())
         """,
     "W4d": """
-        import signal, zlib
+        import bz2, signal
         def set_up():
             global PACKER
-            PACKER = zlib.compressobj()
+            PACKER = bz2.BZ2Compressor()
         def add(): return PACKER.compress(b"trade"), os.getpid()
         def finish(): return PACKER.flush()
         start()
@@ -903,7 +917,7 @@ STILL_DIFFERENT = {
             _, worker = pool.submit(add).result()
             if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
             rest = pool.submit(finish)
-            print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
+            print(rest.exception() is not None or rest.result() == bz2.compress(b"trade"))
         """,
     "W91-native": """
         import pathlib

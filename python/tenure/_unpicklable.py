@@ -67,6 +67,8 @@ def _marker_of(obj: object) -> Callable[[Any], object] | None:
         return _mark_of_generator
     if _module_of(kind) in ("_hashlib", "_blake2"):
         return lambda it: it.digest(32) if it.name.startswith("shake") else it.digest()
+    if _module_of(kind) == "zlib" and hasattr(kind, "copy"):
+        return lambda it: (hash(it.copy().flush()), getattr(it, "eof", None))
     return io.BufferedReader.tell if kind is io.BufferedReader else None
 
 
