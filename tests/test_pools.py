@@ -383,6 +383,21 @@ PROGRAMS = {
             rest = pool.submit(finish)
             print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
         """,
+    "the script and the calls each load other parts of one object on first use": """
+        class Market:
+            vols = None
+            @functools.cached_property
+            def rates(self): return [1]
+            @functools.cached_property
+            def spots(self): return [2]
+            def load(self): self.vols = [3]
+        MARKET = Market()
+        def vols(): return MARKET.vols or MARKET.load() or MARKET.vols
+        def read(day): return MARKET.rates if day else (MARKET.spots, vols())
+        start()
+        with Pool(2) as pool:
+            print(pool.submit(read, 1).result(), read(0), pool.submit(read, 0).result())
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk

@@ -26,6 +26,8 @@ class Names(NamedTuple):
     read: set[object]
     kept_up: set[object]
     """One function both reads and writes each, as it does a cache."""
+    filled: set[object]
+    """Some function may give each its first value, as a `cached_property` does."""
     counted: set[object]
     """As in `+= 1` or `.append(row)`."""
     unpacked: set[str]
@@ -45,7 +47,7 @@ class Part(NamedTuple):
 
 
 def names_in(codes: Iterable[CodeType]) -> Names:
-    found = Names(set(), set(), set(), set())
+    found = Names(set(), set(), set(), set(), set())
     for code in (it for it in codes if it.co_name not in ("__repr__", "__str__")):
         for names, more in zip(found, _names_in(code), strict=True):
             names |= more  # type: ignore[operator]
@@ -70,12 +72,11 @@ def _names_in(code: CodeType) -> Names:
             continue
         (counted if start in counts else written if start in writes else read).add(step.argval)
     is_unpacking = any(it.opname == "DICT_MERGE" for it in steps)
+    written = set() if code.co_name == "__init__" else written
+    filled = written | ({code.co_name} if "." in code.co_qualname else set())
+    own = Names(read, read & written, filled, counted, set(code.co_names if is_unpacking else ()))
     inner = names_in(it for it in code.co_consts if type(it) is CodeType)
-    kept_up = set() if code.co_name == "__init__" else read & written
-    unpacked = set(code.co_names if is_unpacking else ())
-    return Names(
-        read | inner.read, kept_up | inner.kept_up, counted | inner.counted, unpacked | inner.unpacked
-    )
+    return Names(*(one | other for one, other in zip(own, inner, strict=True)))  # type: ignore[operator]
 
 
 def _is_method(step: dis.Instruction, names: tuple[str, ...]) -> bool:
@@ -99,7 +100,9 @@ class Comparison:
         """Those that only the caller has changed."""
         for part in self._of_the_caller:
             it, key = names(), part.key
-            if (key in it.read or self._variable in it.unpacked) and key not in it.kept_up | it.counted:
+            is_empty = any(part.own.get(key) is empty for empty in (None, False))
+            is_of_the_calls = key in it.kept_up or key in it.counted or (is_empty and key in it.filled)
+            if (key in it.read or self._variable in it.unpacked) and not is_of_the_calls:
                 yield part
 
     def has_only_counted(self, names: Names) -> bool:
