@@ -230,12 +230,7 @@ class _Packer:
         for (name, path), value in self._values.items():
             record = self._records[name]
             mark = (record.marks or {}).get(path) if name in modules and not record.is_program else None
-            if (
-                mark is None
-                or path in record.changes
-                or not mark.summary.is_data
-                or issubclass(type(value), _CODE)
-            ):
+            if mark is None or path in record.changes or not self._is_plain(value, mark):
                 continue
             is_shared = id(value) in of_others and _reach.has_identity(value)
             if is_shared or _loaders.is_made_for_one_process(_reach.Variable(name, path), record):
@@ -246,6 +241,14 @@ class _Packer:
                     _pickling.measure(value, with_generators=False)
                     packed[id(value)] = self._pack_whole(value, functools.partial(self._refer, name, value))
                 yield _Assignment((name, path), packed[id(value)], False, is_correction=True)
+
+    def _is_plain(self, value: object, mark: _modules.Mark) -> bool:
+        """A container or an instance may have a sentinel, which is no data but is sent as its name."""
+        kind = type(value)
+        if issubclass(kind, _CODE) or _loaders.is_output_or_input(value):
+            return False
+        is_users = kind.__module__ in self._records and not hasattr(kind, "__del__")
+        return mark.summary.is_data or is_users or kind in (dict, list, tuple)
 
     def _refer(self, module: str, whole: object, part: object) -> Any:
         return None if part is whole else self._refer_to_home(module, part)
