@@ -398,6 +398,14 @@ PROGRAMS = {
         with Pool(2) as pool:
             print(pool.submit(read, 1).result(), read(0), pool.submit(read, 0).result())
         """,
+    "a slice that comes before its array in one value is a view of it": """
+        BOOK = dict(corner=None, grid=np.zeros(3))
+        BOOK["corner"] = BOOK["grid"][:2]
+        def shock(): BOOK["corner"][:] += 1; return BOOK["grid"].sum()
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(shock).result())
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk
@@ -933,6 +941,13 @@ STILL_DIFFERENT = {
             if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
             rest = pool.submit(finish)
             print(rest.exception() is not None or rest.result() == bz2.compress(b"trade"))
+        """,
+    "W5-slices": """
+        GRID = np.zeros((3, 1 << 20))
+        CORNER, COLUMN = GRID[0, :2], GRID[:, 0]
+        def shock(): CORNER[:] = 1; return COLUMN.sum()
+        start()
+        print(Pool().submit(shock).result())
         """,
     "W91-native": """
         import pathlib

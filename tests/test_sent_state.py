@@ -281,6 +281,16 @@ IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).r
 
 # Each has the source of `case`, and the program.
 STILL_DIFFERENT = {
+    "W82": (
+        "import data, os\ndef label(): return f'{data.PRICES} {os.getpid()}'\nLABEL = label()\n"
+        "def check(): return LABEL == f'1 {os.getpid()}'",
+        "import data; data.PRICES = 1; import case; data.PRICES = 2; report(run(case.check))",
+    ),
+    "W104": (
+        "import data\ndef check(total=data.PRICES.sum()): return bool(total)",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES = numpy.zeros(1)"
+        + IN_A_POOL,
+    ),
     "W105": (
         "import random\nSHOCK, DICE = random.random(), random.Random()\n"
         "def check(): return SHOCK == random.Random(3).random()",
@@ -332,12 +342,15 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
     assert driver.read() is True, driver.output()
 
 
-def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
-    program = """
-        SETTINGS = {"paths": 1, "calls": 0}
+@pytest.mark.parametrize(
+    "key", ['"paths"', pytest.param('"PATHS".lower()', marks=pytest.mark.xfail(reason="W107"))]
+)
+def test_a_pools_workers_agree_on_a_setting_beside_a_count(site, key):
+    program = f"""
+        SETTINGS = {{"paths": 1, "calls": 0}}
         def price():
             SETTINGS["calls"] += 1
-            return SETTINGS["paths"]
+            return SETTINGS[{key}]
         with tenure.Executor(2) as pool:
             pool.submit(price).result()
             SETTINGS["paths"] = 2

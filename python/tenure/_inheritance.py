@@ -227,7 +227,8 @@ class _Packer:
         """The plain data that these modules' own imports have made."""
         of_others = {id(it) for (name, _), it in self._values.items() if name not in modules}
         packed: dict[int, object] = {}
-        for (name, path), value in self._values.items():
+        ends = {name: number for number, name in enumerate(sys.modules.copy())}
+        for (name, path), value in sorted(self._values.items(), key=lambda it: ends.get(it[0][0], 0)):
             record = self._records[name]
             mark = (record.marks or {}).get(path) if name in modules and not record.is_program else None
             if mark is None or path in record.changes or not self._is_plain(value, mark):
@@ -251,7 +252,8 @@ class _Packer:
         return mark.summary.is_data or is_users or kind in (dict, list, tuple)
 
     def _refer(self, module: str, whole: object, part: object) -> Any:
-        return None if part is whole else self._refer_to_home(module, part)
+        homes = [] if part is whole else [module, *_modules.uses_of(module)]
+        return next(filter(None, (self._refer_to_home(it, part) for it in homes)), None)
 
     def _pack(self, value: object, module: str, parents: tuple[int, ...]) -> object:
         try:

@@ -98,11 +98,7 @@ class Script:
         self._checked, first = set(), next(self._numbers)
         walk = self._walk(mentions)
         # A slice that came before its array is pickled again, as a view.
-        if parted := [
-            it
-            for it in walk.pieces
-            if any(self.owner_of(base) not in (None, it) for base in it.bases_left_out)
-        ]:
+        if parted := [it for it in walk.pieces if any(map(self.owner_of, it.bases_left_out))]:
             for piece in parted:
                 piece.is_stale = True
                 if piece.number > first:  # No worker has had it, so it is the origin of nothing.
