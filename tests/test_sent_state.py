@@ -177,7 +177,7 @@ def test_an_import_that_read_a_large_value_between_two_changes_keeps_what_it_mad
     program = """
         import data, helper
         data.PRICES += 1
-        import summed, listed
+        import outer, summed, listed
         data.PRICES += 1
         def read(): return [summed.TOTAL, listed.FIRST, listed.PRICES is data.PRICES, listed.is_own()]
         with tenure.Executor(2) as pool: report([run(read), pool.submit(read).result()])
@@ -190,8 +190,9 @@ def test_an_import_that_read_a_large_value_between_two_changes_keeps_what_it_mad
         FIRST, PID = [float(PRICES[it]) for it in range(2)], os.getpid()
         def is_own(): return PID == os.getpid()
         """
+    outer = "import data, summed, listed"
     summed = "import helper\nTOTAL = helper.total()"
-    driver = start(site, program, data=data, helper=helper, summed=summed, listed=listed)
+    driver = start(site, program, data=data, helper=helper, summed=summed, listed=listed, outer=outer)
     assert driver.read() == [[100_000, [1, 1], True, True]] * 2, driver.output()
 
 
@@ -525,8 +526,13 @@ AS_IN_ONE_PROCESS = {
         + "def read(): return load('case').SEEN * package.config.RATE",
     ),
     "a library's import beside a thread, which reads no change": (
-        "import package.config\ndef rate(): return package.config.RATE",
-        CHANGED + BY_A_LIBRARY + BESIDE_A_THREAD + "def read(): return beside(lambda: load('case').rate())",
+        "import package.config\nfrom package.config import TABLE\n"
+        "def rate(): return package.config.RATE * len(package.config.TABLE)",
+        CHANGED
+        + "package.config.TABLE.append(1)\n"
+        + BY_A_LIBRARY
+        + BESIDE_A_THREAD
+        + "def read(): return beside(lambda: load('case').rate())",
     ),
 }
 

@@ -195,7 +195,8 @@ class Caller:
         reached = [it for it in records if it in users and (it in homes or self.reach.is_reached(it))]
         before = [name for name in reached if not records[name].follows_a_change and records[name].marks]
         after = {name for name in reached if records[name].follows_a_change}
-        others = (it for it in records if it in users and it not in reached and records[it].marks)
+        # Nobody saw which changes an import that came before tenure's had found.
+        others = (it for it in records if it in users and it not in reached and records[it].snapshots[1:])
         # With every module that follows a change, each of the driver's later imports would need new workers.
         late = [it for it in others if not records[it].follows_a_change or self.reach._is_named(it)]
         found = _task_imports.found_by(late, [it for it in changed if not _is_by_imports(it)])

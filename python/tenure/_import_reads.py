@@ -18,15 +18,19 @@ def names_read_by(module: str, start: set[str] | None = None) -> set[str]:
     with contextlib.suppress(SyntaxError, ValueError):
         code = compile(_modules.records[module].source(), "<import>", "exec", dont_inherit=True)
         leads_to: dict[str, set[str]] = {}
-        for name, inner in (*_definitions_in(code), *_definitions_used_by(module)):
+        for name, inner in _definitions_in(code):
             leads_to.setdefault(name, set()).update(_names_in(inner))
         for step, after in pairwise(dis.get_instructions(code)):
             if (step.opname, after.opname) == ("IMPORT_FROM", "STORE_NAME"):
                 leads_to.setdefault(after.argval, set()).add(step.argval)
         found = list(_reach._names_loaded_at_once(code) if start is None else start)
+        used = [(it, _modules.records[it]) for it in _modules._all_used_by(module)]
+        tables = [leads_to, *(_definitions_of(name, it, it.marks is None) for name, it in used)]
+        seen = set(found)
         for name in found:
-            found += leads_to.pop(name, ())
-        return set(found)
+            found += (new := set().union(*(it[name] for it in tables if name in it)) - seen)
+            seen |= new
+        return seen
     return set()
 
 
@@ -39,12 +43,15 @@ def _definitions_in(code: CodeType) -> Iterator[tuple[str, CodeType]]:
             yield from _definitions_in(inner)
 
 
-def _definitions_used_by(module: str) -> Iterator[tuple[str, CodeType]]:
-    for used in _modules._all_used_by(module):
-        for path, value in _modules.variables_of(used):
-            is_class = issubclass(type(value), type)
-            for each in _functions_in(_modules._namespace(value).get("__init__") if is_class else value):
-                yield path[-1], each.__code__
+@functools.lru_cache(maxsize=4096)
+def _definitions_of(module: str, *version: object) -> dict[str, set[str]]:
+    """The names in its functions, by the names of those. `version` only keys the cache."""
+    found: dict[str, set[str]] = {}
+    for path, value in _modules.variables_of(module):
+        is_class = issubclass(type(value), type)
+        for each in _functions_in(_modules._namespace(value).get("__init__") if is_class else value):
+            found.setdefault(path[-1], set()).update(_names_in(each.__code__))
+    return found
 
 
 def _functions_in(value: object) -> Iterator[FunctionType]:

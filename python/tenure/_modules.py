@@ -81,6 +81,8 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
+        self.compared: Container[str] = ()
+        """The modules that were looked at before its import. It may have found any change in the others."""
         self.has_emptied_a_file = False
         """Whether its import has, with the imports inside it."""
         self.names_read: set[str] | None = None
@@ -250,6 +252,9 @@ def _note_start(name: str) -> None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
+    homes = used & {home for home, _ in _large.copy().values()}
+    for each in homes & _all_used_by(name) if homes else ():
+        _look_for_inner_import(name, each)
     used.add(name)
     waiting = deque(direct)
     while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
@@ -259,11 +264,25 @@ def _note_start(name: str) -> None:
             size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
+    records[name].compared = used
     records[_importing.outermost].earlier |= _since_last_import
     _since_last_import.clear()
     if not _importing.notes_files and any(records[it].may_empty_a_file for it in (name, *direct)):
         _importing.notes_files = True
         _importing.stack.enter_context(_open_files.noting())
+
+
+def _look_for_inner_import(name: str, home: str) -> None:
+    """Inside the large values that no outer import has named, and so only the program can have changed."""
+    record, start = records[home], records[_importing.outermost].snapshots
+    if record.marks is None or (record.snapshots and start and record.snapshots[0].number > start[0].number):
+        return
+    _importing.large |= (read := large_values_read_by(name, home) - _importing.large)
+    for path, value in variables_of(home) if read else ():
+        is_read = id(value) in read and (old := record.marks.get(path)) and old.is_of(value)
+        if is_read and (new := _mark(home, value, {})) != old:
+            record.marks[path] = new
+            _note_change((home, path), Change(is_in_place=True, is_by_imports=False), new, value)
 
 
 def large_values_read_by(name: str, home: str) -> set[int]:

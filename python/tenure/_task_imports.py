@@ -40,7 +40,7 @@ class Found(NamedTuple):
     """What one of the caller's imports found in the changed variables. The others had not changed yet."""
 
     current: list[Variable]
-    """They have not changed since."""
+    """They have not changed since, or nobody knows."""
     earlier: dict[Variable, _Earlier]
 
 
@@ -54,6 +54,7 @@ def found_by(modules: Iterable[str], changed: Collection[Variable]) -> dict[str,
     for name in modules:
         marks = records[name].changes_found
         current = [it for it in changed if it in marks and marks[it] == mark_now(*it)]
+        current += (it for it in changed if it not in marks and it.module not in records[name].compared)
         earlier = {it: _earlier(it, marks[it]) for it in changed if it in marks and it not in current}
         if len(current) < len(changed):
             result[name] = Found(current, earlier)
@@ -65,7 +66,7 @@ def _earlier(variable: Variable, mark: _modules.Mark | None) -> _Earlier:
         if mark is not None and (it := record.earlier.get(variable)) is not None and it.mark == mark:
             with contextlib.suppress(Exception):  # It has no copy, or has a lambda.
                 return _Earlier(pickle.dumps(it.copies[0]), it.is_in_place, mark.is_of(variable.read()))
-    return _Earlier(b"", False, False)
+    return _Earlier(b"", False, mark is not None and mark.is_of(variable.read()))
 
 
 def draws_of(modules: Iterable[str]) -> dict[str, dict[str, object]]:
@@ -147,7 +148,9 @@ class TakingBack(_Finder):
             if not _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
                 left = [it for it in left if not self._take_back(it, found.earlier.get(it), stack)]
             loader.exec_module(module)
-        _refuse_if_read(module, name, left)
+        replaced = {it for it in left if self._parts[it] is None and it not in found.earlier}
+        replaced |= {it for it in left if it in found.earlier and not found.earlier[it].is_current}
+        _refuse_if_read(module, name, left, replaced)
         self._found.pop(name, None)
 
     def _take_back(self, variable: Variable, earlier: _Earlier | None, stack: contextlib.ExitStack) -> bool:
@@ -169,15 +172,16 @@ class TakingBack(_Finder):
 _replay.hide(Drawing.execute, TakingBack.execute)
 
 
-def _refuse_if_read(module: ModuleType, name: str, left: list[Variable]) -> None:
+def _refuse_if_read(module: ModuleType, name: str, left: list[Variable], replaced: set[Variable]) -> None:
+    """Merely importing the name of an object that is changed in place reads nothing."""
     if not left or name not in _modules.records:
         return
     source = _modules.records[name].source()
     read = _reach.variables_read_by_import(source, vars(module))
-    imported = _modules.records[name].imported_names()
+    imported, names = _modules.records[name].imported_names(), _import_reads.names_read_by(name)
     for variable in left:
-        is_imported = not {f"{variable.module}.{it}" for it in (variable.path[0], "*")}.isdisjoint(imported)
-        if variable in read or is_imported:
+        is_imported = any(f"{variable.module}.{it}" in imported for it in (".".join(variable.path), "*"))
+        if (variable in read and variable.path[-1] in names) or (is_imported and variable in replaced):
             raise RuntimeError(
                 f"The program changed {'.'.join([variable.module, *variable.path])} after it had imported "
                 f"{name}, and this worker cannot give that import the earlier value. "
