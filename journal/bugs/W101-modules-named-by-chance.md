@@ -1,4 +1,4 @@
-# W101: a task's worker emptied the driver's report (open in two narrow cases)
+# W101: a task's worker emptied the driver's report (open in narrow cases)
 
 ## How it showed
 
@@ -22,7 +22,7 @@ direction, and passed before.
 
 ## Cost
 
-See the first open case below.
+See the last sections.
 
 ## Review
 
@@ -35,8 +35,25 @@ imports. Relative imports and comments are read properly. The test is `agrees_wi
 
 As before this fix, a module is imported needlessly if the code mentions both its name and that of a variable in it that the driver has changed.
 
-Two cases are open, and `W101-string` and `W101-pickle` are expected to fail.
+## Imports that the task's code does not show
 
-- Only a library imports a module, from a string. That module ran `from config import RATE` before the driver changed the rate, and in a task it
-  has the new one. This fix caused that. It was kept, since an emptied file is worse, and a key with a module's name is more common.
-- The task loads a pickle of its own, and its code names neither the module nor the class. Changes to them never travelled. No fix was built.
+Two cases were left. A module that only a library imports, from a string, had run `from config import RATE` before the driver changed the rate,
+and in a task it had the new one. The fix above caused that. And if only a pickle that the task loads led to a class, the changes that it reads never travelled.
+
+- While a worker imports such a module, it puts the changed variables back as the driver's import found them (`_task_imports.py`). It cannot if it has
+  other threads, or if the earlier value was too large to copy. The import then raises `RuntimeError`, if it has read such a variable.
+- If the tasks' code loads pickles, a class of the job's counts as named when the code mentions one of its attributes, as in `pickle.load(file).price()`.
+  A module whose import has opened a file for writing is left out, since the worker might import it for nothing.
+
+The tests are the cases of `agrees_with_one_process` from "the class of such an object" on, "in its own pickle", and `a_librarys_import_beside_a_thread`.
+
+A worker keeps the values that the changes replaced, and a copy of each array that was changed in place, if the driver has a module that it may yet import.
+More variables travel with a task that loads pickles, so a driver that keeps changing one of them needs more workers.
+
+## Still open
+
+The task uses its pickle's object without naming an attribute, as in `model(x)`, or only a library uses it. Counting every class as named would send
+the state of every class that only the driver uses. The case `W101` is expected to fail.
+
+A library's import also still sees a later change if the driver imported that module before tenure. So it does if the driver imported it between two changes,
+and no string in the code has its name.

@@ -1,4 +1,4 @@
-# W104: a worker's import saw another state of a large value than the caller's did (open)
+# W104: a worker's import saw another state of a large value than the caller's did (open in narrow cases)
 
 ## How it showed
 
@@ -11,19 +11,24 @@ Around an import, only small values were compared, and only they are copied.
 
 ## Fix
 
-A large value is compared too, if the new module's own statements name it (`_modules.py`).
+A large value is compared too, if the new module's statements name it, or the functions that they may call do (`_import_reads.py`). That holds for an import inside another as well.
 
-Two cases are left. The import may read the value only through a function or a comprehension. Or the script changes it again after the
-import, and a pool's worker then imports with its last state. That would need a copy of every large value at every import, which
-[W50](W50-watching-modules.md) removed. No fix was built for either.
+The script may change the value again after the import. A worker cannot be given the earlier state, which would need a copy of every large value at every import
+([W50](W50-watching-modules.md)). So a pool sends the data that this import made, and that of the modules which use it. A worker takes what differs from its own (`_inheritance.py`).
+Tasks did so already.
+
+## Still open
+
+After such a second change, what the import put in a default argument or a closure is still made from the last state. A large value that an import finds by a computed name is not compared.
 
 ## Tests
 
-`inside_a_large_value_before_it` in `tests/test_sent_state.py`. `what_travels_is_gone[W104]` shows the second case, and is expected to fail.
+`inside_a_large_value_before_it` and `a_large_value_between_two_changes` in `tests/test_sent_state.py`. `what_travels_is_gone[W104]` is expected to fail, with a default argument.
 
 ## Cost
 
-Such an import compiles its source once more, and reads up to 64 MiB of each such value.
+An import that uses a module with a large value compiles its source once more, and reads up to 64 MiB of each such value that it may name.
+After a second change, a pool's start carries those modules' data.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# W105: a worker's import draws other numbers, or adds to an environment variable twice (open)
+# W105: a worker's import draws other numbers, or adds to an environment variable twice (open in narrow cases)
 
 ## How it showed
 
@@ -14,16 +14,28 @@ variables that an import sets, though the worker starts with the caller's final 
 
 ## Fix
 
-Dask's imports have the generators too (`_import_context.py`). No fix was built for the others: tasks do not use that mechanism, and nested
-imports that add to one variable would have to be repeated in order.
+Dask's imports have the generators too (`_import_context.py`).
+
+So has a task's import, if the program seeds and the module's own statements drew (`_task_imports.py`). The task's own generator is put back afterwards.
+
+In a pool, an import that adds to a variable begins with the value that it began with in the caller. If it ends with the caller's result, the worker's
+value is put back. Any other result stays, since it may be a path on that machine. Other imports do not begin with the earlier value, or
+`setdefault("RUN", new_id())` would make up another id in each worker.
+
+## Still open
+
+A task's import still draws other numbers if it also makes a generator. That may be seeded from the global one, and all workers would then draw alike.
+The same goes if it uses a module that seeds, and the script has seeded again in between. An import that counts in an environment variable counts twice.
 
 ## Tests
 
-`seed_does_not_undo_that_of_a_dask_task` in `tests/test_sent_state.py`. The cases `W105-draws` and `W105-variable` are expected to fail.
+`seed_does_not_undo_that_of_a_dask_task` and `draws_what_the_drivers_did` in `tests/test_sent_state.py`, and "imports add to environment variables once" in
+`tests/test_changed_modules.py`. The case `W105` is expected to fail, with a generator.
 
 ## Cost
 
-A Dask run carries up to 7 KiB for each module whose import draws or seeds.
+A Dask run carries up to 7 KiB for each module whose import draws or seeds, and a task's function for each that draws.
+In a program that seeds, a name that an import makes from such draws is now the same in every worker.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# W107: a pool's workers disagree on a setting (open)
+# W107: a pool's workers disagree on a setting (partly open)
 
 ## How it showed
 
@@ -13,13 +13,25 @@ A worker that has changed an object keeps its own. One that starts later begins 
 
 ## Fix
 
-None was built. Raising would fail the programs that W92 made work. Giving every new worker the first version would hide the script's change
-from calls that only read it, which see it now. Pass such a setting as an argument.
+`_script_settings.py` compares the worker's object and the caller's with the version that both began from. A *setting* is a key or an attribute that only the caller
+has changed, that the calls' code reads by its name, and that this code does not fill or count in itself.
+
+- If the worker has only counted or logged in the object, it takes the new settings. So every call has 2, as if `paths` were a global of its own.
+- Otherwise the call raises `RuntimeError`. The worker may have cached something that it worked out from the old setting.
+
+An `Executor(1)`, and what an initializer can reach, are as before. Their workers never disagreed.
+
+## Still open
+
+The workers still disagree if the code computes the setting's name, or reads it only in a lambda or a library. So they do about a list, an array, or a dict of over 1,000 entries.
+There a setting looks like an entry of a cache, and raising would fail the programs that W92 made work. Nothing was done about the bounded cache's error.
 
 ## Tests
 
-`agree_on_a_setting_beside_a_count` in `tests/test_sent_state.py` is expected to fail.
+`agree_on_a_setting_beside_a_count` and `follows_a_setting_unless` in `tests/test_sent_state.py`. The first has a case with a computed key, which is expected to fail.
+"each load other parts of one object" in `tests/test_pools.py` guards against a false error, which the first version of the fix gave.
 
 ## Cost
 
-None.
+A worker that has changed such an object loads two versions of it whenever the caller has changed it too. A program that gave the standard pool's answer, as long as no
+worker started late, now gives the newer setting or raises.

@@ -14,14 +14,14 @@ The first four are added. An exception carries its call's checkpoint. If its own
 
 `_unpicklable.py` looks inside the variables that cannot be pickled, before and after each call, for the kinds of object whose contents can be read:
 - A database of SQLite in memory is moved, up to 16 MiB. An open transaction goes on, but rolling it back raises. A binary file that is being read keeps its position.
-- If a call has changed a larger database, a generator or a hash, or has left changes to a database's file uncommitted, a new worker raises `BrokenProcessPool`.
+- If a call has changed a larger database, a generator, a hash or a compressor of `zlib`, or has left changes to a database's file uncommitted, a new worker raises `BrokenProcessPool`.
 
 ## Still open
 
-Any other object that cannot be pickled: a compressor, a queue, another library's database, SQLite's temporary tables, a file that is being written. So is
+Any other object that cannot be pickled: another compressor, a queue, another library's database, SQLite's temporary tables, a file that is being written. So is
 one of the kinds above inside a closure or a library's object.
 
-No general fix is possible. A native object such as `zlib.compressobj()` shows nothing of its memory, so one that a call has filled looks like a connection
+No general fix is possible. A native object such as `bz2.BZ2Compressor()` shows nothing of its memory, so one that a call has filled looks like a connection
 that a call has used. The first needs an error, and the second must have none: calls move between nodes without any fault, so every pool whose initializer
 connects would fail. Comparing a queue's items was built and taken out, since a queue of connections, or one that a thread drains, changes in programs that are right.
 Keep what must last in plain data, or outside the process.
@@ -30,7 +30,8 @@ Keep what must last in plain data, or outside the process.
 
 In `tests/test_pools.py`: `keeps_moves_deletions_and_what_a_failed_call_changed`, `does_not_lose_the_rows_of_a_database_in_memory`, which is the first example,
 `goes_on_with_an_object_that_cannot_be_pickled`, `an_object_that_cannot_move` and `a_transaction_that_has_moved`.
-`test_a_known_difference_from_the_standard_pool_is_gone[W4d]` is expected to fail, with a compressor.
+`test_a_known_difference_from_the_standard_pool_is_gone[W4d]` is expected to fail, with that of `bz2`.
+Its earlier program, with `zlib`, is "does not go on with an empty compressor".
 
 ## Cost
 

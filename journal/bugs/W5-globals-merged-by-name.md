@@ -25,21 +25,24 @@ where that would hide an assignment or split an object.
 A slice stays a view if its array was sent before it, or is first sent with the same call. Otherwise the array is sent for its sake, if that has at most 16 MiB
 and either of them is a global.
 
+Any other slice is a copy until a call uses its array. It is then sent again, as a view. If the worker has written to its copy by then, its calls that use either of them raise `RuntimeError`.
+
 ## Still open
 
-Any other slice is a copy, so a call's write to it is not seen in the array, which a later call brings. Sending every array for the sake of its slice was built, and taken out:
+Two slices that overlap are separate copies while no call uses their array. Sending every array for the sake of its slice was built, and taken out:
 20 calls that read two numbers of an array of 512 MiB took 4.5 s where they take 0.5, and every worker held the whole array. Programs that give each pool a slice of a larger one would run out of memory.
 
 ## Tests
 
 In `tests/bugs`: `loads_a_table_once` and `by_whichever_name`. `tests/test_pools.py` compares generators, caches, aliases, views, frames,
 classes, decorators, nested pools, SQLite and scikit-learn with `ProcessPoolExecutor`, and tests the two errors. No test was replaced.
-`test_a_known_difference_from_the_standard_pool_is_gone[W5-slice]` is expected to fail.
+`a_slice_that_came_before_its_array` and "a slice that comes before its array in one value" test the later slices.
+`test_a_known_difference_from_the_standard_pool_is_gone[W5-slices]` is expected to fail.
 
 ## Cost
 
 An Executor without an initializer now keeps state between calls, as the standard one does. A program in which the caller assigns to a global that calls have
-changed in place now raises. A large global is stored once, but is still pickled and hashed at each call. See W4 for the measurements.
+changed in place now raises. A large global is stored once, but is still pickled and hashed at each call. Once one call has used a slice's array, every worker that uses the slice holds the array. See W4 for the measurements.
 
 ## Review
 

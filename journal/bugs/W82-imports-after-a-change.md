@@ -14,16 +14,18 @@ Every variable of such a module counted as changed, and a registry was assigned 
 An import records the changes that it found. If a worker will have made just those, its own import stands. Otherwise the
 variables travel as before. Registries are assigned after those imports.
 
-**Still open:** if the import has read a variable that the driver changes again afterwards, a worker cannot repeat it, so its variables
-travel, even a large table or a process id that a helper returned.
-Since [W87](W87-changes-read-through-another-module.md), that includes a cache which it reads
-through another module.
+If the import has read a variable that the driver changes again afterwards, a worker cannot repeat it, so its variables travel, even a large table.
+Since [W87](W87-changes-read-through-another-module.md), that includes a cache which it reads through another module.
+A process id or a host's name that a helper returned stays behind: the value is the driver's own, and the helper's code can reach `getpid` or `gethostname` (`_loaders.py`).
+
+**Still open:** any other value of one process travels, such as a helper's temporary path, or a label made of a setting and the process id.
+Repeating the import with the earlier values was not built for these modules. It would trade this error for another, wherever an import reads something that is not recorded.
 
 ## Tests
 
 `test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process` and
-`test_a_plugin_that_is_imported_after_a_change_registers_once`. The case `W82` of
-`test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process` is expected to fail.
+`test_a_plugin_that_is_imported_after_a_change_registers_once`. `an_import_that_adds_to_what_the_driver_does` has the helper.
+`what_travels_is_gone[W82]` is expected to fail, with such a label.
 
 ## Cost
 

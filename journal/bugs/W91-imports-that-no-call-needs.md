@@ -20,11 +20,13 @@ Some modules are still imported at once:
 Neither these nor any other of the caller's modules now empty a file that the caller has open for writing at the pool's first call (`_open_files.py`). What the
 import writes to it with `open(path, "w")` is dropped, since the caller has written that already. A worker's later writes begin at the file's end.
 
+A file that one of the caller's imports has written is protected too, even if it is closed. The caller notes those as it imports. The worker's import writes to a scratch file,
+and reads that if it opens the path again, so a module can still write a file and read it back.
+
 ## Still open
 
-An import still empties a file that the caller has closed, or that it opens in another way, such as with `"w+"` or in native code. Dask's workers do so for any file unless they
-have an initializer, as its own processes do. A closed file cannot be protected in the same way: a module may write a scratch file and read it back as it is imported, and
-would then read the wrong contents. At the time of the `open`, that looks the same as a report.
+An import still empties a file that it opens in native code, in a subprocess, or with `"wb+"`, which processes may share through `mmap`. The same goes for a closed file
+of a module that was imported before tenure. Dask's workers do so for any file unless they have an initializer, as its own processes do.
 
 Forked processes share their position in the file, and ours each have their own. So if the caller and a worker both go on writing, or two workers do, they overwrite each other's lines.
 
@@ -32,11 +34,13 @@ Forked processes share their position in the file, and ours each have their own.
 
 "a module that no call needs" and "calls import in another order" in `tests/test_changed_modules.py`. Random projects of six modules, with changes
 between their imports, were also compared with the caller's own values. "empties no file that the caller is writing" is there too.
-`test_a_known_difference_from_the_standard_pool_is_gone[W91]` in `tests/test_pools.py` is expected to fail, with a closed file, and so is `[W91-both-write]`.
+So is "an import reads back what it writes". "does not empty a file that the script has closed" is in `tests/test_pools.py`.
+There `test_a_known_difference_from_the_standard_pool_is_gone[W91-native]` is expected to fail, and so is `[W91-both-write]`.
 
 ## Cost
 
 A worker keeps the replaced values, and a copy of each array that was changed in place. It imports less. If the caller is writing a file, `open` is wrapped while a worker imports a module that may have opened it.
+It is also wrapped in the caller, during the import of a module whose source has a mode such as `"w"`. Native code that reads a protected file during a worker's import sees the caller's latest contents.
 
 ## Review
 

@@ -16,13 +16,15 @@ The worker notes the variables of each of the caller's modules as their import e
 another, it takes back what has changed since. Afterwards it undoes the options that the import has set, and puts the import's warning filters behind those that raise.
 For Dask this holds for the modules that the top of the script imports, since its own processes are spawned.
 
+A dict, list, set or array of up to 64 MiB is noted too, if an import that is still to come may compute with it.
+
 A neighbour is fixed too. If the script had connected before an import that uses the connection, a late import lost the one that the initializer had made in its place.
 
 ## Still open
 
 A late import still sees the worker's changes in these cases:
-- The change is inside a value of over 64 KiB, or to a value that is no plain data. Taking it back would need a copy of every table in every worker, and would keep dropped files open.
-- The changed module has a list, dict or set of over 10,000 entries whose length has changed.
+- The change is inside a frame, a series or a value of over 64 MiB, or to a value that is no plain data. Taking the last back would keep dropped files open.
+- The changed module has a list, dict or set of over 10,000 entries whose length has changed, and with which no import computes.
 - The program's source removes entries of `sys.modules`, or tests for them. It may be importing a module again so that it sees a change.
 - The worker has other threads, which would see the earlier values meanwhile. Options are then not undone either.
 - A loop over the changed dict or set is making the import, and would lose its place.
@@ -35,11 +37,12 @@ Read such a value as `config.RATE` when it is needed, and import tenure first.
 ## Tests
 
 In `tests/test_pools.py`: "a module does not import what the initializer has set", which is the first example, and "nor does it for Dask". In `tests/test_changed_modules.py`:
-"a late import sees nothing" and the four projects after it. `test_a_known_difference_from_the_standard_pool_is_gone[W96]` is expected to fail, with a large table.
+"a late import sees nothing" and the four projects after it. `test_a_known_difference_from_the_standard_pool_is_gone[W96]` is expected to fail, with a series.
+"a late import does not see what a call has changed in a large table" is its earlier program.
 
 ## Cost
 
-Until it has imported all of the caller's modules, a worker keeps the plain values that their variables first had, and copies of the small ones. Each late import compares those of the modules that it uses.
+Until it has imported all of the caller's modules, a worker keeps the plain values that their variables first had, and copies of the small ones and of those tables. Each late import compares those of the modules that it uses.
 The names of the caller's modules are sent to the workers.
 
 ## Review
