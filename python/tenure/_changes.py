@@ -16,12 +16,23 @@ import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import groupby
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach
+from tenure import (
+    _classes,
+    _globals,
+    _inheritance,
+    _loaders,
+    _modules,
+    _once,
+    _pickling,
+    _reach,
+    _set_ups,
+    _settings,
+)
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
 from tenure._summaries import is_data_of, registry_of, summary_of
@@ -109,6 +120,9 @@ class Caller:
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [])
+        self._set_ups: list[_set_ups.SetUp] = []
+        self._searched: set[int] = set()
+        """By `id`, the functions in which those were looked for."""
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -163,19 +177,23 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports = self._imports(changed)
-        if (checksums, imports) == (self._checksums, self._last_imports):
+        imports, set_ups = self._imports(changed), self._set_ups
+        if checksums != self._checksums or not self.reach.functions.keys() <= self._searched:
+            set_ups = _set_ups.among(_once.Search(self.reach.functions.values()), changed) if changed else []
+            self._searched = set(self.reach.functions)
+        if (checksums, imports, set_ups) == (self._checksums, self._last_imports, self._set_ups):
             return
         steps = [
             _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
-        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
-        layers = *before.layers, _pickling.freeze((imports, steps), _is_original)
+        group = int(checksum(repr((before.group, checksums, imports, set_ups)).encode())[:16], 16)
+        defaults = _settings.at_their_defaults() if set_ups else []
+        layers = *before.layers, _pickling.freeze((imports, steps, set_ups, defaults), _is_original)
         self.changes = Changes(group, layers) if steps else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._last_imports = checksums, imports
+        self._checksums, self._last_imports, self._set_ups = checksums, imports, set_ups
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -459,7 +477,8 @@ def enter_group(group: int, layers: Any) -> None:
         return
     for data, handles in layers:
         loaded = set(sys.modules)
-        imports, steps = unpickle(data, None, handles)
+        imports, steps, set_ups, defaults = unpickle(data, None, handles)
+        repeater = _set_ups.Repeater(set_ups)
         _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
         for name in loaded.intersection(imports.after):
             raise RuntimeError(
@@ -468,10 +487,12 @@ def enter_group(group: int, layers: Any) -> None:
             )
         for name in imports.before:
             _can_import(name)
-        _assign_all(it for it in steps if not it.is_by_imports)
+        _assign_all((it for it in steps if not it.is_by_imports), repeater.before_assigning)
         if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
-        _assign_all(it for it in steps if it.is_by_imports)
+        _assign_all((it for it in steps if it.is_by_imports), repeater.before_assigning)
+        if due := repeater.due():
+            _set_up(due, defaults, unpickle(data, None, handles)[1])
     inherited = Changes(group, layers)
     _globals.forget_imports()
     start_afresh()
@@ -494,9 +515,23 @@ def _can_import(module: str) -> bool:
     return False
 
 
-def _assign_all(steps: Iterable[_Assignment]) -> None:
+def _set_up(due: list[Any], defaults: list[Callable[[], object]], steps: list[_Assignment]) -> None:
+    """Working out a set-up's arguments may change a variable, and the caller may have undone a setting."""
+    _inheritance._kept.append(steps)
+    steps = [it for it in steps if it.variable.module in sys.modules]
+    before = [_modules.mark_now(*it.variable) for it in steps]
+    failed = _set_ups.repeat(due)
+    _assign_all(it for it, mark in zip(steps, before, strict=True) if _modules.mark_now(*it.variable) != mark)
+    for restore in defaults:
+        restore()
+    for each in failed:
+        _set_ups.refuse(*each)
+
+
+def _assign_all(steps: Iterable[_Assignment], before: Callable[[Variable], object] = id) -> None:
     for step in steps:
         if _can_import(step.variable.module):
+            before(step.variable)
             _assign(step)
 
 

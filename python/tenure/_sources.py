@@ -12,7 +12,7 @@ from tenure._reach import Variable
 _EMPTY = {"None", "0", "[]", "{}", "dict()", "list()", "set()"}
 
 
-def _parse(source: str | bytes) -> ast.Module:
+def parse(source: str | bytes) -> ast.Module:
     with contextlib.suppress(Exception):
         return ast.parse(source)
     return ast.Module([], [])
@@ -27,6 +27,12 @@ def script_sets(variable: Variable) -> bool:
     if namespace.get(name) is variable.read():  # Otherwise that name means something of the script's own.
         spellings.add(("", name))
     return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
+
+
+def script_sets_a_constant(variable: Variable) -> bool:
+    """As in `config.IS_READY = 1`. Then no set-up stands behind that flag."""
+    constant = variable.path[-1], repr(variable.read()) if type(variable.read()) in (bool, int, str) else ""
+    return any(constant in _constants_in(source) for source in _sources_of_the_script())
 
 
 def script_calls(name: str) -> bool:
@@ -52,8 +58,19 @@ def _source_at(path: str) -> bytes:
 
 @functools.lru_cache(maxsize=4096)
 def _called_in(source: str | bytes) -> set[str]:
-    calls = (it for it in ast.walk(_parse(source)) if type(it) is ast.Call)
+    calls = (it for it in ast.walk(parse(source)) if type(it) is ast.Call)
     return {_spelling_of(it.func)[1] for it in calls if not _is_reset(it)}
+
+
+@functools.lru_cache(maxsize=4096)
+def _constants_in(source: str | bytes) -> set[tuple[str, str]]:
+    assignments = (it for it in ast.walk(parse(source)) if type(it) is ast.Assign)
+    return {
+        (target.attr, repr(it.value.value))
+        for it in assignments
+        for target in it.targets
+        if type(target) is ast.Attribute and type(it.value) is ast.Constant
+    }
 
 
 def _is_reset(call: ast.Call) -> bool:
@@ -63,7 +80,7 @@ def _is_reset(call: ast.Call) -> bool:
 @functools.lru_cache(maxsize=4096)
 def _set_in(source: str | bytes) -> set[tuple[str, str]]:
     found = set[tuple[str, str]]()
-    for node in ast.walk(_parse(source)):
+    for node in ast.walk(parse(source)):
         match node:
             case ast.Assign(_, value) if (
                 ast.unparse(value) in _EMPTY and type(node.targets[0]) is ast.Attribute
