@@ -45,6 +45,11 @@ MODULES = {
         @functools.singledispatch
         def value(of): return -1
     """,
+    "objects": """
+        import functools, operator, pathlib
+        PATH, PARTIAL, GETTER = pathlib.PurePath("old"), functools.partial(int, 0), operator.itemgetter(0)
+        class Model: rate = 0
+    """,
     "market": """
         CURVE = {"rate": 0.0}
         def shift(rate): CURVE["rate"] = rate
@@ -743,6 +748,31 @@ PROGRAMS = {
             return get(child.remote())
         see([get(parent.remote(value)) for value in (0, 2, 3, 0, 4)])
     """,
+    "a type is registered again with singledispatch": """
+        import dispatch
+        own = functools.singledispatch(lambda of: -1)
+        task, of_script = remote(lambda: [dispatch.value(1), dispatch.value("")]), remote(lambda: own(1))
+        def register(function, kind, number): function.register(kind, lambda _: number)
+        for number in range(2, 6):
+            for function, kind in (dispatch.value, int), (own, int), (dispatch.value, object):
+                register(function, kind, 0), register(function, kind, number)
+                see(get([task.remote(), of_script.remote()]))
+    """,
+    "a module's object is replaced by one that gets its id": """
+        import gc, operator, pathlib, objects
+        makers = {
+            "PATH": lambda: pathlib.PurePath("new"),
+            "PARTIAL": lambda: functools.partial(int, 1),
+            "GETTER": lambda: operator.itemgetter(1),
+            "Model": lambda: type("Model", (), {"rate": 1}),
+        }
+        for name, make in makers.items():
+            old = id(vars(objects).pop(name))
+            gc.collect()
+            made = [make() for _ in range(2000)]
+            setattr(objects, name, next((it for it in made if id(it) == old), made[0]))
+        see(call(lambda: [str(objects.PATH), objects.PARTIAL(), objects.GETTER("ab"), objects.Model.rate]))
+    """,
     "a module's function is replaced by one closure after another": """
         import config
         child = remote(lambda: config.paths())
@@ -941,14 +971,6 @@ STILL_DIFFERENT = {
         see(get(kind.remote(False)))
         set_up()
         see(get(kind.remote(True)))
-    """,
-    "W113": """
-        import dispatch
-        task = remote(lambda: dispatch.value(1))
-        def register(number): dispatch.value.register(int, lambda _: number)
-        for number in range(2, 8):
-            register(number)
-            see(get(task.remote()))
     """,
     "W112-variable": """
         import os

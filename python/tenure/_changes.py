@@ -10,6 +10,7 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
+import inspect
 import math
 import sys
 import threading
@@ -19,7 +20,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from itertools import groupby
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from tenure import (
     _classes,
@@ -401,10 +402,10 @@ class _Packer:
         value = variable.read()
         if not _is_original(variable):
             return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
-        if registry := registry_of(value):  # Its default is the worker's own function.
-            return _pack_value(
-                _inheritance._Registry({it: registry[it] for it in registry if it is not object})
-            )
+        if registry := registry_of(value):
+            if inspect.unwrap(cast(Any, registry[object])) is inspect.unwrap(value):
+                del registry[object]  # It is the worker's own function.
+            return _pack_value(_inheritance._Registry(registry))
         return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
 
     def _pack_new(self, name: str, value: object) -> _Packed | None:

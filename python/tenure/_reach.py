@@ -14,7 +14,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice, pairwise
-from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
+from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
@@ -124,8 +124,8 @@ class Reach:
         for variable in list(self.variables):
             value = variable.read()
             watch.add_variables(vars(variable.holder()), variable.path)
-            if type(value) is FunctionType and (registry := vars(value).get("registry")) is not None:
-                watch.add_length(registry if type(registry) is MappingProxyType else ())
+            if type(value) is FunctionType:
+                watch.add_registry(value)
             elif not issubclass(type(value), enum.EnumType):
                 self._add_attributes(variable, watch)
         for part in visited.values():  # A variable may hold the script's code, which travels by value.

@@ -33,6 +33,8 @@ class _TaskPickler(FunctionPickler):
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
+        if type(obj) is FunctionType and reduced is not NotImplemented:
+            self._watch.add_registry(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
         self._watch.add_function(obj)

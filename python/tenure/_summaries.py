@@ -5,6 +5,7 @@ import enum
 import functools
 import gc
 import itertools
+import operator
 import pickle
 import sys
 import threading
@@ -25,6 +26,15 @@ _BYTES_PER_OBJECT = 1024
 _BYTES_PER_VALUE = 256
 
 _CODE = (type, FunctionType, BuiltinFunctionType, ModuleType)
+_PLAIN = set(map(id, (str, int, float, bool, type(None), dict, list, tuple, set, frozenset, bytes)))
+_HOLDERS = (
+    property,
+    classmethod,
+    staticmethod,
+    operator.attrgetter,
+    operator.itemgetter,
+    operator.methodcaller,
+)
 _WITH_PLAIN_ATTRIBUTES = {"__main__", "argparse", "configparser", "types"}
 _LIBRARIES_OF_DATA = {
     *("array", "collections", "datetime", "decimal", "fractions", "random", "zoneinfo"),
@@ -52,22 +62,43 @@ class Summary(NamedTuple):
         return self.size <= _SMALL_BYTES
 
 
-_serials: "weakref.WeakKeyDictionary[object, int]" = weakref.WeakKeyDictionary()
+_serials: dict[int, tuple[int, "weakref.ref[object]"]] = {}
+"""By `id`. A weak dictionary would run the user's `__hash__`."""
 _next_serial = itertools.count(1)
 
 
 def serial_of(value: object) -> int:
-    """Tells a function from a freed one with the same `id` and code. Anything else has 0."""
-    is_function = type(value) is FunctionType or type(value) is functools._lru_cache_wrapper
-    return _serials.setdefault(value, next(_next_serial)) if is_function else 0
+    """Tells an object from a freed one with the same `id`. It is 0 for data, whose contents do that."""
+    if (known := _serials.get(id(value))) is not None and known[1]() is value:
+        return known[0]
+    kind = type(value)
+    package = str(_attribute_of(kind, "__module__")).partition(".")[0]
+    if id(kind) in _PLAIN or (package in _LIBRARIES_OF_DATA and not issubclass(kind, type)):
+        return 0  # A weak reference would also keep an array from being resized.
+    try:
+        reference = weakref.ref(value, functools.partial(_serials.pop, id(value)))
+    except TypeError:
+        return _stand_in_for_a_serial(value, package)
+    return _serials.setdefault(id(value), (next(_next_serial), reference))[0]
+
+
+def _stand_in_for_a_serial(value: object, package: str) -> int:
+    """Most objects that cannot be referred to weakly never change, such as a path or a `property`."""
+    if type(value) in _HOLDERS:
+        parts = (it for it in gc.get_referents(value) if type(it) is not dict)
+        return hash(tuple(serial_of(it) or summary_of(it, ()).checksum for it in parts))
+    with contextlib.suppress(Exception):
+        if package in sys.stdlib_module_names and package != "builtins":
+            return hash(value)
+    return 0
 
 
 def summary_of(value: object, users_modules: Container[str]) -> Summary:
     if type(value) is FunctionType:
-        registered = [id(it) for entry in registry_of(value).items() for it in entry]
-        return Summary(hash((serial_of(value), id(value.__code__), *registered)))
+        registered = [serial_of(it) or id(it) for entry in registry_of(value).items() for it in entry]
+        return Summary(hash((serial_of(value), serial_of(value.__code__), *registered)))
     if issubclass(type(value), _CODE):
-        return Summary(id(value))
+        return Summary(serial_of(value))
     sink = _Sink(_CUT_SHORT_BYTES if id(value) in cut_short else _MOST_BYTES)
     pickler, level = _Pickler(sink, users_modules), [value]
     # The limit is reached, or another thread is changing the value.
@@ -136,19 +167,20 @@ class _Pickler(pickle.Pickler):
             return NotImplemented
         self._sink.spend(_BYTES_PER_OBJECT)
         try:
-            self.parts.append((id(type(obj)), self._parts_of(obj)))
+            self.parts.append((serial_of(type(obj)), self._parts_of(obj)))
         except Exception:
             self.parts.append(self._identity_of(obj))
         return tuple, ()
 
-    def _identity_of(self, obj: object) -> int:
+    def _identity_of(self, obj: object) -> object:
         self.is_data = False
-        return id(obj)
+        return id(obj), serial_of(obj)
 
     def _parts_of(self, obj: Any) -> object:
         kind, numpy = type(obj), sys.modules.get("numpy")
         if issubclass(kind, _CODE):
-            return serial_of(obj) or id(obj)
+            # Pickling a library's data may make a bound method, which is a new one each time.
+            return id(obj) if kind is BuiltinFunctionType else serial_of(obj)
         if kind is MethodType:
             return obj.__func__, obj.__self__
         if kind is getattr(numpy, "ndarray", None):

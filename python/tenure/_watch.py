@@ -18,7 +18,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain, repeat
 from operator import is_not
-from types import FunctionType, MemberDescriptorType, MethodType
+from types import FunctionType, MappingProxyType, MemberDescriptorType, MethodType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -68,6 +68,11 @@ class Watch:
 
     def add_length(self, collection: Collection[object]) -> None:
         self._sized.append(collection)
+
+    def add_registry(self, function: FunctionType) -> None:
+        """That of a function under `singledispatch`, in which a type may be registered again."""
+        if type(registry := vars(function).get("registry")) is MappingProxyType:
+            self._views.append(registry.values())
 
     def add_value(self, value: object) -> None:
         self._values.append(value)
