@@ -364,7 +364,7 @@ AS_IN_ONE_PROCESS = {
         "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
         "from case import LOG, read; LOG.append(1)",
     ),
-    "W110": (
+    "a list with a method of its own": (
         """
         ADDED = []
         class Rows(list):
@@ -372,6 +372,16 @@ AS_IN_ONE_PROCESS = {
         ROWS = Rows()
         """,
         "import case; case.ROWS.append(1); import later; count = len(case.ADDED)\ndef read(): return count",
+    ),
+    "a dict with a method of its own": (
+        """
+        import collections
+        SET = []
+        class Rates(collections.OrderedDict):
+            def __setitem__(self, key, it): SET.append(key); super().__setitem__(key, it)
+        MARKET = {"rates": Rates()}
+        """,
+        "import case; case.MARKET['rates'][1] = 1; import later; count = len(case.SET)\ndef read(): return count",
     ),
     "W101-pickle": (
         "class Model: SCALE = 0",

@@ -7,7 +7,6 @@ small data, and around an import looks only at the small values of the modules t
 """
 
 import contextlib
-import copy
 import dis
 import functools
 import itertools
@@ -21,7 +20,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_context
+from tenure import _copies, _import_context
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
@@ -409,7 +408,7 @@ def _note_change(variable: Variable, change: Change, mark: Mark | None, value: o
         copies = []
         if mark is not None and mark.summary.is_small and mark.summary.is_data:
             with contextlib.suppress(Exception):
-                copies.append(copy.deepcopy(value))
+                copies.append(_copies.copy_of(value, records))
         is_in_place = change.is_in_place and _since_last_import.get(variable, change).is_in_place
         _since_last_import[variable] = Version(mark, is_in_place, copies)
 
