@@ -376,18 +376,20 @@ def test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent(site):
         import threading
         class Trade:
             def __init__(self): self.lock, self.size = threading.Lock(), 5
-        LISTED, NAMED = [], {}
+        LISTED, NAMED, PAIRED = [], {}, {}
         def listed(): return sum(it.size for it in LISTED)
         def named(): return sum(it.size for it in NAMED.values())
+        def paired(): return sum(it.size for it in PAIRED.values())
         """
     program = """
         import book
         book.LISTED.append(book.Trade())
         book.NAMED["swap"] = book.Trade()
-        report([run(book.listed), run(book.named)])
+        book.PAIRED["rates", "swap"] = book.Trade()
+        report([run(book.listed), run(book.named), run(book.paired)])
         """
     driver = start(site, program, book=book)
-    assert driver.read() == ["error", "error"], driver.output()
+    assert driver.read() == ["error"] * 3, driver.output()
 
 
 def test_a_view_that_a_function_was_sent_with_is_let_go_when_the_script_drops_it(site):

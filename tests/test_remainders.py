@@ -53,7 +53,7 @@ CASES = {
         def total(): return sum(it.size for it in NAMED.values())
         """,
         """
-        book.NAMED["rates", "swap"] = book.Trade()
+        book.NAMED[object()] = book.Trade()
         report(run(book.total) in (5, "error"))
         """,
         True,

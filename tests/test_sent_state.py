@@ -356,11 +356,19 @@ AS_IN_ONE_PROCESS = {
         "import case; case.SPLITS.n_splits = 3; is_own = run(case.draw, timeout=80) != case.draw()\n"
         "def read(): return int(is_own)",
     ),
-    "W109-key": (
+    "a key that the task only adds to": (
         "COUNTS = {}\ndef read():\n COUNTS['calls'] += 1\n return 1",
         "from case import COUNTS, read; COUNTS['calls'] = 0",
     ),
-    "W109-alias": (
+    "a log that is unchanged, inside a dict that is not": (
+        "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
+        "from case import BOOK, read; BOOK['name'] = 'rates'",
+    ),
+    "a list under a key that the task only adds to": (
+        "ROWS = {'desks': {}}\ndef read():\n ROWS['desks']['rates'].append(1)\n return 1",
+        "from case import ROWS, read; ROWS['desks']['rates'] = []",
+    ),
+    "a log that the task reads through a dict": (
         "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
         "from case import LOG, read; LOG.append(1)",
     ),
@@ -381,7 +389,7 @@ AS_IN_ONE_PROCESS = {
             def __setitem__(self, key, it): SET.append(key); super().__setitem__(key, it)
         MARKET = {"rates": Rates()}
         """,
-        "import case; case.MARKET['rates'][1] = 1; import later; count = len(case.SET)\ndef read(): return count",
+        "import case; case.MARKET['rates'][1] = 1; import later; n = len(case.SET)\nread = lambda: n",
     ),
     "W101-pickle": (
         "class Model: SCALE = 0",

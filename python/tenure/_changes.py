@@ -29,6 +29,7 @@ from tenure import (
     _loaders,
     _modules,
     _once,
+    _parts,
     _pickling,
     _reach,
     _set_ups,
@@ -79,6 +80,12 @@ class _Entries(NamedTuple):
     """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
     length: int | None = None
     """If it stands for a list, a set or a deque."""
+
+
+class _Keys(NamedTuple):
+    """Of a dict that tasks only add to, as `COUNTS[key] += 1` does. That needs the key, but not its value."""
+
+    entries: dict[Any, object]
 
 
 class _Incomplete(_inheritance._Unusable):
@@ -156,6 +163,8 @@ class Caller:
         watch = self.reach.explore()
         self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
         wanted = self._large - self._behind
+        for table in (it for it in watch.rest if id(it) in self._behind and type(it) is dict):
+            watch.add_length(cast(dict[object, object], table))
         watch.add_rest(lambda it: id(it) in wanted, _summary_of)
         return watch
 
@@ -190,8 +199,9 @@ class Caller:
         ]
         before = inherited or Changes(0, ())
         group = int(checksum(repr((before.group, checksums, imports, set_ups)).encode())[:16], 16)
+        links = _parts.links_from(changed, self.reach.variables)
         defaults = _settings.at_their_defaults() if set_ups else []
-        layers = *before.layers, _pickling.freeze((imports, steps, set_ups, defaults), _is_original)
+        layers = *before.layers, _pickling.freeze((imports, steps, links, set_ups, defaults), _is_original)
         self.changes = Changes(group, layers) if steps else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
         self._checksums, self._last_imports, self._set_ups = checksums, imports, set_ups
@@ -218,12 +228,19 @@ class Caller:
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
+        logs = self.reach.variables.keys() - variables
+        if held := {it.variable for it in _parts.links_from(packed, logs)}:  # Tasks read them through others.
+            variables, logs = variables + list(held), logs - held
+            changed |= {it for it in held if _is_changed(it, is_thorough=not self._is_task)}
+            packed = self._pack_all(changed)
         homes = {it.module for it in packed}
         if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
         self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
-        return packed
+        tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
+        keys = {it: _pack_keys(it.read()) for it in tables if _is_changed(it, is_thorough=True)}
+        return packed | {variable: it for variable, it in keys.items() if it is not None}
 
     def _is_log(self, variable: Variable) -> bool:
         """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
@@ -428,7 +445,7 @@ class _Packer:
             return _Packed(_Entries({}, True, len(value)), 0, len(value))
         if whole is not None or not depth or not entries or _is_machinery(value):
             return whole
-        keys = [key for key in list(entries) if type(key) in (str, int) and key not in left_out]
+        keys = [key for key in list(entries) if _is_plain_key(key) and key not in left_out]
         each = {key: self._pack_entries(key, entries[key], depth - 1, is_cache) for key in keys}
         # A flag that says "connected" must stay behind with the connection.
         unsent = {key for key, it in each.items() if it is None}
@@ -440,6 +457,26 @@ class _Packer:
         return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
 
 
+def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
+    """Its checksum is the same until a key is added."""
+    with contextlib.suppress(Exception):  # It contains itself, or cannot be pickled.
+        keys, entries = _emptied(table, lambda it: None), _emptied(table, _to_add_to)
+        size, _ = _pickling.measure(entries, with_generators=False)
+        return _Packed(_Keys(entries), size, _pickling.measure(keys, with_generators=False)[1])
+    return None
+
+
+def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any, object]:
+    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in table.copy().items()}
+
+
+def _to_add_to(value: Any) -> object:
+    """A handle would be held for as long as the workers live."""
+    if type(value) in (str, list, tuple, deque, Counter):
+        return type(value)()
+    return value if type(value) in (int, float) or not _may_have_handles(value) else None
+
+
 def _is_jobs_data(value: object) -> bool:
     """An object of the job's own, a model such as a distribution, or a pair that has one."""
     if type(value) is tuple:
@@ -447,6 +484,17 @@ def _is_jobs_data(value: object) -> bool:
     module = str(type(value).__module__)
     is_jobs = module == "__main__" or _classes.is_of_the_job(module)
     return (is_jobs or module.startswith(("scipy.", "sklearn."))) and not callable(value)
+
+
+def _is_plain_key(key: Any) -> bool:
+    """A copy of it finds the same entry."""
+    if type(key) in (str, int) or key is None:
+        return True
+    if issubclass(type(key), tuple | frozenset):
+        return all(map(_is_plain_key, key))
+    return (isinstance(key, type) or type(key).__hash__ is not vars(object)["__hash__"]) and _pack_value(
+        key
+    ) is not None
 
 
 def _is_machinery(value: object) -> bool:
@@ -478,7 +526,7 @@ def enter_group(group: int, layers: Any) -> None:
         return
     for data, handles in layers:
         loaded = set(sys.modules)
-        imports, steps, set_ups, defaults = unpickle(data, None, handles)
+        imports, steps, links, set_ups, defaults = unpickle(data, None, handles)
         repeater = _set_ups.Repeater(set_ups)
         _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
         for name in loaded.intersection(imports.after):
@@ -494,6 +542,8 @@ def enter_group(group: int, layers: Any) -> None:
         _assign_all((it for it in steps if it.is_by_imports), repeater.before_assigning)
         if due := repeater.due():
             _set_up(due, defaults, unpickle(data, None, handles)[1])
+        for link in links:
+            _parts.restore(link)
     inherited = Changes(group, layers)
     _globals.forget_imports()
     start_afresh()
@@ -550,6 +600,8 @@ def _assign(step: _Assignment) -> None:
     elif type(value) is _inheritance._Registry:
         for kind, implementation in value.items():
             own.register(kind, implementation)
+    elif type(value) is _Keys:
+        _add_keys(own, value.entries)
     elif type(value) is _Entries:
         if (unusable := _assign_entries(own, value, ".".join([variable.module, *variable.path]))) is not None:
             setattr(variable.holder(), variable.path[-1], unusable)
@@ -561,6 +613,11 @@ def _assign(step: _Assignment) -> None:
         return
     elif not (step.is_in_place and (_inheritance._refill(own, value) or _refill_slots(own, value))):
         setattr(variable.holder(), variable.path[-1], value)
+
+
+def _add_keys(own: Any, sent: object) -> None:
+    for key, it in sent.items() if type(own) is dict and type(sent) is dict and own is not sent else ():
+        _add_keys(own.setdefault(key, it), it)
 
 
 def _refill_slots(own: object, value: object) -> bool:

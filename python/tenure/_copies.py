@@ -43,7 +43,7 @@ def _fill(blank: Any, original: Any, base: Any, memo: dict[int, Any]) -> None:
         limit = [original.maxlen] if base is deque else []
         base.__init__(blank, copy.deepcopy(list(base.__iter__(original)), memo), *limit)
     if base is defaultdict:
-        base.default_factory.__set__(blank, original.default_factory)
+        vars(base)["default_factory"].__set__(blank, original.default_factory)
     if hasattr(original, "__dict__"):
         vars(blank).update(copy.deepcopy(vars(original), memo))
     slots = (it for kind in type(original).__mro__ if "__slots__" in vars(kind) for it in vars(kind).values())

@@ -15,17 +15,11 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _globals, _inheritance, _modules, _once, _sources
+from tenure import _globals, _inheritance, _modules, _once, _sources
+from tenure._parts import Place, parts_of
 from tenure._reach import Variable, has_identity
-from tenure._watch import slots_of
 
-_DEEPEST = 3
-"""How far inside a variable a flag is looked for."""
-_MOST_ENTRIES = 1000
-
-_Place = tuple[object, ...]
-"""A variable, and the keys that lead to a part of it."""
-_Case = tuple[_Place, tuple[object, ...], object]
+_Case = tuple[Place, tuple[object, ...], object]
 """Where a guard's instance is, its key, and a checksum of what it compares. The first two may be empty."""
 
 
@@ -42,34 +36,10 @@ def among(search: _once.Search, sent: Iterable[Variable]) -> list[SetUp]:
     for block in search.blocks(modules, {it.path[-1] for it in variables}):
         used = modules if block.instance else {block.module} | _modules._all_used_by(block.module)
         near = (it for it in variables if it.module in used)
-        flagged = (it for it in near if any(place[-1] in block.flags for place, _ in _parts_of(it)))
+        flagged = (it for it in near if any(place[-1] in block.flags for place, _ in parts_of(it)))
         if homes := tuple(it for it in flagged if not _sources.script_sets_a_constant(it)):
             found.append(SetUp(block, homes))
     return found
-
-
-def _parts_of(variable: Variable) -> Iterator[tuple[_Place, Any]]:
-    waiting = deque[tuple[_Place, Any]]([((variable, variable.path[-1]), variable.read())])
-    if len(variable.path) > 1:
-        yield (variable, ""), variable.holder()
-    while waiting:
-        yield (part := waiting.popleft())
-        if len(part[0]) - 2 < _DEEPEST:
-            waiting += (((*part[0], key), it) for key, it in _entries_of(part[1]))
-
-
-def _entries_of(value: Any) -> list[tuple[Any, object]]:
-    if issubclass(type(value), dict):
-        return list(dict.items(value)) if len(value) <= _MOST_ENTRIES else []
-    if type(value) in (list, tuple):
-        return list(enumerate(value)) if len(value) <= _MOST_ENTRIES else []
-    module = str(type(value).__module__)
-    if module not in ("argparse", "types") and not _classes.is_of_the_job(module):
-        return []
-    slots = [(name, getattr(value, name)) for name in slots_of(value)]
-    with contextlib.suppress(AttributeError):
-        return [*slots, *object.__getattribute__(value, "__dict__").items()]
-    return slots
 
 
 class Repeater:
@@ -136,7 +106,7 @@ def _closed_cases(set_up: SetUp) -> dict[_Case, dict[str, object]]:
     if (module := sys.modules.get(block.module)) is None:
         return closed
     guard, namespace = compile(block.guard, "<guard>", "eval"), dict(vars(module))
-    parts = [part for it in set_up.variables if it.module in sys.modules for part in _parts_of(it)]
+    parts = [part for it in set_up.variables if it.module in sys.modules for part in parts_of(it)]
     seen = set[int]()
     for place, instance in _instances_among(parts, block) if block.instance else [((), None)]:
         if id(instance) in seen:
@@ -151,7 +121,7 @@ def _closed_cases(set_up: SetUp) -> dict[_Case, dict[str, object]]:
     return closed
 
 
-def _instances_among(parts: list[tuple[_Place, Any]], block: _once.Block) -> Iterator[tuple[_Place, Any]]:
+def _instances_among(parts: list[tuple[Place, Any]], block: _once.Block) -> Iterator[tuple[Place, Any]]:
     for place, it in parts:
         kind = it if block.instance == "cls" and isinstance(it, type) else type(it)
         is_owners = any(base.__qualname__ == block.function.rpartition(".")[0] for base in kind.__mro__)
@@ -159,7 +129,7 @@ def _instances_among(parts: list[tuple[_Place, Any]], block: _once.Block) -> Ite
             yield place, it
 
 
-def _keys_among(parts: list[tuple[_Place, Any]], block: _once.Block) -> list[tuple[object]]:
+def _keys_among(parts: list[tuple[Place, Any]], block: _once.Block) -> list[tuple[object]]:
     """A flag's value, or what it contains."""
     keys = dict[tuple[object], None]()
     for value in (it for place, it in parts if place[-1] in block.flags):

@@ -68,6 +68,7 @@ class Watch:
 
     def add_length(self, collection: Collection[object]) -> None:
         self._sized.append(collection)
+        self._lengths.append(len(collection))  # In case it has started.
 
     def add_registry(self, function: FunctionType) -> None:
         """That of a function under `singledispatch`, in which a type may be registered again."""
