@@ -748,6 +748,37 @@ PROGRAMS = {
             return get(child.remote())
         see([get(parent.remote(value)) for value in (0, 2, 3, 0, 4)])
     """,
+    "a set-up is noted in its function's attribute": """
+        import mimetypes
+        def set_up():
+            if not getattr(set_up, "is_done", False):
+                mimetypes.add_type("text/csv", ".trades")
+                set_up.is_done = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
+    """,
+    "a function keeps its process id, its lock or a setting in an attribute": """
+        import os, threading
+        CALLS = [0]
+        def pid():
+            if not hasattr(pid, "kept"): pid.kept = os.getpid()
+            return pid.kept
+        def lock():
+            if not hasattr(lock, "made"): lock.made = threading.Lock()
+            return lock.made
+        def rate(new=None):
+            if new: rate.chosen = new
+            return getattr(rate, "chosen", 0)
+        def count(is_wanted):
+            CALLS[0] += 1
+            return is_wanted and [pid() == os.getpid(), lock().locked(), CALLS[0]]
+        task, read = remote(count), remote(lambda: rate())
+        see(get([task.remote(False), read.remote()]))
+        pid(), lock(), rate(5)
+        see(get([task.remote(True), read.remote()]))
+    """,
     "a type is registered again with singledispatch": """
         import dispatch
         own = functools.singledispatch(lambda of: -1)
@@ -961,12 +992,14 @@ STILL_DIFFERENT = {
         config.curve().extend([0.5, bytes(17 << 20)])
         see(call(lambda: len(config.curve())))
     """,
-    "W106-attribute": """
+    "W106-script": """
         import mimetypes
+        IS_DONE = False
         def set_up():
-            if not getattr(set_up, "is_done", False):
+            global IS_DONE
+            if not IS_DONE:
                 mimetypes.add_type("text/csv", ".trades")
-                set_up.is_done = True
+                IS_DONE = True
         kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
         see(get(kind.remote(False)))
         set_up()

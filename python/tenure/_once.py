@@ -428,12 +428,21 @@ def _parsed(function: FunctionType) -> _Function | None:
 
 @functools.lru_cache(maxsize=256)
 def _definitions_in(record: _modules.Record) -> tuple[dict[tuple[int, str], ast.FunctionDef], ast.Module]:
+    return functions_in(tree := _sources.parse(record.source())), tree
+
+
+def functions_in(tree: ast.Module) -> dict[tuple[int, str], ast.FunctionDef]:
     """By their first lines and names."""
-    tree = _sources.parse(record.source())
     functions = (it for it in ast.walk(tree) if type(it) is ast.FunctionDef)
-    return {
-        (min([it.lineno, *(each.lineno for each in it.decorator_list)]), it.name): it for it in functions
-    }, tree
+    return {(min([it.lineno, *(each.lineno for each in it.decorator_list)]), it.name): it for it in functions}
+
+
+def only_sets_up(function: ast.FunctionDef, module: ast.Module) -> bool:
+    """Whether it sets up a library, and calls nothing else. Then it may run again."""
+    imports = _imports_of(function, module)
+    set_ups = [it for it in ast.walk(function) if isinstance(it, ast.stmt) and _sets_up(it, imports)]
+    others = {*ast.walk(function)}.difference(*map(ast.walk, set_ups))
+    return bool(set_ups) and {_place(it.func) for it in others if type(it) is ast.Call} <= _LOOKS
 
 
 @functools.lru_cache(maxsize=4096)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _contents, _globals, _torch, _wrappers
+from tenure import _attributes, _changes, _classes, _contents, _globals, _torch, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -37,7 +37,7 @@ class _TaskPickler(FunctionPickler):
             self._watch.add_registry(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
-        self._watch.add_function(obj)
+        self._watch.add_function(obj, _attributes.to_watch(obj))
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
             obj
         )

@@ -15,7 +15,7 @@ import time
 import warnings
 import weakref
 from collections import OrderedDict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sized
 from itertools import chain, repeat
 from operator import is_not
 from types import FunctionType, MappingProxyType, MemberDescriptorType, MethodType
@@ -51,7 +51,7 @@ class Watch:
         self._objects: list[object] = []
         self._attributes: list[str] = []
         self._views: list[Collection[object]] = []
-        self._sized: list[Collection[object]] = []
+        self._sized: list[Sized] = []
         self._tables: list[Any] = []
         self._values: list[object] = []
         self._lengths: list[int] = []
@@ -78,7 +78,7 @@ class Watch:
     def add_value(self, value: object) -> None:
         self._values.append(value)
 
-    def add_function(self, function: FunctionType) -> None:
+    def add_function(self, function: FunctionType, attributes: Sized | None = None) -> None:
         self.add_variables(function.__globals__, cloudpickle._extract_code_globals(function.__code__))
         for cell in function.__closure__ or ():
             with contextlib.suppress(ValueError):  # It is empty.
@@ -91,7 +91,7 @@ class Watch:
             self._views.append(function.__annotations__.values())
         self._objects += [function] * len(parts)
         self._attributes += parts
-        self._sized.append(vars(function))
+        self._sized.append(vars(function) if attributes is None else attributes)
         self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
 
     def add_class(self, cls: type) -> None:
