@@ -97,10 +97,29 @@ SKIPPED = {
             return curve
         def check(): return get(NAME) == [5] and is_registered()
     """,
+    "a flag in an instance that the driver has made": """
+        class Formats:
+            def __init__(self): self.is_ready = False
+            def ensure(self):
+                if not self.is_ready: register(); self.is_ready = True
+        FORMATS = None
+        def change(): globals().update(FORMATS=Formats())
+        def check(): return FORMATS.ensure() or is_registered()
+    """,
+    "a private flag, and a set-up in the base class": """
+        class Base:
+            def set_up(self): [register(NAME + it) for it in "ab"]
+        class Formats(Base):
+            def __init__(self): self.__is_ready = False
+            def set_up(self):
+                if not self.__is_ready: super().set_up(); self.__is_ready = True
+        FORMATS = Formats()
+        def check(): return FORMATS.set_up() or is_registered(NAME + "b")
+    """,
     "a singleton under a lock": """
         LOCK, ONLY = threading.Lock(), None
         class Formats:
-            def __init__(self): self.names = []; register()
+            def __init__(self): self.name = NAME; register(self.name)
         def check():
             global ONLY
             if ONLY is None:
@@ -167,6 +186,15 @@ NOT_REPEATED = {
             global IS_SKIPPED
             if not IS_SKIPPED: register(); IS_SKIPPED = 1
             return not is_registered()
+    """,
+    "one of a new instance that was never due": """
+        class Formats:
+            def __init__(self): self.is_stale = False
+            def refresh(self):
+                if self.is_stale: register(); self.is_stale = False
+        FORMATS = None
+        def change(): globals().update(FORMATS=Formats())
+        def check(): return FORMATS.refresh() or not is_registered()
     """,
     "a branch that was not taken": """
         STATE, IS_WANTED = {"is_ready": False}, False

@@ -17,7 +17,7 @@ import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import groupby
 from types import FunctionType
 from typing import Any, NamedTuple, cast
@@ -129,8 +129,8 @@ class Caller:
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [])
         self._set_ups: list[_set_ups.SetUp] = []
-        self._searched: set[int] = set()
-        """By `id`, the functions in which those were looked for."""
+        self._search, self._searched = _once.Search([]), (set[FunctionType](), 0)
+        """The functions in which those were looked for, and how many modules were imported then."""
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -187,10 +187,7 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports, set_ups = self._imports(changed), self._set_ups
-        if checksums != self._checksums or not self.reach.functions.keys() <= self._searched:
-            set_ups = _set_ups.among(_once.Search(self.reach.functions.values()), changed) if changed else []
-            self._searched = set(self.reach.functions)
+        imports, set_ups = self._imports(changed), self._set_ups_for(changed, checksums != self._checksums)
         if (checksums, imports, set_ups) == (self._checksums, self._last_imports, self._set_ups):
             return
         steps = [
@@ -213,6 +210,13 @@ class Caller:
                 "Each new value needs new workers, which is slow. Pass it as an argument instead.",
                 stacklevel=1,
             )
+
+    def _set_ups_for(self, changed: Collection[Variable], are_new: bool) -> list[_set_ups.SetUp]:
+        if not changed:
+            return []
+        if (now := (set(self.reach.functions.values()), len(sys.modules))) != self._searched:
+            self._search, self._searched, are_new = _once.Search(self.reach.functions.values()), now, True
+        return _set_ups.among(self._search, changed) if are_new else self._set_ups
 
     def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()

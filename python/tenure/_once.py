@@ -8,6 +8,7 @@ import ast
 import contextlib
 import copy
 import functools
+import itertools
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator
@@ -34,6 +35,7 @@ _NOT_REPEATED = re.compile(
 _MUTATORS = {"add", "append", "appendleft", "extend", "insert", "setdefault", "update"}
 _LOOKS = {"all", "any", "bool", "get", "getattr", "hasattr", "isinstance", "issubset", "keys", "len", "str"}
 _UNREPEATABLE = ast.parse("raise NotImplementedError('It depends on the rest of its block.')").body[0]
+_IMPORTS = ast.Import, ast.ImportFrom
 _MOST_CALLS = 5
 """How many calls deep a set-up is looked for."""
 
@@ -70,8 +72,11 @@ class Search:
 
     def __init__(self, functions: Iterable[FunctionType]) -> None:
         self._by_name: dict[str, list[FunctionType]] = {}
+        self._classes: set[str] = set()
+        self._blocks: dict[FunctionType, list[Block]] = {}
         for function in functions:
             *owners, name = function.__code__.co_qualname.split(".")
+            self._classes.update(owners)
             self._by_name.setdefault(owners[-1] if owners and name == "__init__" else name, []).append(
                 function
             )
@@ -79,10 +84,12 @@ class Search:
 
     def blocks(self, modules: set[str], names: set[str]) -> Iterator[Block]:
         """Those in these modules, and in the functions that mention these names."""
-        for function in (it for each in self._by_name.values() for it in each):
+        for function in itertools.chain(*self._by_name.values()):
             code = function.__code__
             if function.__globals__["__name__"] in modules or not names.isdisjoint(code.co_names):
-                yield from self._blocks_in(parsed) if (parsed := _parsed(function)) else ()
+                if function not in self._blocks:
+                    self._blocks[function] = [*self._blocks_in(it)] if (it := _parsed(function)) else []
+                yield from self._blocks[function]
 
     def _blocks_in(self, function: _Function) -> Iterator[Block]:
         counted = {_place(it.target) for it in ast.walk(function.node) if type(it) is ast.AugAssign}
@@ -160,9 +167,12 @@ class Search:
     ) -> list[ast.stmt]:
         """Its set-up, after the statements that make the locals for it."""
 
+        # Finding out what `rows.update` is must not repeat `rows = load()`.
+        results = {_place(it) for it in _results_in(function.node, self._classes)}
+
         def has_set_up(call: ast.Call) -> bool:
             callees = self._called_by([ast.Call(call.func, [], [])])
-            is_jobs = not _library_name(call.func, function.imports)
+            is_jobs = not _library_name(call.func, function.imports) and _root(call) not in results
             return is_jobs and any([self._has_set_up(it, depth) for it in callees])  # noqa: C419
 
         own, needed = _locals_of(function.node), dict[str, bool]()
@@ -184,7 +194,14 @@ def _calls_in(node: ast.AST, has_set_up: Callable[[ast.Call], bool]) -> list[ast
         case ast.Lambda() | ast.FunctionDef() | ast.AsyncFunctionDef() | ast.ClassDef():
             return []
         case ast.Call(callee, args, keywords) if has_set_up(node):
-            return [ast.Expr(ast.Call(ast.Call(ast.Name(CALL), [callee], []), args, keywords))]
+            set_up = ast.Call(ast.Name(CALL), [callee], [])  # It is `None` if only the name is the same.
+            return [ast.If(set_up, [ast.Expr(ast.Call(set_up, args, keywords))], [])]
+        case ast.ListComp(item, [ast.comprehension(target, items, tests)]) if body := inner(item):
+            return [
+                ast.For(
+                    target, items, [ast.If(ast.BoolOp(ast.And(), [ast.Constant(True), *tests]), body, [])], []
+                )
+            ]
         case ast.IfExp(test, then, otherwise):
             parts = inner(then), inner(otherwise)
         case ast.BoolOp(operator, [test, *rest]) if rest:
@@ -195,6 +212,16 @@ def _calls_in(node: ast.AST, has_set_up: Callable[[ast.Call], bool]) -> list[ast
     if not any(parts):
         return inner(test)
     return [_UNREPEATABLE if inner(test) else ast.If(test, parts[0] or [ast.Pass()], parts[1])]
+
+
+def _results_in(node: ast.FunctionDef, classes: set[str]) -> Iterator[ast.expr]:
+    """The locals that it gets from a call of anything but these classes."""
+    for part in ast.walk(node):
+        match part:
+            case ast.Assign([ast.Name() as name], ast.Call(callee)) if _place(callee) not in classes:
+                yield name
+            case ast.withitem(_, ast.Name() as name):
+                yield name
 
 
 @functools.lru_cache(maxsize=4096)
@@ -245,6 +272,8 @@ def _kept(
             if any(bodies := [inner(getattr(*it)) for it in lists]):
                 for (holder, name), each in zip(lists, bodies, strict=True):
                     setattr(holder, name, each or [ast.Pass()])
+                if type(statement) is ast.Try:  # A missing library may choose the handler.
+                    vars(cut)["body"][:0] = [it for it in statement.body if type(it) in _IMPORTS]
                 # Without the rest of its body, a `while` might never end.
                 kept.append(_UNREPEATABLE if type(cut) is ast.While else cut)
         else:
@@ -423,7 +452,20 @@ def _parsed(function: FunctionType) -> _Function | None:
     nodes, imports = _definitions_in(record)
     if (node := nodes.get((code.co_firstlineno, code.co_name))) is None:
         return None
+    node = _outside_its_class(node, code.co_qualname.rpartition(".")[0])
     return _Function(module, code.co_qualname, node, _imports_of(node, imports))
+
+
+@functools.lru_cache(maxsize=4096)
+def _outside_its_class(method: ast.FunctionDef, owner: str) -> ast.FunctionDef:
+    """Spells out `super()` and private attributes."""
+    for node in ast.walk(method):
+        match node:
+            case ast.Attribute(_, name) if owner and name[:2] == "__" != name[-2:]:
+                node.attr = f"_{owner.rpartition('.')[2].lstrip('_')}{name}"
+            case ast.Call(ast.Name("super"), []) if owner and method.args.args:
+                node.args = [ast.parse(it, mode="eval").body for it in (owner, method.args.args[0].arg)]
+    return method
 
 
 @functools.lru_cache(maxsize=256)

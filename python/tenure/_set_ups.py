@@ -19,6 +19,8 @@ from tenure import _globals, _inheritance, _modules, _once, _sources
 from tenure._parts import Place, parts_of
 from tenure._reach import Variable, has_identity
 
+_EMPTY_IF_FALSE = {bool, int, str, dict, list, set}
+
 _Case = tuple[Place, tuple[object, ...], object]
 """Where a guard's instance is, its key, and a checksum of what it compares. The first two may be empty."""
 
@@ -48,18 +50,20 @@ class Repeater:
     def __init__(self, set_ups: list[SetUp]) -> None:
         self._set_ups = set_ups
         self._closed_before: dict[SetUp, dict[_Case, dict[str, object]]] = {}
+        self._places_before: set[Place] = {()}
 
     def before_assigning(self, variable: Variable) -> None:
         for it in self._set_ups:
             if variable in it.variables and it not in self._closed_before:
                 self._closed_before[it] = _closed_cases(it)
+                self._places_before.update(place for place, part in _parts_for(it) if part is not None)
 
     def due(self) -> list[tuple[SetUp, _Case, dict[str, object]]]:
         return [
             (set_up, case, names)
             for set_up, before in self._closed_before.items()
             for case, names in _closed_cases(set_up).items()
-            if case not in before
+            if case not in before and (case[0] in self._places_before or _is_marked(set_up, case[0]))
         ]
 
 
@@ -76,7 +80,7 @@ def repeat(due: list[tuple[SetUp, _Case, dict[str, object]]]) -> list[tuple[SetU
             continue
         earlier.append(block)
         try:
-            _run(block, block.module, block.set_up, names)
+            _run(set_up, block.module, block.set_up, names)
         except Exception as error:
             failed.append((set_up, repr(error)))
     return failed
@@ -100,14 +104,24 @@ def refuse(set_up: SetUp, why: str) -> None:
             it.__code__ = stub.replace(co_freevars=it.__code__.co_freevars, co_name=it.__name__)
 
 
+def _parts_for(set_up: SetUp) -> list[tuple[Place, Any]]:
+    return [part for it in set_up.variables if it.module in sys.modules for part in parts_of(it)]
+
+
+def _is_marked(set_up: SetUp, instance: Place) -> bool:
+    """A new instance may have been made with its guard closed, as `if self.is_stale` is."""
+    inside = ((place, it) for place, it in _parts_for(set_up) if place[: len(instance)] == instance)
+    flags = [it for place, it in inside if place[-1] in set_up.block.flags and place != instance]
+    return any(it is not None and (type(it) not in _EMPTY_IF_FALSE or it) for it in flags)
+
+
 def _closed_cases(set_up: SetUp) -> dict[_Case, dict[str, object]]:
     """Those in which the block would be skipped, each with the values of the guard's locals."""
     block, closed = set_up.block, dict[_Case, dict[str, object]]()
     if (module := sys.modules.get(block.module)) is None:
         return closed
     guard, namespace = compile(block.guard, "<guard>", "eval"), dict(vars(module))
-    parts = [part for it in set_up.variables if it.module in sys.modules for part in parts_of(it)]
-    seen = set[int]()
+    parts, seen = _parts_for(set_up), set[int]()
     for place, instance in _instances_among(parts, block) if block.instance else [((), None)]:
         if id(instance) in seen:
             continue
@@ -141,26 +155,28 @@ def _keys_among(parts: list[tuple[Place, Any]], block: _once.Block) -> list[tupl
     return list(keys)
 
 
-def _run(block: _once.Block, module: str, source: str, names: dict[str, object]) -> dict[str, Any]:
+def _run(set_up: SetUp, module: str, source: str, names: dict[str, object]) -> dict[str, Any]:
     """As a function of that module, so that what it defines has the module's globals."""
-    namespace, found = vars(sys.modules[module]), dict[str, Any]()
+    block, found = set_up.block, dict[str, Any]()
     body = source.replace("\n", "\n ")
     code = f"def repeat({', '.join([_once.CALL, *names])}):\n {body}\n return locals()"
-    exec(compile(code, f"<the set-up in {block.module}.{block.function}>", "exec"), namespace, found)
-    return dict(found["repeat"](functools.partial(_set_up_of, block), *names.values()))
+    file = f"<the set-up in {block.module}.{block.function}>"
+    exec(compile(code, file, "exec"), vars(sys.modules[module]), found)
+    return dict(found["repeat"](functools.partial(_set_up_of, set_up), *names.values()))
 
 
-def _set_up_of(block: _once.Block, callee: Any) -> Callable[..., object]:
+def _set_up_of(set_up: SetUp, callee: Any) -> Callable[..., object] | None:
     first: list[object] = []
-    if isinstance(callee, type):
-        first, callee = [None], callee.__init__  # type: ignore[misc]
+    if isinstance(callee, type):  # The instance that the caller made has come with the flag.
+        made = [it for each in set_up.variables for _, it in parts_of(each) if type(it) is callee]
+        first, callee = made if len(made) == 1 else [None], callee.__init__  # type: ignore[misc]
     elif type(callee) is MethodType:
         first, callee = [callee.__self__], callee.__func__
     callee = inspect.unwrap(callee)
     wanted = getattr(callee, "__module__", None), getattr(callee, "__qualname__", None)
-    for module, name, source in block.callees:
+    for module, name, source in set_up.block.callees:
         if (module, name) == wanted:
-            function = _run(block, module, source, {})["set_up"]
+            function = _run(set_up, module, source, {})["set_up"]
             function.__defaults__, function.__kwdefaults__ = callee.__defaults__, callee.__kwdefaults__
             return functools.partial(function, *first)
-    return lambda *args, **kwargs: None
+    return None
