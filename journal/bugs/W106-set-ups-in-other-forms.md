@@ -1,4 +1,4 @@
-# W106: a worker skips a set-up that its driver has done, if it is noted in another form (open)
+# W106: a worker skips a set-up that its driver has done, if it is noted in another form (partly open)
 
 ## How it showed
 
@@ -17,12 +17,20 @@ function mentions, since that function may have filled it.
 
 ## Fix
 
-None was built. Each form looks the same as a setting or a table that must travel. Use `functools.cache`, or do the set-up at import.
+In a module, the worker now repeats the set-up whatever the flag's form is: see [W86](W86-effects-that-ran-once.md).
+
+A function of the script is no longer sent again because the driver has called it and it has set its own first attributes, if those are locks, a
+process id, or flags of a function that does nothing but set up a library (`_attributes.py`). It must take no arguments, and nothing else may assign them.
+
+**Still open:** a flag that is a global of the script, or an attribute that is there when the function is sent, or is sent again for another
+reason. It travels by value, and a worker has no earlier state of the script in which to see that the guard was open. Not tried: taking that
+state from the script's source. Use `functools.cache`, or move the set-up to a module.
 
 ## Tests
 
-The three `W106` cases in `tests/test_sent_state.py` are expected to fail, as is the one in `tests/test_one_process.py`.
+`test_a_task_has_a_set_up_that_its_driver_has_noted_as_done` has the first three forms. In `tests/test_one_process.py`, "a set-up is noted in its function's
+attribute" and "a function keeps its process id, its lock or a setting in an attribute" fail without the fix. `W106-script` there is expected to fail.
 
 ## Cost
 
-None.
+See W86. By reasoning, each call copies the attributes of a script's function that assigns to any attribute.

@@ -1,4 +1,4 @@
-# W109: a task depends on a collection that it seems only to add to (open)
+# W109: a task depended on a collection that it seemed only to add to
 
 ## How it showed
 
@@ -11,12 +11,16 @@ The driver added a key to a module's dict, and a task's `COUNTS[key] += 1` raise
 
 ## Fix
 
-None was built. Sending such collections would bring back a new worker for each call.
+The keys of such a dict travel, also those of the dicts inside it, and the worker adds those that it lacks. A new value under an old key needs no new worker.
+
+A collection that is a part of a variable that travels is no log, so it travels too. The caller notes where it is, and the worker puts its own collection back in
+that place (`_parts.py`). That looks three levels deep, in containers of up to 1,000 entries, and cannot mend a tuple. A list that tasks only index, as in
+`TOTALS[3] += 1`, is still left behind, so an index that the driver has added raises `IndexError`.
 
 ## Tests
 
-`W109-key` and `W109-alias` in `tests/test_sent_state.py` are expected to fail.
+The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`.
 
 ## Cost
 
-None.
+A driver that adds a key before each call, to a dict that its tasks add to, needs a new worker for each call. It is warned at the 100th.

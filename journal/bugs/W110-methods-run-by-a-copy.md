@@ -1,4 +1,4 @@
-# W110: an import runs methods of a changed value again (open)
+# W110: an import ran methods of a changed value again
 
 ## How it showed
 
@@ -12,12 +12,13 @@ class's own `append`, `__setitem__` or `__hash__`. See [W90](W90-copies-of-the-i
 
 ## Fix
 
-None was built. Without the copy, a worker's import would see the value's last state.
+The job's own subclasses of lists, dicts, sets and deques are copied through the methods of their built-in base (`_copies.py`). A key's `__hash__` still runs,
+as it does at any lookup. Sending such a value to a worker still fills it there as `pickle` does.
 
 ## Tests
 
-`W110` in `tests/test_sent_state.py` is expected to fail.
+"a list with a method of its own" and "a dict with a method of its own" in `tests/test_sent_state.py`.
 
 ## Cost
 
-None.
+By reasoning: one more pass over a small changed value, before an import.

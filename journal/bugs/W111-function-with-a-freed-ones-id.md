@@ -12,15 +12,16 @@ A module's variable was known by the `id` of its value. The original function wa
 ## Fix
 
 Each function that is looked at gets a serial number, which is kept weakly and never used again (`serial_of` in `_summaries.py`). Marks and summaries compare that too.
-Classes and other objects are still known by their `id` and their contents.
+Classes, and objects that are compared by identity, had the same fault and now get a number too. One that cannot be referred to weakly has its hash instead, as a path does,
+or what it holds, as a `property` does. Such an object of a library outside the standard one is still known only by its `id`.
 
 ## Tests
 
-"a module's function is replaced by one closure after another" in `tests/test_one_process.py`, which fails without the fix. None was replaced.
+"a module's function is replaced by one closure after another" in `tests/test_one_process.py`, and "a module's object is replaced by one that gets its id". Both fail without the fix. None was replaced.
 
 ## Cost
 
-Reasoned, not measured: one weak reference for each function of the job's modules.
+Reasoned, not measured: one weak reference for each function, class and other object of the job's modules that is not data.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# W113: tasks miss a type that is registered again with `singledispatch` (open)
+# W113: tasks missed a type that was registered again with `singledispatch`
 
 ## How it showed
 
@@ -6,16 +6,17 @@ The driver registered a new function for `int` with a module's `singledispatch` 
 
 ## Cause
 
-Not traced. It also happens if the earlier functions are kept alive. Registering a new type works.
+The watch compared only the length of the registry, and did not watch that of a script's function at all. A summary knew each entry by its `id`, which a later
+function could get. And an entry for `object` was never sent.
 
 ## Fix
 
-None has been tried. Pass the function as an argument.
+The watch compares the registry's functions, also in the script. Summaries use their serial numbers ([W111](W111-function-with-a-freed-ones-id.md)). An entry for `object` travels unless it is the module's own function.
 
 ## Tests
 
-`W113` in `tests/test_one_process.py`, which is expected to fail.
+"a type is registered again with singledispatch" in `tests/test_one_process.py`, which fails without the fix.
 
 ## Cost
 
-None.
+By reasoning: one comparison for each registered type, at each call.

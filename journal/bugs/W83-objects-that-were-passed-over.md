@@ -11,14 +11,14 @@ What cannot be sent is left to the worker, whose list was empty.
 ## Fix
 
 If they are of the job's own classes, and the task's code does not fill that container itself, using it raises. Entries under
-keys other than strings and integers are still passed over.
+a key that equals only itself, such as a plain instance, are still passed over. Tuples, dates and classes were too, and are now covered.
 
 ## Tests
 
 `test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent`.
 
 What is left is shown by `test_the_remainder_of_a_bug_is_gone[W83]`, which is expected to fail:
-the key is a tuple.
+the key is an `object()`.
 
 ## Cost
 

@@ -88,7 +88,11 @@ class Search:
             code = function.__code__
             if function.__globals__["__name__"] in modules or not names.isdisjoint(code.co_names):
                 if function not in self._blocks:
-                    self._blocks[function] = [*self._blocks_in(it)] if (it := _parsed(function)) else []
+                    self._blocks[function] = []
+                    with contextlib.suppress(
+                        RecursionError, SyntaxError
+                    ):  # The program's call must not fail.
+                        self._blocks[function] += self._blocks_in(it) if (it := _parsed(function)) else ()
                 yield from self._blocks[function]
 
     def _blocks_in(self, function: _Function) -> Iterator[Block]:
