@@ -779,6 +779,33 @@ PROGRAMS = {
         pid(), lock(), rate(5)
         see(get([task.remote(True), read.remote()]))
     """,
+    "a set-up is noted in a global of the script": """
+        import mimetypes
+        IS_DONE = False
+        def set_up():
+            global IS_DONE
+            if not IS_DONE:
+                mimetypes.add_type("text/csv", ".trades")
+                IS_DONE = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
+    """,
+    "the script has undone a set-up of its own, or reads its flag": """
+        import csv, decimal
+        IS_EXACT = False
+        IS_READY = False
+        def be_exact():
+            global IS_EXACT
+            if not IS_EXACT: decimal.getcontext().prec = 50; IS_EXACT = True
+        def set_up():
+            global IS_READY
+            if not IS_READY: csv.register_dialect("trades"); IS_READY = True
+        be_exact(), set_up()
+        decimal.getcontext().prec = 28
+        see(call(lambda: [be_exact(), decimal.getcontext().prec, IS_READY, set_up()]))
+    """,
     "a type is registered again with singledispatch": """
         import dispatch
         own = functools.singledispatch(lambda of: -1)
@@ -994,16 +1021,13 @@ STILL_DIFFERENT = {
     """,
     "W106-script": """
         import mimetypes
-        IS_DONE = False
-        def set_up():
-            global IS_DONE
-            if not IS_DONE:
-                mimetypes.add_type("text/csv", ".trades")
-                IS_DONE = True
-        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
-        see(get(kind.remote(False)))
-        set_up()
-        see(get(kind.remote(True)))
+        TYPES = None
+        def types():
+            global TYPES
+            if TYPES is None: TYPES = mimetypes.add_type("text/csv", ".trades") or [".trades"]
+            return TYPES
+        types()
+        see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
     "W112-variable": """
         import os

@@ -391,6 +391,15 @@ AS_IN_ONE_PROCESS = {
         """,
         "import case; case.MARKET['rates'][1] = 1; import later; n = len(case.SET)\nread = lambda: n",
     ),
+    "a named tuple with a constructor of its own": (
+        """
+        import collections
+        MADE, ROWS = [], []
+        class Row(collections.namedtuple("Row", "size")):
+            def __new__(cls, size): return MADE.append(size) or super().__new__(cls, size)
+        """,
+        "import case; case.ROWS.append(case.Row(1)); import later; n = len(case.MADE)\nread = lambda: n",
+    ),
     "W101-pickle": (
         "class Model: SCALE = 0",
         "import case, pickle; case.Model.SCALE = 1; SAVED = pickle.dumps(case.Model())\n"

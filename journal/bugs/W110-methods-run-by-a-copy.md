@@ -12,12 +12,12 @@ class's own `append`, `__setitem__` or `__hash__`. See [W90](W90-copies-of-the-i
 
 ## Fix
 
-The job's own subclasses of lists, dicts, sets and deques are copied through the methods of their built-in base (`_copies.py`). A key's `__hash__` still runs,
+The job's own subclasses of lists, dicts, sets, deques and tuples are copied through the methods of their built-in base (`_copies.py`). A key's `__hash__` still runs,
 as it does at any lookup. Sending such a value to a worker still fills it there as `pickle` does.
 
 ## Tests
 
-"a list with a method of its own" and "a dict with a method of its own" in `tests/test_sent_state.py`.
+The list, the dict and the named tuple in `test_a_task_agrees_with_one_process_about`, in `tests/test_sent_state.py`.
 
 ## Cost
 

@@ -29,4 +29,4 @@ both before and after an import, a worker's import sees its last state. With sev
 ## Review
 
 An independent attack imported modules with iterators, mocks, readers of pandas and lazy objects. None was advanced. Copying a changed value
-still runs its class's own `__hash__`, `append` or `__setitem__`, or a named tuple's `__new__`. That is [W110](W110-methods-run-by-a-copy.md).
+ran its class's own `__hash__`, `append` or `__setitem__`, or a named tuple's `__new__`. That is [W110](W110-methods-run-by-a-copy.md).

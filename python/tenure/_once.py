@@ -483,12 +483,18 @@ def functions_in(tree: ast.Module) -> dict[tuple[int, str], ast.FunctionDef]:
     return {(min([it.lineno, *(each.lineno for each in it.decorator_list)]), it.name): it for it in functions}
 
 
-def only_sets_up(function: ast.FunctionDef, module: ast.Module) -> bool:
-    """Whether it sets up a library, and calls nothing else. Then it may run again."""
-    imports = _imports_of(function, module)
-    set_ups = [it for it in ast.walk(function) if isinstance(it, ast.stmt) and _sets_up(it, imports)]
-    others = {*ast.walk(function)}.difference(*map(ast.walk, set_ups))
-    return bool(set_ups) and {_place(it.func) for it in others if type(it) is ast.Call} <= _LOOKS
+def flags_of_a_mere_set_up(function: ast.FunctionDef, module: ast.Module) -> set[str]:
+    """All that it writes, if it only sets up libraries that nothing else here does. Then it may run again."""
+    imports, own = _imports_of(function, module), {*ast.walk(function)}
+    set_ups = {it for it in ast.walk(module) if isinstance(it, ast.stmt) and _sets_up(it, imports)}
+    inside, outside = (
+        {imports.get(it, it) for it in _names_in(each)} for each in (set_ups & own, set_ups - own)
+    )
+    libraries = {it.partition(".")[0] for it in inside & {*imports.values()}}
+    calls = {_place(it.func) for it in own.difference(*map(ast.walk, set_ups)) if type(it) is ast.Call}
+    if not libraries or not calls <= _LOOKS or libraries & {it.partition(".")[0] for it in outside}:
+        return set()
+    return _written_by(function).difference(*map(_written_by, set_ups & own))
 
 
 @functools.lru_cache(maxsize=4096)
