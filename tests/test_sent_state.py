@@ -400,6 +400,10 @@ AS_IN_ONE_PROCESS = {
         """,
         "import case; case.ROWS.append(case.Row(1)); import later; n = len(case.MADE)\nread = lambda: n",
     ),
+    "W120": (
+        "LOG = [1]\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
+        "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
+    ),
     "W101-pickle": (
         "class Model: SCALE = 0",
         "import case, pickle; case.Model.SCALE = 1; SAVED = pickle.dumps(case.Model())\n"
