@@ -17,7 +17,8 @@ The flag still travels, and now the effect follows it. Leaving the flag behind w
   down to those statements, with the conditions, loops, locals and calls that lead to them.
 - A new worker evaluates each guard before and after it makes the caller's changes (`_set_ups.py`). If they have closed it, the caller has run
   that block, and the worker runs what is left of it. So the form of the flag does not matter: a number, data, a key, or an attribute of an instance.
-- Every variable keeps the caller's value. No file is begun again, and no table is filled again.
+- Every variable that travels keeps the caller's value. The rest of the block does not run, so it begins no file and fills no table again. What works out
+  the set-up's arguments does run again, with its effects.
 - If the set-up cannot be repeated, as when it needs an argument that nothing has kept, a task that calls that function raises.
 
 A set-up is an assignment inside a library, or a call of a library's function whose name is like `register`, `add_type`, `set_option` or `configure`.
