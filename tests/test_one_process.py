@@ -45,6 +45,11 @@ MODULES = {
         @functools.singledispatch
         def value(of): return -1
     """,
+    "objects": """
+        import functools, operator, pathlib
+        PATH, PARTIAL, GETTER = pathlib.PurePath("old"), functools.partial(int, 0), operator.itemgetter(0)
+        class Model: rate = 0
+    """,
     "market": """
         CURVE = {"rate": 0.0}
         def shift(rate): CURVE["rate"] = rate
@@ -743,6 +748,89 @@ PROGRAMS = {
             return get(child.remote())
         see([get(parent.remote(value)) for value in (0, 2, 3, 0, 4)])
     """,
+    "a set-up is noted in its function's attribute": """
+        import mimetypes
+        def set_up():
+            if not getattr(set_up, "is_done", False):
+                mimetypes.add_type("text/csv", ".trades")
+                set_up.is_done = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
+    """,
+    "a function keeps its process id, its lock or a setting in an attribute": """
+        import os, threading
+        CALLS = [0]
+        def pid():
+            if not hasattr(pid, "kept"): pid.kept = os.getpid()
+            return pid.kept
+        def lock():
+            if not hasattr(lock, "made"): lock.made = threading.Lock()
+            return lock.made
+        def rate(new=None):
+            if new: rate.chosen = new
+            return getattr(rate, "chosen", 0)
+        def count(is_wanted):
+            CALLS[0] += 1
+            return is_wanted and [pid() == os.getpid(), lock().locked(), CALLS[0]]
+        task, read = remote(count), remote(lambda: rate())
+        see(get([task.remote(False), read.remote()]))
+        pid(), lock(), rate(5)
+        see(get([task.remote(True), read.remote()]))
+    """,
+    "a set-up is noted in a global of the script": """
+        import mimetypes
+        IS_DONE = False
+        def set_up():
+            global IS_DONE
+            if not IS_DONE:
+                mimetypes.add_type("text/csv", ".trades")
+                IS_DONE = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
+    """,
+    "the script has undone a set-up of its own, or reads its flag": """
+        import csv, decimal
+        IS_EXACT = False
+        IS_READY = False
+        def be_exact():
+            global IS_EXACT
+            if not IS_EXACT: decimal.getcontext().prec = 50; IS_EXACT = True
+        def set_up():
+            global IS_READY
+            if not IS_READY: csv.register_dialect("trades"); IS_READY = True
+        be_exact(), set_up()
+        decimal.getcontext().prec = 28
+        see(call(lambda: [be_exact(), decimal.getcontext().prec, IS_READY, set_up()]))
+    """,
+    "a type is registered again with singledispatch": """
+        import dispatch
+        own = functools.singledispatch(lambda of: -1)
+        task, of_script = remote(lambda: [dispatch.value(1), dispatch.value("")]), remote(lambda: own(1))
+        def register(function, kind, number): function.register(kind, lambda _: number)
+        for number in range(2, 6):
+            for function, kind in (dispatch.value, int), (own, int), (dispatch.value, object):
+                register(function, kind, 0), register(function, kind, number)
+                see(get([task.remote(), of_script.remote()]))
+    """,
+    "a module's object is replaced by one that gets its id": """
+        import gc, operator, pathlib, objects
+        makers = {
+            "PATH": lambda: pathlib.PurePath("new"),
+            "PARTIAL": lambda: functools.partial(int, 1),
+            "GETTER": lambda: operator.itemgetter(1),
+            "Model": lambda: type("Model", (), {"rate": 1}),
+        }
+        for name, make in makers.items():
+            old = id(vars(objects).pop(name))
+            gc.collect()
+            made = [make() for _ in range(2000)]
+            setattr(objects, name, next((it for it in made if id(it) == old), made[0]))
+        see(call(lambda: [str(objects.PATH), objects.PARTIAL(), objects.GETTER("ab"), objects.Model.rate]))
+    """,
     "a module's function is replaced by one closure after another": """
         import config
         child = remote(lambda: config.paths())
@@ -931,24 +1019,15 @@ STILL_DIFFERENT = {
         config.curve().extend([0.5, bytes(17 << 20)])
         see(call(lambda: len(config.curve())))
     """,
-    "W106-attribute": """
+    "W106-script": """
         import mimetypes
-        def set_up():
-            if not getattr(set_up, "is_done", False):
-                mimetypes.add_type("text/csv", ".trades")
-                set_up.is_done = True
-        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
-        see(get(kind.remote(False)))
-        set_up()
-        see(get(kind.remote(True)))
-    """,
-    "W113": """
-        import dispatch
-        task = remote(lambda: dispatch.value(1))
-        def register(number): dispatch.value.register(int, lambda _: number)
-        for number in range(2, 8):
-            register(number)
-            see(get(task.remote()))
+        TYPES = None
+        def types():
+            global TYPES
+            if TYPES is None: TYPES = mimetypes.add_type("text/csv", ".trades") or [".trades"]
+            return TYPES
+        types()
+        see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
     "W112-variable": """
         import os

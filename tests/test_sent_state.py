@@ -2,12 +2,6 @@
 
 import pytest
 
-EFFECT = """
-    import mimetypes
-    def register(): mimetypes.add_type("text/curve", ".curve")
-    def is_registered(): return mimetypes.guess_type("a.curve")[0] == "text/curve"
-"""
-
 
 def start(site, program: str, **modules: str):
     for name, source in modules.items():
@@ -277,7 +271,6 @@ def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
     assert with_ignored_files(site, source, []).read() in ("error", 5)
 
 
-SET_UP = "import case; case.check(); report(run(case.check))"
 IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).result())"
 
 # Each has the source of `case`, and the program.
@@ -297,40 +290,6 @@ STILL_DIFFERENT = {
         "def check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",
     ),
-    "W106-number": (
-        """
-        import effect
-        IS_READY = 0
-        def check():
-            global IS_READY
-            if not IS_READY: effect.register(); IS_READY = 1
-            return effect.is_registered()
-        """,
-        SET_UP,
-    ),
-    "W106-helpers": (
-        """
-        import effect
-        DONE = set()
-        def is_done(name): return name in DONE
-        def note(name): DONE.add(name)
-        def check():
-            if not is_done("formats"): effect.register(); note("formats")
-            return effect.is_registered()
-        """,
-        SET_UP,
-    ),
-    "W106-settings": (
-        """
-        import effect
-        IS_READY, SETTINGS = False, {"formats": None}
-        def check():
-            global IS_READY
-            if not IS_READY and SETTINGS["formats"]: effect.register(); IS_READY = True
-            return effect.is_registered()
-        """,
-        "import case; case.SETTINGS['formats'] = 'all'; " + SET_UP,
-    ),
 }
 
 
@@ -339,7 +298,7 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
-    driver = start(site, program, case=case, effect=EFFECT, data="PRICES = None")
+    driver = start(site, program, case=case, data="PRICES = None")
     assert driver.read() is True, driver.output()
 
 
@@ -465,15 +424,23 @@ AS_IN_ONE_PROCESS = {
         "import case; case.SPLITS.n_splits = 3; is_own = run(case.draw, timeout=80) != case.draw()\n"
         "def read(): return int(is_own)",
     ),
-    "W109-key": (
+    "a key that the task only adds to": (
         "COUNTS = {}\ndef read():\n COUNTS['calls'] += 1\n return 1",
         "from case import COUNTS, read; COUNTS['calls'] = 0",
     ),
-    "W109-alias": (
+    "a log that is unchanged, inside a dict that is not": (
+        "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
+        "from case import BOOK, read; BOOK['name'] = 'rates'",
+    ),
+    "a list under a key that the task only adds to": (
+        "ROWS = {'desks': {}}\ndef read():\n ROWS['desks']['rates'].append(1)\n return 1",
+        "from case import ROWS, read; ROWS['desks']['rates'] = []",
+    ),
+    "a log that the task reads through a dict": (
         "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
         "from case import LOG, read; LOG.append(1)",
     ),
-    "W110": (
+    "a list with a method of its own": (
         """
         ADDED = []
         class Rows(list):
@@ -481,6 +448,29 @@ AS_IN_ONE_PROCESS = {
         ROWS = Rows()
         """,
         "import case; case.ROWS.append(1); import later; count = len(case.ADDED)\ndef read(): return count",
+    ),
+    "a dict with a method of its own": (
+        """
+        import collections
+        SET = []
+        class Rates(collections.OrderedDict):
+            def __setitem__(self, key, it): SET.append(key); super().__setitem__(key, it)
+        MARKET = {"rates": Rates()}
+        """,
+        "import case; case.MARKET['rates'][1] = 1; import later; n = len(case.SET)\nread = lambda: n",
+    ),
+    "a named tuple with a constructor of its own": (
+        """
+        import collections
+        MADE, ROWS = [], []
+        class Row(collections.namedtuple("Row", "size")):
+            def __new__(cls, size): return MADE.append(size) or super().__new__(cls, size)
+        """,
+        "import case; case.ROWS.append(case.Row(1)); import later; n = len(case.MADE)\nread = lambda: n",
+    ),
+    "W120": (
+        "LOG = [1]\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
+        "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
     ),
     "what a method of an object in its own pickle reads": (
         "import package.config\nclass Model:\n def price(self): return package.config.RATE",

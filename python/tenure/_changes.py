@@ -10,18 +10,32 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
+import inspect
 import math
 import sys
 import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import groupby
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
-from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach, _task_imports
+from tenure import (
+    _classes,
+    _globals,
+    _inheritance,
+    _loaders,
+    _modules,
+    _once,
+    _parts,
+    _pickling,
+    _reach,
+    _set_ups,
+    _settings,
+    _task_imports,
+)
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
 from tenure._summaries import is_data_of, registry_of, summary_of
@@ -72,6 +86,12 @@ class _Entries(NamedTuple):
     """If it stands for a list, a set or a deque."""
 
 
+class _Keys(NamedTuple):
+    """Of a dict that tasks only add to, as `COUNTS[key] += 1` does. That needs the key, but not its value."""
+
+    entries: dict[Any, object]
+
+
 class _Incomplete(_inheritance._Unusable):
     """Stands for a collection that lacks the caller's objects. A task's own may enter and leave it."""
 
@@ -112,6 +132,9 @@ class Caller:
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [], {}, {})
+        self._set_ups: list[_set_ups.SetUp] = []
+        self._search, self._searched = _once.Search([]), (set[FunctionType](), 0)
+        """The functions in which those were looked for, and how many modules were imported then."""
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -144,6 +167,8 @@ class Caller:
         watch = self.reach.explore()
         self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
         wanted = self._large - self._behind
+        for table in (it for it in watch.rest if id(it) in self._behind and type(it) is dict):
+            watch.add_length(cast(dict[object, object], table))
         watch.add_rest(lambda it: id(it) in wanted, _summary_of)
         return watch
 
@@ -166,19 +191,21 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports = self._imports(changed)
-        if (checksums, imports) == (self._checksums, self._last_imports):
+        imports, set_ups = self._imports(changed), self._set_ups_for(changed, checksums != self._checksums)
+        if (checksums, imports, set_ups) == (self._checksums, self._last_imports, self._set_ups):
             return
         steps = [
             _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
-        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
-        layers = *before.layers, _pickling.freeze((imports, steps), _is_original)
+        group = int(checksum(repr((before.group, checksums, imports, set_ups)).encode())[:16], 16)
+        links = _parts.links_from(changed, self.reach.variables)
+        defaults = _settings.at_their_defaults() if set_ups else []
+        layers = *before.layers, _pickling.freeze((imports, steps, links, set_ups, defaults), _is_original)
         self.changes = Changes(group, layers) if steps or imports.draws else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._last_imports = checksums, imports
+        self._checksums, self._last_imports, self._set_ups = checksums, imports, set_ups
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -187,6 +214,13 @@ class Caller:
                 "Each new value needs new workers, which is slow. Pass it as an argument instead.",
                 stacklevel=1,
             )
+
+    def _set_ups_for(self, changed: Collection[Variable], are_new: bool) -> list[_set_ups.SetUp]:
+        if not changed:
+            return []
+        if (now := (set(self.reach.functions.values()), len(sys.modules))) != self._searched:
+            self._search, self._searched, are_new = _once.Search(self.reach.functions.values()), now, True
+        return _set_ups.among(self._search, changed) if are_new else self._set_ups
 
     def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()
@@ -209,12 +243,19 @@ class Caller:
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
+        logs = self.reach.variables.keys() - variables
+        if held := {it.variable for it in _parts.links_from(packed, logs)}:  # Tasks read them through others.
+            variables, logs = variables + list(held), logs - held
+            changed |= {it for it in held if _is_changed(it, is_thorough=not self._is_task)}
+            packed = self._pack_all(changed)
         homes = {it.module for it in packed}
         if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
         self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
-        return packed
+        tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
+        keys = {it: _pack_keys(it.read()) for it in tables if _is_changed(it, is_thorough=True)}
+        return packed | {variable: it for variable, it in keys.items() if it is not None}
 
     def _is_log(self, variable: Variable) -> bool:
         """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
@@ -393,10 +434,10 @@ class _Packer:
         value = variable.read()
         if not _is_original(variable):
             return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
-        if registry := registry_of(value):  # Its default is the worker's own function.
-            return _pack_value(
-                _inheritance._Registry({it: registry[it] for it in registry if it is not object})
-            )
+        if registry := registry_of(value):
+            if inspect.unwrap(cast(Any, registry[object])) is inspect.unwrap(value):
+                del registry[object]  # It is the worker's own function.
+            return _pack_value(_inheritance._Registry(registry))
         return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
 
     def _pack_new(self, name: str, value: object) -> _Packed | None:
@@ -419,7 +460,7 @@ class _Packer:
             return _Packed(_Entries({}, True, len(value)), 0, len(value))
         if whole is not None or not depth or not entries or _is_machinery(value):
             return whole
-        keys = [key for key in list(entries) if type(key) in (str, int) and key not in left_out]
+        keys = [key for key in list(entries) if _is_plain_key(key) and key not in left_out]
         each = {key: self._pack_entries(key, entries[key], depth - 1, is_cache) for key in keys}
         # A flag that says "connected" must stay behind with the connection.
         unsent = {key for key, it in each.items() if it is None}
@@ -431,6 +472,26 @@ class _Packer:
         return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
 
 
+def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
+    """Its checksum is the same until a key is added."""
+    with contextlib.suppress(Exception):  # It contains itself, or cannot be pickled.
+        keys, entries = _emptied(table, lambda it: None), _emptied(table, _to_add_to)
+        size, _ = _pickling.measure(entries, with_generators=False)
+        return _Packed(_Keys(entries), size, _pickling.measure(keys, with_generators=False)[1])
+    return None
+
+
+def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any, object]:
+    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in table.copy().items()}
+
+
+def _to_add_to(value: Any) -> object:
+    """A handle would be held for as long as the workers live."""
+    if type(value) in (str, list, tuple, deque, Counter):
+        return type(value)()
+    return value if type(value) in (int, float) or not _may_have_handles(value) else None
+
+
 def _is_jobs_data(value: object) -> bool:
     """An object of the job's own, a model such as a distribution, or a pair that has one."""
     if type(value) is tuple:
@@ -438,6 +499,17 @@ def _is_jobs_data(value: object) -> bool:
     module = str(type(value).__module__)
     is_jobs = module == "__main__" or _classes.is_of_the_job(module)
     return (is_jobs or module.startswith(("scipy.", "sklearn."))) and not callable(value)
+
+
+def _is_plain_key(key: Any) -> bool:
+    """A copy of it finds the same entry."""
+    if type(key) in (str, int) or key is None:
+        return True
+    if issubclass(type(key), tuple | frozenset):
+        return all(map(_is_plain_key, key))
+    return (isinstance(key, type) or type(key).__hash__ is not vars(object)["__hash__"]) and _pack_value(
+        key
+    ) is not None
 
 
 def _is_machinery(value: object) -> bool:
@@ -470,7 +542,8 @@ def enter_group(group: int, layers: Any) -> None:
     finders: list[_task_imports._Finder] = []
     for data, handles in layers:
         loaded = set(sys.modules)
-        imports, steps = unpickle(data, None, handles)
+        imports, steps, links, set_ups, defaults = unpickle(data, None, handles)
+        repeater = _set_ups.Repeater(set_ups)
         _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
         for name in loaded.intersection(imports.after):
             raise RuntimeError(
@@ -484,10 +557,14 @@ def enter_group(group: int, layers: Any) -> None:
         made = [it for it in steps if not it.is_by_imports]
         finders.append(late := _task_imports.TakingBack(imports.late, {it[0]: _parts_of(it) for it in made}))
         late.go_first()
-        _assign_all(made, late.note)
+        _assign_all(made, late.note, repeater.before_assigning)
         if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
-        _assign_all(it for it in steps if it.is_by_imports)
+        _assign_all((it for it in steps if it.is_by_imports), repeater.before_assigning)
+        if due := repeater.due():
+            _set_up(due, defaults, unpickle(data, None, handles)[1])
+        for link in links:
+            _parts.restore(link)
     inherited = Changes(group, layers)
     _globals.forget_imports()
     start_afresh()
@@ -520,10 +597,24 @@ def _can_import(module: str) -> bool:
     return False
 
 
-def _assign_all(steps: Iterable[_Assignment], note: Callable[[Variable], None] = lambda _: None) -> None:
+def _set_up(due: list[Any], defaults: list[Callable[[], object]], steps: list[_Assignment]) -> None:
+    """Working out a set-up's arguments may change a variable, and the caller may have undone a setting."""
+    _inheritance._kept.append(steps)
+    steps = [it for it in steps if it.variable.module in sys.modules]
+    before = [_modules.mark_now(*it.variable) for it in steps]
+    failed = _set_ups.repeat(due)
+    _assign_all(it for it, mark in zip(steps, before, strict=True) if _modules.mark_now(*it.variable) != mark)
+    for restore in defaults:
+        restore()
+    for each in failed:
+        _set_ups.refuse(*each)
+
+
+def _assign_all(steps: Iterable[_Assignment], *before: Callable[[Variable], object]) -> None:
     for step in steps:
         if _can_import(step.variable.module):
-            note(step.variable)
+            for each in before:
+                each(step.variable)
             _assign(step)
 
 
@@ -541,6 +632,8 @@ def _assign(step: _Assignment) -> None:
     elif type(value) is _inheritance._Registry:
         for kind, implementation in value.items():
             own.register(kind, implementation)
+    elif type(value) is _Keys:
+        _add_keys(own, value.entries)
     elif type(value) is _Entries:
         if (unusable := _assign_entries(own, value, ".".join([variable.module, *variable.path]))) is not None:
             setattr(variable.holder(), variable.path[-1], unusable)
@@ -552,6 +645,11 @@ def _assign(step: _Assignment) -> None:
         return
     elif not (step.is_in_place and (_inheritance._refill(own, value) or _refill_slots(own, value))):
         setattr(variable.holder(), variable.path[-1], value)
+
+
+def _add_keys(own: Any, sent: object) -> None:
+    for key, it in sent.items() if type(own) is dict and type(sent) is dict and own is not sent else ():
+        _add_keys(own.setdefault(key, it), it)
 
 
 def _refill_slots(own: object, value: object) -> bool:

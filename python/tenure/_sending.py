@@ -8,7 +8,7 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _contents, _globals, _torch, _wrappers
+from tenure import _attributes, _changes, _classes, _contents, _globals, _torch, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -33,9 +33,11 @@ class _TaskPickler(FunctionPickler):
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
+        if type(obj) is FunctionType and reduced is not NotImplemented:
+            self._watch.add_registry(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
-        self._watch.add_function(obj)
+        self._watch.add_function(obj, _attributes.to_watch(obj))
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
             obj
         )
@@ -45,6 +47,7 @@ class _TaskPickler(FunctionPickler):
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.has_script = True
+            _attributes.reset_flags(obj, state)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 
