@@ -360,6 +360,63 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(read).result())
         """,
+    "a plugin does not empty a file that the script has closed": """
+        import pathlib
+        plugin = "import config\\nconfig.PRICERS.append(1)\\nopen(%r, 'w').close()" % f"{FOLDER}/losses"
+        pathlib.Path(FOLDER, "report.py").write_text(plugin)
+        import config, report
+        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
+        start()
+        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
+        """,
+    "a late import does not see what a call has changed in a large table": """
+        import pathlib
+        pathlib.Path(FOLDER, "rates.py").write_text("RATES = dict.fromkeys(range(50_000), 1)")
+        pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
+        import rates, reader
+        def shock(): rates.RATES[0] = 2
+        def read(): return reader.FIRST
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(read).result())
+        """,
+    "a new worker does not go on with an empty compressor": """
+        import signal, zlib
+        def set_up():
+            global PACKER
+            PACKER = zlib.compressobj()
+        def add(): return PACKER.compress(b"trade"), os.getpid()
+        def finish(): return PACKER.flush()
+        start()
+        with Pool(initializer=set_up) as pool:
+            _, worker = pool.submit(add).result()
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            rest = pool.submit(finish)
+            print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
+        """,
+    "the script and the calls each load other parts of one object on first use": """
+        class Market:
+            vols = None
+            @functools.cached_property
+            def rates(self): return [1]
+            @functools.cached_property
+            def spots(self): return [2]
+            def load(self): self.vols = [3]
+        MARKET = Market()
+        def vols(): return MARKET.vols or MARKET.load() or MARKET.vols
+        def read(day): return MARKET.rates if day else (MARKET.spots, vols())
+        start()
+        with Pool(2) as pool:
+            print(pool.submit(read, 1).result(), read(0), pool.submit(read, 0).result())
+        """,
+    "a slice that comes before its array in one value is a view of it": """
+        BOOK = dict(corner=None, grid=np.zeros(3))
+        BOOK["corner"] = BOOK["grid"][:2]
+        def shock(): BOOK["corner"][:] += 1; return BOOK["grid"].sum()
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(shock).result())
+        """,
     "a call makes a pool of its own": """
         SEEN = []
         def set_up(desk): os.environ["DESK"] = desk
@@ -840,6 +897,30 @@ def test_a_call_raises_rather_than_see_only_some_of_the_callers_changes_to_an_ob
     run(program, "tenure").succeed()
 
 
+@pytest.mark.parametrize(
+    "values",
+    [
+        "GRID = np.zeros((3, 1 << 20)); CORNER = GRID[0, :2]; slice_, array = lambda: CORNER, lambda: GRID",
+        "A = [np.zeros(3)]; B = [A[0][:2]]; slice_, array = lambda: B[0], lambda: A[0]",
+    ],
+    ids=["a large array", "inside other values"],
+)
+def test_a_write_to_a_slice_that_came_before_its_array_is_not_missed(run, values):
+    program = f"""
+        {values}
+        def look(): return slice_().sum()
+        def shock(): slice_()[:] = 1
+        def total(): return array().sum()
+        start()
+        with Pool() as pool:
+            shocked, read = pool.submit(shock).result(), pool.submit(total)
+            assert "written to a slice" in str(read.exception())
+        with Pool() as pool:
+            assert [pool.submit(it).result() for it in (look, total, shock, total)] == [0, 0, None, 2]
+        """
+    run(program, "tenure").succeed()
+
+
 STILL_DIFFERENT = {
     "W5g": """
         import mimetypes
@@ -849,7 +930,7 @@ STILL_DIFFERENT = {
         """,
     "W96": """
         import pathlib
-        pathlib.Path(FOLDER, "rates.py").write_text("RATES = dict.fromkeys(range(50_000), 1)")
+        pathlib.Path(FOLDER, "rates.py").write_text("import pandas\\nRATES = pandas.Series([1])")
         pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
         import rates, reader
         def shock(): rates.RATES[0] = 2
@@ -859,10 +940,10 @@ STILL_DIFFERENT = {
             print(pool.submit(shock).result(), pool.submit(read).result())
         """,
     "W4d": """
-        import signal, zlib
+        import bz2, signal
         def set_up():
             global PACKER
-            PACKER = zlib.compressobj()
+            PACKER = bz2.BZ2Compressor()
         def add(): return PACKER.compress(b"trade"), os.getpid()
         def finish(): return PACKER.flush()
         start()
@@ -870,11 +951,18 @@ STILL_DIFFERENT = {
             _, worker = pool.submit(add).result()
             if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
             rest = pool.submit(finish)
-            print(rest.exception() is not None or rest.result() == zlib.compress(b"trade")[2:])
+            print(rest.exception() is not None or rest.result() == bz2.compress(b"trade"))
         """,
-    "W91": """
+    "W5-slices": """
+        GRID = np.zeros((3, 1 << 20))
+        CORNER, COLUMN = GRID[0, :2], GRID[:, 0]
+        def shock(): CORNER[:] = 1; return COLUMN.sum()
+        start()
+        print(Pool().submit(shock).result())
+        """,
+    "W91-native": """
         import pathlib
-        plugin = "import config\\nconfig.PRICERS.append(1)\\nopen(%r, 'w').close()" % f"{FOLDER}/losses"
+        plugin = "import config, os\\nconfig.PRICERS.append(1)\\nos.system(': > %s/losses')" % FOLDER
         pathlib.Path(FOLDER, "report.py").write_text(plugin)
         import config, report
         with open(f"{FOLDER}/losses", "a") as file: file.write("1")
@@ -889,16 +977,6 @@ STILL_DIFFERENT = {
         start()
         Pool().submit(report.write, "worker").result(), report.write("caller")
         print(pathlib.Path(FOLDER, "losses").read_text())
-        """,
-    "W5-slice": """
-        GRID = np.zeros((3, 1 << 20))
-        CORNER = GRID[0, :2]
-        def shock(): CORNER[:] = 1
-        def total(): return GRID.sum()
-        start()
-        with Pool() as pool:
-            shocked, read = pool.submit(shock).result(), pool.submit(total)
-            print(read.exception() is not None or read.result() == 2)
         """,
 }
 

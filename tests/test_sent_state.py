@@ -2,12 +2,6 @@
 
 import pytest
 
-EFFECT = """
-    import mimetypes
-    def register(): mimetypes.add_type("text/curve", ".curve")
-    def is_registered(): return mimetypes.guess_type("a.curve")[0] == "text/curve"
-"""
-
 
 def start(site, program: str, **modules: str):
     for name, source in modules.items():
@@ -173,6 +167,29 @@ def test_an_import_sees_what_was_changed_inside_a_large_value_before_it(site):
     assert driver.read() == [100_000] * 2, driver.output()
 
 
+def test_an_import_that_read_a_large_value_between_two_changes_keeps_what_it_made_of_it(site):
+    program = """
+        import data, helper
+        data.PRICES += 1
+        import outer, summed, listed
+        data.PRICES += 1
+        def read(): return [summed.TOTAL, listed.FIRST, listed.PRICES is data.PRICES, listed.is_own()]
+        with tenure.Executor(2) as pool: report([run(read), pool.submit(read).result()])
+        """
+    data = "import numpy\nPRICES = numpy.zeros(100_000)"
+    helper = "import data\ndef total(): return float(data.PRICES.sum())"
+    listed = """
+        import os
+        from data import PRICES
+        FIRST, PID = [float(PRICES[it]) for it in range(2)], os.getpid()
+        def is_own(): return PID == os.getpid()
+        """
+    outer = "import data, summed, listed"
+    summed = "import helper\nTOTAL = helper.total()"
+    driver = start(site, program, data=data, helper=helper, summed=summed, listed=listed, outer=outer)
+    assert driver.read() == [[100_000, [1, 1], True, True]] * 2, driver.output()
+
+
 def test_a_modules_seed_does_not_undo_that_of_a_dask_task(site):
     program = """
         import dask, numpy as np, seeded, tenure.dask
@@ -184,6 +201,24 @@ def test_a_modules_seed_does_not_undo_that_of_a_dask_task(site):
         """
     driver = start(site, program, seeded="import numpy\nnumpy.random.seed(0)")
     assert driver.read() is True, driver.output()
+
+
+def test_a_tasks_import_draws_what_the_drivers_did_and_leaves_the_tasks_seed(site):
+    program = """
+        import numpy as np, random
+        random.seed(3), np.random.seed(4)
+        import shocks
+        def read():
+            random.seed(5)
+            import shocks
+            return [shocks.SHOCKS, shocks.inner.SHOCK, random.random()]
+        report([run(read), read()])
+        """
+    inner = "import random\nSHOCK = random.random()"
+    shocks = "import inner, numpy, random\nSHOCKS = [random.random(), numpy.random.rand()]"
+    driver = start(site, program, shocks=shocks, inner=inner)
+    tasks, own = driver.read()
+    assert tasks == own, driver.output()
 
 
 def with_ignored_files(site, source: str, names: list[str]):
@@ -258,58 +293,24 @@ def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
     assert with_ignored_files(site, source, []).read() in ("error", 5)
 
 
-SET_UP = "import case; case.check(); report(run(case.check))"
 IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).result())"
 
 # Each has the source of `case`, and the program.
 STILL_DIFFERENT = {
+    "W82": (
+        "import data, os\ndef label(): return f'{data.PRICES} {os.getpid()}'\nLABEL = label()\n"
+        "def check(): return LABEL == f'1 {os.getpid()}'",
+        "import data; data.PRICES = 1; import case; data.PRICES = 2; report(run(case.check))",
+    ),
     "W104": (
-        "import data\nTOTAL = data.PRICES.sum()\ndef check(): return bool(TOTAL)",
+        "import data\ndef check(total=data.PRICES.sum()): return bool(total)",
         "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES = numpy.zeros(1)"
         + IN_A_POOL,
     ),
-    "W105-variable": (
-        "import os\nos.environ['FLAGS'] = os.getenv('FLAGS', '') + '-v'\n"
-        "def check(): return os.environ['FLAGS'] == '-v'",
-        "import case" + IN_A_POOL,
-    ),
-    "W105-draws": (
-        "import random\nSHOCK = random.random()\ndef check(): return SHOCK == random.Random(3).random()",
+    "W105": (
+        "import random\nSHOCK, DICE = random.random(), random.Random()\n"
+        "def check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",
-    ),
-    "W106-number": (
-        """
-        import effect
-        IS_READY = 0
-        def check():
-            global IS_READY
-            if not IS_READY: effect.register(); IS_READY = 1
-            return effect.is_registered()
-        """,
-        SET_UP,
-    ),
-    "W106-helpers": (
-        """
-        import effect
-        DONE = set()
-        def is_done(name): return name in DONE
-        def note(name): DONE.add(name)
-        def check():
-            if not is_done("formats"): effect.register(); note("formats")
-            return effect.is_registered()
-        """,
-        SET_UP,
-    ),
-    "W106-settings": (
-        """
-        import effect
-        IS_READY, SETTINGS = False, {"formats": None}
-        def check():
-            global IS_READY
-            if not IS_READY and SETTINGS["formats"]: effect.register(); IS_READY = True
-            return effect.is_registered()
-        """,
-        "import case; case.SETTINGS['formats'] = 'all'; " + SET_UP,
     ),
 }
 
@@ -319,17 +320,19 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
-    driver = start(site, program, case=case, effect=EFFECT, data="PRICES = None")
+    driver = start(site, program, case=case, data="PRICES = None")
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="W107")
-def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
-    program = """
-        SETTINGS = {"paths": 1, "calls": 0}
+@pytest.mark.parametrize(
+    "key", ['"paths"', pytest.param('"PATHS".lower()', marks=pytest.mark.xfail(reason="W107"))]
+)
+def test_a_pools_workers_agree_on_a_setting_beside_a_count(site, key):
+    program = f"""
+        SETTINGS = {{"paths": 1, "calls": 0}}
         def price():
             SETTINGS["calls"] += 1
-            return SETTINGS["paths"]
+            return SETTINGS[{key}]
         with tenure.Executor(2) as pool:
             pool.submit(price).result()
             SETTINGS["paths"] = 2
@@ -346,9 +349,33 @@ def test_a_pools_workers_agree_on_a_setting_beside_a_count(site):
     assert driver.read() in (before, "error"), driver.output()
 
 
+def test_a_worker_follows_a_setting_unless_it_may_have_kept_what_it_made_of_the_old_one(site):
+    program = """
+        class Model:
+            def __init__(self): self.rate, self.table, self.log, self.done = 1, None, [], 0
+        LOGGED, CACHED, UNREAD = Model(), Model(), Model()
+        def logged(): return LOGGED.log.append(0) or LOGGED.rate
+        def table_of(model):
+            if model.table is None: model.table = [model.rate]
+            return model.table[0]
+        with tenure.Executor(2) as pool:
+            rates = [pool.submit(logged).result() for LOGGED.rate in (1, 2, 3, 1)]
+            cached = [outcome(pool.submit(lambda: table_of(CACHED)).result) for CACHED.rate in (1, 2)]
+            unread = [pool.submit(lambda: table_of(UNREAD)).result() for UNREAD.done in range(2)]
+        report([rates, cached[1] in (2, "error"), unread])
+        """
+    driver = start(site, program)
+    assert driver.read() == [[1, 2, 3, 1], True, [1, 1]], driver.output()
+
+
 READ = "\nreport(run(read))"
 CHANGED = "import package.config, case\npackage.config.RATE = 1\n"
 LATE = "import package.config as config\nconfig.RATE = 1\nimport case\nconfig.RATE = 2\nread = case.read"
+BY_A_LIBRARY = "from dask.utils import import_required\ndef load(name): return import_required(name, '')\n"
+BESIDE_A_THREAD = (
+    "from concurrent.futures import ThreadPoolExecutor\n"
+    "def beside(call):\n with ThreadPoolExecutor() as pool: return pool.submit(call).result()\n"
+)
 
 # Each has the source of `case`, and a program in which `read` must return 1.
 AS_IN_ONE_PROCESS = {
@@ -419,15 +446,23 @@ AS_IN_ONE_PROCESS = {
         "import case; case.SPLITS.n_splits = 3; is_own = run(case.draw, timeout=80) != case.draw()\n"
         "def read(): return int(is_own)",
     ),
-    "W109-key": (
+    "a key that the task only adds to": (
         "COUNTS = {}\ndef read():\n COUNTS['calls'] += 1\n return 1",
         "from case import COUNTS, read; COUNTS['calls'] = 0",
     ),
-    "W109-alias": (
+    "a log that is unchanged, inside a dict that is not": (
+        "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
+        "from case import BOOK, read; BOOK['name'] = 'rates'",
+    ),
+    "a list under a key that the task only adds to": (
+        "ROWS = {'desks': {}}\ndef read():\n ROWS['desks']['rates'].append(1)\n return 1",
+        "from case import ROWS, read; ROWS['desks']['rates'] = []",
+    ),
+    "a log that the task reads through a dict": (
         "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
         "from case import LOG, read; LOG.append(1)",
     ),
-    "W110": (
+    "a list with a method of its own": (
         """
         ADDED = []
         class Rows(list):
@@ -436,15 +471,80 @@ AS_IN_ONE_PROCESS = {
         """,
         "import case; case.ROWS.append(1); import later; count = len(case.ADDED)\ndef read(): return count",
     ),
-    "W101-pickle": (
+    "a dict with a method of its own": (
+        """
+        import collections
+        SET = []
+        class Rates(collections.OrderedDict):
+            def __setitem__(self, key, it): SET.append(key); super().__setitem__(key, it)
+        MARKET = {"rates": Rates()}
+        """,
+        "import case; case.MARKET['rates'][1] = 1; import later; n = len(case.SET)\nread = lambda: n",
+    ),
+    "a named tuple with a constructor of its own": (
+        """
+        import collections
+        MADE, ROWS = [], []
+        class Row(collections.namedtuple("Row", "size")):
+            def __new__(cls, size): return MADE.append(size) or super().__new__(cls, size)
+        """,
+        "import case; case.ROWS.append(case.Row(1)); import later; n = len(case.MADE)\nread = lambda: n",
+    ),
+    "W120": (
+        "LOG = [1]\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
+        "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
+    ),
+    "what a method of an object in its own pickle reads": (
+        "import package.config\nclass Model:\n def price(self): return package.config.RATE",
+        CHANGED + "from pickle import dumps, loads\nSAVED = dumps(case.Model())\n"
+        "def read(): return loads(SAVED).price()",
+    ),
+    "W101": (
+        "import package.config\nclass Model:\n def __call__(self): return package.config.RATE",
+        CHANGED
+        + "import pickle\nSAVED = pickle.dumps(case.Model())\ndef read(): return pickle.loads(SAVED)()",
+    ),
+    "the class of such an object": (
         "class Model: SCALE = 0",
         "import case, pickle; case.Model.SCALE = 1; SAVED = pickle.dumps(case.Model())\n"
         "def read(): return pickle.loads(SAVED).SCALE",
     ),
-    "W101-string": (
+    "what a module that only a library imports took before a change": (
         "from package.config import RATE\ndef seen(): return RATE + 1",
         CHANGED + "from dask.utils import import_required\n"
         "def read(): return import_required('case', '').seen() * package.config.RATE",
+    ),
+    "or between two changes": (
+        "from package.config import RATE as SEEN",
+        LATE.replace(
+            "read = case.read", BY_A_LIBRARY + "def read(): return load('case').SEEN * config.RATE / 2"
+        ),
+    ),
+    "or from a table that is changed in place": (
+        "from package.config import TABLE\nSEEN = len(TABLE)",
+        "import package.config as config\nconfig.TABLE.append(1)\nimport case\nconfig.TABLE.append(2)\n"
+        + BY_A_LIBRARY
+        + "def read(): return load('case').SEEN * (load('case').TABLE == config.TABLE == [1, 2])",
+    ),
+    "or before the task's own change": (
+        "from package.config import RATE as SEEN",
+        CHANGED + BY_A_LIBRARY + "def read():\n package.config.RATE += 1\n"
+        " return load('CASE'.lower()).SEEN + package.config.RATE - 1",
+    ),
+    "a module that only the task imports, by a library": (
+        "from package.config import RATE as SEEN",
+        "import package.config\npackage.config.RATE = 1\n"
+        + BY_A_LIBRARY
+        + "def read(): return load('case').SEEN * package.config.RATE",
+    ),
+    "a library's import beside a thread, which reads no change": (
+        "import package.config\nfrom package.config import TABLE\n"
+        "def rate(): return package.config.RATE * len(package.config.TABLE)",
+        CHANGED
+        + "package.config.TABLE.append(1)\n"
+        + BY_A_LIBRARY
+        + BESIDE_A_THREAD
+        + "def read(): return beside(lambda: load('case').rate())",
     ),
 }
 
@@ -455,10 +555,17 @@ AS_IN_ONE_PROCESS = {
 )
 def test_a_task_agrees_with_one_process_about(site, what):
     case, program = AS_IN_ONE_PROCESS[what]
-    modules = {"package/__init__": "", "package/config": "RATE = 0", "later": "import case"}
+    modules = {"package/__init__": "", "package/config": "RATE, TABLE = 0, []", "later": "import case"}
     modules["package/early"] = "from .config import RATE"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
+
+
+def test_a_librarys_import_beside_a_thread_does_not_take_a_later_value(site):
+    read = "def read(): return config.RATE and beside(lambda: load('case').RATE)"
+    program = "import config, case\nconfig.RATE = 1\n" + BY_A_LIBRARY + BESIDE_A_THREAD + read + READ
+    driver = start(site, program, config="RATE = 0", case="from config import RATE")
+    assert driver.read(180) in (0, "error"), driver.output()
 
 
 def test_a_pool_does_not_repeat_what_one_import_did_to_a_large_value_that_another_reads(site):

@@ -10,18 +10,32 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
+import inspect
 import math
 import sys
 import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import groupby
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
-from tenure import _classes, _globals, _inheritance, _loaders, _modules, _pickling, _reach
+from tenure import (
+    _classes,
+    _globals,
+    _inheritance,
+    _loaders,
+    _modules,
+    _once,
+    _parts,
+    _pickling,
+    _reach,
+    _set_ups,
+    _settings,
+    _task_imports,
+)
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
 from tenure._summaries import is_data_of, registry_of, summary_of
@@ -57,6 +71,9 @@ class _Imports(NamedTuple):
     """These must not see the changes as they are imported, since here they did not."""
     after: list[str]
     """These must."""
+    late: dict[str, _task_imports.Found]
+    """The others, which a worker imports only if some code turns out to."""
+    draws: dict[str, dict[str, object]]
 
 
 class _Entries(NamedTuple):
@@ -67,6 +84,12 @@ class _Entries(NamedTuple):
     """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
     length: int | None = None
     """If it stands for a list, a set or a deque."""
+
+
+class _Keys(NamedTuple):
+    """Of a dict that tasks only add to, as `COUNTS[key] += 1` does. That needs the key, but not its value."""
+
+    entries: dict[Any, object]
 
 
 class _Incomplete(_inheritance._Unusable):
@@ -108,7 +131,10 @@ class Caller:
         """How many names had been reached when `changes` was worked out."""
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
-        self._last_imports = _Imports([], [])
+        self._last_imports = _Imports([], [], {}, {})
+        self._set_ups: list[_set_ups.SetUp] = []
+        self._search, self._searched = _once.Search([]), (set[FunctionType](), 0)
+        """The functions in which those were looked for, and how many modules were imported then."""
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -141,6 +167,8 @@ class Caller:
         watch = self.reach.explore()
         self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
         wanted = self._large - self._behind
+        for table in (it for it in watch.rest if id(it) in self._behind and type(it) is dict):
+            watch.add_length(cast(dict[object, object], table))
         watch.add_rest(lambda it: id(it) in wanted, _summary_of)
         return watch
 
@@ -163,19 +191,21 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports = self._imports(changed)
-        if (checksums, imports) == (self._checksums, self._last_imports):
+        imports, set_ups = self._imports(changed), self._set_ups_for(changed, checksums != self._checksums)
+        if (checksums, imports, set_ups) == (self._checksums, self._last_imports, self._set_ups):
             return
         steps = [
             _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
-        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
-        layers = *before.layers, _pickling.freeze((imports, steps), _is_original)
-        self.changes = Changes(group, layers) if steps else inherited
+        group = int(checksum(repr((before.group, checksums, imports, set_ups)).encode())[:16], 16)
+        links = _parts.links_from(changed, self.reach.variables)
+        defaults = _settings.at_their_defaults() if set_ups else []
+        layers = *before.layers, _pickling.freeze((imports, steps, links, set_ups, defaults), _is_original)
+        self.changes = Changes(group, layers) if steps or imports.draws else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._last_imports = checksums, imports
+        self._checksums, self._last_imports, self._set_ups = checksums, imports, set_ups
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -185,6 +215,13 @@ class Caller:
                 stacklevel=1,
             )
 
+    def _set_ups_for(self, changed: Collection[Variable], are_new: bool) -> list[_set_ups.SetUp]:
+        if not changed:
+            return []
+        if (now := (set(self.reach.functions.values()), len(sys.modules))) != self._searched:
+            self._search, self._searched, are_new = _once.Search(self.reach.functions.values()), now, True
+        return _set_ups.among(self._search, changed) if are_new else self._set_ups
+
     def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()
         users = _inheritance._with_dependents({it.module for it in changed}, records) if changed else ()
@@ -192,19 +229,33 @@ class Caller:
         reached = [it for it in records if it in users and (it in homes or self.reach.is_reached(it))]
         before = [name for name in reached if not records[name].follows_a_change and records[name].marks]
         after = {name for name in reached if records[name].follows_a_change}
-        return _Imports(before, [name for name in sys.modules.copy() if name in after] if after else [])
+        # Nobody saw which changes an import that came before tenure's had found.
+        others = (it for it in records if it in users and it not in reached and records[it].snapshots[1:])
+        # With every module that follows a change, each of the driver's later imports would need new workers.
+        late = [it for it in others if not records[it].follows_a_change or self.reach._is_named(it)]
+        found = _task_imports.found_by(late, [it for it in changed if not _is_by_imports(it)])
+        draws = {} if self._is_task else _task_imports.draws_of(filter(self.reach.may_import, records))
+        in_order = [name for name in sys.modules.copy() if name in after] if after else []
+        return _Imports(before, in_order, found, draws)
 
     def _changed(self) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
         packed = self._pack_all(changed)
+        logs = self.reach.variables.keys() - variables
+        if held := {it.variable for it in _parts.links_from(packed, logs)}:  # Tasks read them through others.
+            variables, logs = variables + list(held), logs - held
+            changed |= {it for it in held if _is_changed(it, is_thorough=not self._is_task)}
+            packed = self._pack_all(changed)
         homes = {it.module for it in packed}
         if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
         self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
-        return packed
+        tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
+        keys = {it: _pack_keys(it.read()) for it in tables if _is_changed(it, is_thorough=True)}
+        return packed | {variable: it for variable, it in keys.items() if it is not None}
 
     def _is_log(self, variable: Variable) -> bool:
         """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
@@ -383,10 +434,10 @@ class _Packer:
         value = variable.read()
         if not _is_original(variable):
             return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
-        if registry := registry_of(value):  # Its default is the worker's own function.
-            return _pack_value(
-                _inheritance._Registry({it: registry[it] for it in registry if it is not object})
-            )
+        if registry := registry_of(value):
+            if inspect.unwrap(cast(Any, registry[object])) is inspect.unwrap(value):
+                del registry[object]  # It is the worker's own function.
+            return _pack_value(_inheritance._Registry(registry))
         return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
 
     def _pack_new(self, name: str, value: object) -> _Packed | None:
@@ -409,7 +460,7 @@ class _Packer:
             return _Packed(_Entries({}, True, len(value)), 0, len(value))
         if whole is not None or not depth or not entries or _is_machinery(value):
             return whole
-        keys = [key for key in list(entries) if type(key) in (str, int) and key not in left_out]
+        keys = [key for key in list(entries) if _is_plain_key(key) and key not in left_out]
         each = {key: self._pack_entries(key, entries[key], depth - 1, is_cache) for key in keys}
         # A flag that says "connected" must stay behind with the connection.
         unsent = {key for key, it in each.items() if it is None}
@@ -421,6 +472,26 @@ class _Packer:
         return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
 
 
+def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
+    """Its checksum is the same until a key is added."""
+    with contextlib.suppress(Exception):  # It contains itself, or cannot be pickled.
+        keys, entries = _emptied(table, lambda it: None), _emptied(table, _to_add_to)
+        size, _ = _pickling.measure(entries, with_generators=False)
+        return _Packed(_Keys(entries), size, _pickling.measure(keys, with_generators=False)[1])
+    return None
+
+
+def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any, object]:
+    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in table.copy().items()}
+
+
+def _to_add_to(value: Any) -> object:
+    """A handle would be held for as long as the workers live."""
+    if type(value) in (str, list, tuple, deque, Counter):
+        return type(value)()
+    return value if type(value) in (int, float) or not _may_have_handles(value) else None
+
+
 def _is_jobs_data(value: object) -> bool:
     """An object of the job's own, a model such as a distribution, or a pair that has one."""
     if type(value) is tuple:
@@ -428,6 +499,17 @@ def _is_jobs_data(value: object) -> bool:
     module = str(type(value).__module__)
     is_jobs = module == "__main__" or _classes.is_of_the_job(module)
     return (is_jobs or module.startswith(("scipy.", "sklearn."))) and not callable(value)
+
+
+def _is_plain_key(key: Any) -> bool:
+    """A copy of it finds the same entry."""
+    if type(key) in (str, int) or key is None:
+        return True
+    if issubclass(type(key), tuple | frozenset):
+        return all(map(_is_plain_key, key))
+    return (isinstance(key, type) or type(key).__hash__ is not vars(object)["__hash__"]) and _pack_value(
+        key
+    ) is not None
 
 
 def _is_machinery(value: object) -> bool:
@@ -457,24 +539,45 @@ def enter_group(group: int, layers: Any) -> None:
     global inherited
     if inherited is not None:
         return
+    finders: list[_task_imports._Finder] = []
     for data, handles in layers:
         loaded = set(sys.modules)
-        imports, steps = unpickle(data, None, handles)
+        imports, steps, links, set_ups, defaults = unpickle(data, None, handles)
+        repeater = _set_ups.Repeater(set_ups)
         _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
         for name in loaded.intersection(imports.after):
             raise RuntimeError(
                 f"This node preloads {name}, which the caller imported after it had changed a module that "
                 f"{name} uses. Do not preload it, or import it before that change."
             )
+        finders.append(_task_imports.Drawing(imports.draws))
+        finders[-1].go_first()
         for name in imports.before:
             _can_import(name)
-        _assign_all(it for it in steps if not it.is_by_imports)
+        made = [it for it in steps if not it.is_by_imports]
+        finders.append(late := _task_imports.TakingBack(imports.late, {it[0]: _parts_of(it) for it in made}))
+        late.go_first()
+        _assign_all(made, late.note, repeater.before_assigning)
         if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
-        _assign_all(it for it in steps if it.is_by_imports)
+        _assign_all((it for it in steps if it.is_by_imports), repeater.before_assigning)
+        if due := repeater.due():
+            _set_up(due, defaults, unpickle(data, None, handles)[1])
+        for link in links:
+            _parts.restore(link)
     inherited = Changes(group, layers)
     _globals.forget_imports()
     start_afresh()
+    for finder in finders:
+        finder.go_first()
+
+
+def _parts_of(step: _Assignment) -> _task_imports.Parts | None:
+    def inside(value: object) -> _task_imports.Parts:
+        entries = value.entries if type(value) is _Entries else {}
+        return {key: inside(it) for key, it in entries.items() if type(it) is _Entries}
+
+    return inside(step.value) if step.is_in_place else None
 
 
 def start_afresh() -> None:
@@ -494,9 +597,24 @@ def _can_import(module: str) -> bool:
     return False
 
 
-def _assign_all(steps: Iterable[_Assignment]) -> None:
+def _set_up(due: list[Any], defaults: list[Callable[[], object]], steps: list[_Assignment]) -> None:
+    """Working out a set-up's arguments may change a variable, and the caller may have undone a setting."""
+    _inheritance._kept.append(steps)
+    steps = [it for it in steps if it.variable.module in sys.modules]
+    before = [_modules.mark_now(*it.variable) for it in steps]
+    failed = _set_ups.repeat(due)
+    _assign_all(it for it, mark in zip(steps, before, strict=True) if _modules.mark_now(*it.variable) != mark)
+    for restore in defaults:
+        restore()
+    for each in failed:
+        _set_ups.refuse(*each)
+
+
+def _assign_all(steps: Iterable[_Assignment], *before: Callable[[Variable], object]) -> None:
     for step in steps:
         if _can_import(step.variable.module):
+            for each in before:
+                each(step.variable)
             _assign(step)
 
 
@@ -514,6 +632,8 @@ def _assign(step: _Assignment) -> None:
     elif type(value) is _inheritance._Registry:
         for kind, implementation in value.items():
             own.register(kind, implementation)
+    elif type(value) is _Keys:
+        _add_keys(own, value.entries)
     elif type(value) is _Entries:
         if (unusable := _assign_entries(own, value, ".".join([variable.module, *variable.path]))) is not None:
             setattr(variable.holder(), variable.path[-1], unusable)
@@ -525,6 +645,11 @@ def _assign(step: _Assignment) -> None:
         return
     elif not (step.is_in_place and (_inheritance._refill(own, value) or _refill_slots(own, value))):
         setattr(variable.holder(), variable.path[-1], value)
+
+
+def _add_keys(own: Any, sent: object) -> None:
+    for key, it in sent.items() if type(own) is dict and type(sent) is dict and own is not sent else ():
+        _add_keys(own.setdefault(key, it), it)
 
 
 def _refill_slots(own: object, value: object) -> bool:

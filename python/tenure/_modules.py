@@ -7,8 +7,6 @@ small data, and around an import looks only at the small values of the modules t
 """
 
 import contextlib
-import copy
-import dis
 import functools
 import itertools
 import os
@@ -21,7 +19,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_context
+from tenure import _copies, _import_context, _open_files
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
@@ -82,6 +80,12 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
+        self.compared: Container[str] = ()
+        """The modules that were looked at before its import. It may have found any change in the others."""
+        self.has_emptied_a_file = False
+        """Whether its import has, with the imports inside it."""
+        self.names_read: set[str] | None = None
+        """By its import. They are worked out only if it uses a module that has a large value."""
         self.plugs_into: set[str] = set()
         """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
@@ -91,6 +95,10 @@ class Record:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
             return file.read()
         return b""
+
+    @functools.cached_property
+    def may_empty_a_file(self) -> bool:
+        return bool(_open_files.MAY_EMPTY_A_FILE.search(self.source()))
 
     def imported_names(self) -> list[str]:
         """What its import statements name, in full. Some are no modules."""
@@ -202,9 +210,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     is_outermost = not vars(_importing)
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
-        _importing.large = set()
+        _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
     used, old, large_before = _importing.used, records.get(name), len(_large)
-    read = _importing.large
+    read, files_before = _importing.large, len(_open_files.written_by_imports)
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
@@ -212,8 +220,10 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         with contextlib.suppress(Exception):
             _note_end(name, old)
             records[name].snapshots.append(_import_context.snapshot())
+            records[name].has_emptied_a_file = len(_open_files.written_by_imports) > files_before
     finally:
         if is_outermost:
+            _importing.stack.close()
             vars(_importing).clear()
             with contextlib.suppress(Exception):
                 # Also inside the large values that it has made or read, such as a registry.
@@ -241,31 +251,48 @@ def _note_start(name: str) -> None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
+    homes = used & {home for home, _ in _large.copy().values()}
+    for each in homes & _all_used_by(name) if homes else ():
+        _look_for_inner_import(name, each)
     used.add(name)
     waiting = deque(direct)
     while waiting and (waiting[0] in direct or _importing.spent_bytes < _INDIRECT_BYTES):
         if (each := waiting.popleft()) not in used:
             used.add(each)
-            _importing.large |= (read := _large_values_read_by(name, each) if each in direct else set())
+            _importing.large |= (read := large_values_read_by(name, each))
             size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
+    records[name].compared = used
     records[_importing.outermost].earlier |= _since_last_import
     _since_last_import.clear()
+    if not _importing.notes_files and any(records[it].may_empty_a_file for it in (name, *direct)):
+        _importing.notes_files = True
+        _importing.stack.enter_context(_open_files.noting())
 
 
-def _large_values_read_by(name: str, home: str) -> set[int]:
-    """By `id`, those of `home` that the module's own statements compute with. Its functions do not count."""
+def _look_for_inner_import(name: str, home: str) -> None:
+    """Inside the large values that no outer import has named, and so only the program can have changed."""
+    record, start = records[home], records[_importing.outermost].snapshots
+    if record.marks is None or (record.snapshots and start and record.snapshots[0].number > start[0].number):
+        return
+    _importing.large |= (read := large_values_read_by(name, home) - _importing.large)
+    for path, value in variables_of(home) if read else ():
+        is_read = id(value) in read and (old := record.marks.get(path)) and old.is_of(value)
+        if is_read and (new := _mark(home, value, {})) != old:
+            record.marks[path] = new
+            _note_change((home, path), Change(is_in_place=True, is_by_imports=False), new, value)
+
+
+def large_values_read_by(name: str, home: str) -> set[int]:
+    """By `id`, those of `home` that the module's import may compute with."""
     marks = (records[home].marks or {}).items()
     large = {path[-1]: it.id for path, it in marks if not it.summary.is_small}
-    source = records[name].source() if large else b""
-    if not any(it.encode() in source for it in large):
-        return set()
-    with contextlib.suppress(Exception):
-        steps = dis.get_instructions(compile(source, "<import>", "exec", dont_inherit=True))
-        loaded = {it.argval for it in steps if it.opname in ("LOAD_ATTR", "LOAD_NAME")}
-        return {large[it] for it in loaded & large.keys()}
-    return set()
+    if large and (record := records[name]).names_read is None:
+        from tenure._import_reads import names_read_by  # That module needs this one.
+
+        record.names_read = names_read_by(name)
+    return {large[it] for it in large.keys() & (records[name].names_read or ())}
 
 
 def _note_end(name: str, before_reload: Record | None = None) -> None:
@@ -409,7 +436,7 @@ def _note_change(variable: Variable, change: Change, mark: Mark | None, value: o
         copies = []
         if mark is not None and mark.summary.is_small and mark.summary.is_data:
             with contextlib.suppress(Exception):
-                copies.append(copy.deepcopy(value))
+                copies.append(_copies.copy_of(value, records))
         is_in_place = change.is_in_place and _since_last_import.get(variable, change).is_in_place
         _since_last_import[variable] = Version(mark, is_in_place, copies)
 

@@ -10,7 +10,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _arguments, _call_settings, _changes, _classes, _contents, _globals, _loaded, _wrappers
+from tenure import _arguments, _attributes, _call_settings, _changes, _classes, _contents, _globals, _loaded, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -35,12 +35,11 @@ class _TaskPickler(FunctionPickler):
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
-        if type(obj) is not FunctionType or reduced is NotImplemented:
+        if type(obj) is FunctionType and reduced is not NotImplemented:
+            self._watch.add_registry(obj)
+        if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
-        if _wrappers.is_wrapper(obj):
-            self._watch.add_view(vars(obj)["registry"].values())
-            return reduced
-        self._watch.add_function(obj)
+        self._watch.add_function(obj, _attributes.to_watch(obj))
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
             obj
         )
@@ -50,6 +49,7 @@ class _TaskPickler(FunctionPickler):
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
+            _attributes.reset_flags(obj, state)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 
