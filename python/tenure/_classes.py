@@ -16,7 +16,7 @@ import math
 import sys
 import uuid
 from collections.abc import Callable
-from types import ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -32,6 +32,10 @@ _MADE_BY_A_TASK = "made-by-a-task-"
 
 _OF_A_MODULE = "of-a-module:"
 """Starts the id of a class that a module holds under another name than its own."""
+
+_METHOD_WRAPPERS = classmethod, functools.cached_property, property, staticmethod
+_CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__str__", "tuple": "__iter__"}
+"""What a function needs of the class, as in `hash(str(self))`."""
 
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
@@ -97,8 +101,48 @@ def reduce(cls: type, is_dated: bool) -> Any:
         arguments = (*arguments[:3], _contents_of(cls), *arguments[4:])
         body = {name: value for name, value in body.items() if name not in members}
         extras["members"] = {name: _own_attributes(member) for name, member in members.items()}
-    state = body, extras
+    state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+class _FirstMethods:
+    """Gives a new class the methods that loading its instances calls, before its other attributes are loaded.
+
+    Those may lead to instances, as a method does that reads a global dict with such keys. Without `__hash__`
+    the keys would be filed by their identity, and no lookup would find them.
+    """
+
+    def __init__(self, *arguments: object) -> None:
+        self._arguments = arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return set_first_methods, self._arguments
+
+
+def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) -> list[_FirstMethods]:
+    """In two steps, since the methods that make an instance may themselves lead to such a dict."""
+    making = ["__setstate__", "__dataclass_fields__"] if "__setstate__" in body else []
+    if issubclass(cls, tuple) and "_fields" in body:
+        making.append("__new__")
+    hashing = ["__hash__", "__eq__"] if body.get("__hash__") is not None else []
+    steps = _with_helpers(hashing, body), _with_helpers(making, body)
+    return [_FirstMethods(cls, it, members) for it in steps if it]
+
+
+def _with_helpers(names: list[str], body: Attributes) -> Attributes:
+    """And those that their code mentions. A frozen dataclass's `__setattr__` would lead to all the rest."""
+    found: Attributes = {}
+    for name in (names := names.copy()):
+        if name in body and name not in found:
+            value = found[name] = body[name]
+            for wrapped in ("fget", "func", "__func__"):
+                value = getattr(value, wrapped, value) if isinstance(value, _METHOD_WRAPPERS) else value
+            codes = [value.__code__] if type(value) is FunctionType else []
+            for code in codes:
+                names += (it for it in code.co_names if it != "__setattr__")
+                names += filter(None, map(_CALLED_BY.get, code.co_names))
+                codes += (it for it in code.co_consts if type(it) is CodeType)
+    return found
 
 
 def _contents_of(cls: type[enum.Enum]) -> Attributes:
@@ -218,18 +262,28 @@ def _find_in_module(tracking_id: str) -> type | None:
     return None
 
 
-def set_state(cls: type, state: tuple[Attributes, dict[str, Any]]) -> None:
-    task, time = running, state[1].get("time", 0)
+def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
+    if cls in _empty:
+        _set_attributes(cls, attributes, members)
+
+
+def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> None:
+    _, body, extras = state
+    task, time = running, extras.get("time", 0)
     if cls not in _empty:
         if task is None or not _may_replace(task, cls, time):
             return
-        _delete_all_but(cls, state[0])
-    cloudpickle._class_setstate(cls, state)
-    for name, attributes in state[1].get("members", {}).items():
-        _set_member(vars(cls)["_member_map_"][name], attributes)
+        _delete_all_but(cls, body)
+    _set_attributes(cls, body, extras.get("members", {}))
     _empty.discard(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
+
+
+def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
+    cloudpickle._class_setstate(cls, (attributes, {}))
+    for name, own in members.items():
+        _set_member(vars(cls)["_member_map_"][name], own)
 
 
 def _set_member(member: enum.Enum, attributes: Attributes) -> None:

@@ -126,16 +126,16 @@ class _ResultPickler(ValuePickler):
         reduced = self.reduce_as_usual(cls)
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
-        make, (*arguments, tracking_id, extra), (body, slots), *rest = reduced
+        make, (*arguments, tracking_id, extra), (first, body, slots), *rest = reduced
         self._notes.classes[tracking_id] = cls
         if _classes.is_made_by_a_task(tracking_id):
             body.pop("__slotnames__", None)  # A cache, which pickling an instance fills.
             if dataclasses.is_dataclass(cls):  # Its signature, which shows the addresses of defaults.
                 body["__doc__"] = Uncompared(body.get("__doc__"))
-            state: object = (body, Uncompared(slots))
+            state: object = (first, body, Uncompared(slots))
         else:
             # The class is the job's code, and its attributes are whatever earlier tasks left on this worker.
-            state = Uncompared((body, slots))
+            state = Uncompared((first, body, slots))
         return make, (*arguments, Uncompared(tracking_id), extra), state, *rest
 
     def reduce_type_variable(self, variable: object) -> Any:

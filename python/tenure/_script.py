@@ -218,7 +218,7 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         with contextlib.suppress(ValueError):  # It is empty.
             yield holder, "cell_contents", holder.cell_contents
     elif isinstance(holder, type):
-        attributes = _classes.reduce(holder, False)[2][0]
+        attributes = _classes.reduce(holder, False)[2][1]
         yield from ((holder, name, value) for name, value in attributes.items() if name != "__slotnames__")
 
 

@@ -1,0 +1,76 @@
+"""A script's classes are made again in each worker. They must behave there as they do in the script."""
+
+import textwrap
+
+import pytest
+
+PRELUDE = """
+import dataclasses, enum, functools, typing, tenure
+tenure.init(num_cpus=1)
+
+def check(function, *args):
+    expected = function(*args)
+    assert (found := tenure.get(tenure.remote(function).remote(*args))) == expected, ("task", found, expected)
+    with tenure.Executor(1) as pool:
+        assert (found := pool.submit(function, *args).result()) == expected, ("pool", found, expected)
+"""
+
+KEYS = {
+    "a frozen dataclass": """
+        @dataclasses.dataclass(frozen=True)
+        class Currency:
+            code: str
+            def rate(self): return RATES.get(self, 1.0)
+        """,
+    "a frozen dataclass with slots": """
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Currency:
+            code: str
+            def rate(self): return RATES.get(self, 1.0)
+        """,
+    "a named tuple": """
+        class Currency(typing.NamedTuple):
+            code: str
+            def rate(self): return RATES.get(self, 1.0)
+        """,
+    "a hash that uses other methods": """
+        class Base:
+            def __init__(self, code): self.code = code
+            def __getstate__(self): return {"saved": self.code}
+            def __setstate__(self, state): self.code = state["saved"]
+            def __str__(self): return self.key
+            @property
+            def key(self): return self.code.upper()
+            def __hash__(self): return hash(str(self))
+            def __eq__(self, other): return self.key == other.key
+            def rate(self): return RATES.get(self, 1.0)
+        class Currency(Base): pass
+        """,
+}
+
+
+def succeed(script, *parts: str) -> None:
+    script("\n".join(map(textwrap.dedent, (PRELUDE, *parts)))).succeed()
+
+
+@pytest.mark.parametrize("kind", KEYS)
+def test_a_method_finds_its_instance_among_the_keys_of_a_global(script, kind):
+    program = """
+        RATES = {Currency(code): ord(code) for code in "abcdef"}
+        check(lambda currencies: [it.rate() for it in currencies], [Currency(code) for code in "abcdef"])
+        """
+    succeed(script, KEYS[kind], program)
+
+
+def test_so_does_one_of_a_class_that_a_task_made(script):
+    program = """
+        def make():
+            @dataclasses.dataclass(frozen=True)
+            class Currency:
+                code: str
+                def rate(self): return rates.get(self, 1.0)
+            rates = {Currency("a"): 2.0}
+            return Currency("a")
+        assert tenure.get(tenure.remote(make).remote()).rate() == 2.0
+        """
+    succeed(script, program)
