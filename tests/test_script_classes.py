@@ -46,6 +46,13 @@ KEYS = {
             def rate(self): return RATES.get(self, 1.0)
         class Currency(Base): pass
         """,
+    "an enum with its own hash": """
+        class Currency(enum.Enum):
+            A, B, C, D, E, F = "abcdef"
+            def __init__(self, code): self.number = ord(code)
+            def __hash__(self): return self.number
+            def rate(self): return RATES.get(self, 1.0)
+        """,
 }
 
 
@@ -72,5 +79,27 @@ def test_so_does_one_of_a_class_that_a_task_made(script):
             rates = {Currency("a"): 2.0}
             return Currency("a")
         assert tenure.get(tenure.remote(make).remote()).rate() == 2.0
+        """
+    succeed(script, program)
+
+
+def test_an_enums_members_have_their_attributes_in_a_pool(script):
+    program = """
+        class Rating(enum.Enum):
+            AAA, BB = (1, 0.01), (2, 0.2)
+            def __init__(self, rank, default_rate): self.default_rate = default_rate
+        class Tenor(int, enum.Enum):
+            QUARTER, YEAR = (1, 3), (2, 12)
+            def __new__(cls, code, months):
+                member = int.__new__(cls, months)
+                member._value_ = code
+                return member
+        class Side(enum.Enum): BUY, SELL = 1, 2
+        Side.BUY.other, Side.SELL.other = Side.SELL, Side.BUY
+        def read(rating):
+            return rating.default_rate, Tenor.YEAR.value, int(Tenor(1)), Side.BUY.other, sign(Side.SELL)
+        def sign(side): return getattr(side, "sign", 1)
+        for Side.SELL.sign in (-1, -2):
+            check(functools.partial(read), Rating.BB)
         """
     succeed(script, program)

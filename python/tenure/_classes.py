@@ -98,9 +98,9 @@ def reduce(cls: type, is_dated: bool) -> Any:
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
-        arguments = (*arguments[:3], _contents_of(cls), *arguments[4:])
+        arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
         body = {name: value for name, value in body.items() if name not in members}
-        extras["members"] = {name: _own_attributes(member) for name, member in members.items()}
+        extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
 
@@ -145,7 +145,7 @@ def _with_helpers(names: list[str], body: Attributes) -> Attributes:
     return found
 
 
-def _contents_of(cls: type[enum.Enum]) -> Attributes:
+def contents_of(cls: type[enum.Enum]) -> Attributes:
     """What to make each member from. A `__new__` may have made it another number than its value."""
     kind: Any = getattr(cls, "_member_type_", None)
     if kind not in (int, float, str):
@@ -156,7 +156,7 @@ def _contents_of(cls: type[enum.Enum]) -> Attributes:
     return contents
 
 
-def _own_attributes(member: enum.Enum) -> Attributes:
+def own_attributes(member: enum.Enum) -> Attributes:
     """Those that its class's `__init__` or `__new__` gave it, which cloudpickle leaves out."""
     return {
         name: it for name, it in vars(member).items() if name == "_value_" or not name[0] == name[-1] == "_"
@@ -283,11 +283,12 @@ def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> No
 def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
     cloudpickle._class_setstate(cls, (attributes, {}))
     for name, own in members.items():
-        _set_member(vars(cls)["_member_map_"][name], own)
+        set_member(vars(cls)["_member_map_"][name], own)
 
 
-def _set_member(member: enum.Enum, attributes: Attributes) -> None:
-    if isinstance(member, int | float | str) and member.value != (value := attributes["_value_"]):
+def set_member(member: enum.Enum, attributes: Attributes) -> None:
+    value = attributes.get("_value_", member.value)
+    if isinstance(member, int | float | str) and member.value != value:
         by_value = type(member)._value2member_map_
         if by_value.get(member.value) is member:
             del by_value[member.value]

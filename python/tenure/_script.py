@@ -16,6 +16,7 @@ import enum
 import functools
 import itertools
 import logging
+import operator
 import pickle
 import sys
 from collections.abc import Iterator
@@ -36,6 +37,7 @@ _LARGEST_BASE_BYTES = 16 << 20
 _DEFINITIONS = (type, FunctionType, _wrappers.Cached)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 _CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
+_OF_ENUMS = (enum.EnumType, enum.Enum)
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
 _WAYS_TO_ALL_GLOBALS = {
@@ -192,7 +194,7 @@ class _Walk:
             piece, assignments = self._script.piece_for(holder, name, value)
             self.visit_piece(piece)
             # An enum is made with its members, whose values are data.
-            is_code = piece.is_constant and not any(isinstance(it, enum.EnumType) for it in (holder, value))
+            is_code = piece.is_constant and not any(isinstance(it, _OF_ENUMS) for it in (holder, value))
             variable = id(holder), name, piece.number, assignments
             (self._constants if is_code else self._state.variables).append(variable)
 
@@ -218,8 +220,19 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         with contextlib.suppress(ValueError):  # It is empty.
             yield holder, "cell_contents", holder.cell_contents
     elif isinstance(holder, type):
+        if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
+            yield from _variables_of_members(holder)
         attributes = _classes.reduce(holder, False)[2][1]
         yield from ((holder, name, value) for name, value in attributes.items() if name != "__slotnames__")
+
+
+def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:
+    """A member is a holder only if it has more than what it is made from."""
+    for name, content in _classes.contents_of(cls).items():
+        own = _classes.own_attributes(member := cls[name])
+        if content is member._value_ or content == member._value_:
+            del own["_value_"]
+        yield from ((member, *attribute) for attribute in own.items())
 
 
 def _globals_of(function: FunctionType) -> list[str]:
@@ -275,6 +288,8 @@ class _Recipe:
 
     def __reduce__(self) -> tuple[Any, ...]:
         holder = self._holder
+        if isinstance(holder, enum.Enum):
+            return operator.getitem, (type(holder), holder._name_)
         if isinstance(holder, dict):
             return _script_copy.make_namespace, (
                 {it: holder[it] for it in _MODULE_ATTRIBUTES if it in holder},

@@ -8,6 +8,7 @@ call raises.
 
 import builtins
 import contextlib
+import enum
 import functools
 import importlib
 import io
@@ -305,7 +306,9 @@ def _read(holder: Any, name: str) -> object:
 
 
 def _write(holder: Any, name: str, value: object) -> None:
-    if isinstance(holder, dict):
+    if isinstance(holder, enum.Enum):
+        _classes.set_member(holder, {name: value})
+    elif isinstance(holder, dict):
         holder[name] = value
     elif isinstance(holder, type):
         cloudpickle._class_setstate(holder, ({name: value}, {}))

@@ -1,0 +1,24 @@
+# W161: an enum's members lost their attributes in an Executor
+
+## How it showed
+
+A script's enum set `self.default_rate` in `__init__`. In an Executor's call that raised `AttributeError`, or gave the default of a `getattr`.
+An enum of integers whose `__new__` set another value had the wrong one.
+
+## Cause
+
+[W26](W26-members-of-enums.md) and [W32](W32-aliases-of-enums.md) were fixed where a class is pickled whole. A pool with its own workers sends a class
+one attribute at a time, and left the members' out.
+
+## Fix
+
+A member's attributes are variables of the script like any others (`_script.py`).
+
+## Tests
+
+`members_have_their_attributes_in_a_pool` in `tests/test_script_classes.py`.
+
+## Cost
+
+By reasoning: each call goes through the members of the enums that it can reach. One whose members have an attribute that cannot be pickled is
+now refused, as it is for a task.
