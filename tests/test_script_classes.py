@@ -103,3 +103,68 @@ def test_an_enums_members_have_their_attributes_in_a_pool(script):
             check(functools.partial(read), Rating.BB)
         """
     succeed(script, program)
+
+
+REGISTRIES = {
+    "a list": """
+        PRODUCTS = []
+        class Product:
+            def __init_subclass__(cls): PRODUCTS.append(cls)
+        class Bond(Product): value = 100
+        class Swap(Product): value = 5
+        check(lambda: [it.value for it in PRODUCTS])
+        """,
+    "a dict by an attribute that the base has too": """
+        PRODUCTS = {}
+        class Product:
+            kind = "other"
+            def __init_subclass__(cls): PRODUCTS[cls.kind] = cls
+        class Bond(Product): kind = "bond"
+        check(lambda: list(PRODUCTS))
+        """,
+    "a metaclass": """
+        PRODUCTS, NAMES = [], []
+        class Meta(type):
+            def __new__(meta, name, bases, body):
+                NAMES.append(name)
+                return super().__new__(meta, name, bases, body)
+            def __init__(cls, name, bases, body): PRODUCTS.append(cls)
+        class Bond(metaclass=Meta): pass
+        check(lambda: ([it.__name__ for it in PRODUCTS], NAMES))
+        """,
+    "keywords and checks, and a class that comes with a later call": """
+        class Product:
+            names = []
+            def __init_subclass__(cls, weight):
+                cls.weight = weight * cls.size
+                cls.names.append(cls.__name__)
+        class Bond(Product, weight=2): size = 1
+        class Swap(Product, weight=3): size = 2
+        def read(product): return product.weight, product.names
+        check(read, Bond())
+        with tenure.Executor(1) as pool:
+            assert [pool.submit(read, it).result() for it in (Bond(), Swap())] == [read(Bond()), read(Swap())]
+        """,
+    "but not a class that the task defines": """
+        NAMES = []
+        class Product:
+            def __init_subclass__(cls): NAMES.append(cls.__name__)
+        class Bond(Product): pass
+        def define():
+            class Callable(Bond): pass
+            return NAMES
+        assert tenure.get(tenure.remote(define).remote()) == ["Bond", "Callable"]
+        """,
+    "nor a registry of a library": """
+        import numbers
+        class Amount:
+            def __init_subclass__(cls): numbers.Number.register(cls)
+        class Euros(Amount): pass
+        assert tenure.get(tenure.remote(lambda it: isinstance(it, numbers.Number)).remote(Euros()))
+        """,
+}
+
+
+@pytest.mark.parametrize("kind", REGISTRIES)
+def test_a_class_is_not_registered_again(script, kind):
+    succeed(script, REGISTRIES[kind])

@@ -14,6 +14,7 @@ import importlib
 import itertools
 import math
 import sys
+import threading
 import uuid
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
@@ -41,6 +42,11 @@ _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CL
 
 _empty: WeakSet[type] = WeakSet()
 """Made by a load, which has yet to give them their attributes."""
+
+_copies: WeakSet[type] = WeakSet()
+"""All that a load has made."""
+
+_making = threading.RLock()
 
 _of_modules: WeakSet[type] = WeakSet()
 """Those that this process's own modules hold. Like any other class of a module, no pickle changes them."""
@@ -246,8 +252,38 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
     tracking_id = arguments[-2]
     cls: type | None = _BY_ID.get(tracking_id) or _find_in_module(tracking_id)
     if cls is None:
-        _empty.add(cls := make(*arguments))
+        _empty.add(cls := _make_copy(make, arguments))
     return cls
+
+
+def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    """Without running `__init_subclass__` or a metaclass again, if that is itself a copy.
+
+    They ran when the original was defined, and what they did travels with the class and the globals. A second
+    run would list the class twice in a registry, and would see neither its attributes nor its keywords.
+    """
+    is_enum = make is cloudpickle._make_skeleton_enum
+    metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
+    hooks = [(it, "__init_subclass__") for base in bases if isinstance(base, type) for it in base.__mro__]
+    hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
+    with _making, contextlib.ExitStack() as stack:
+        for holder, name in dict.fromkeys(hooks):
+            if holder in _copies and name in vars(holder) and not _uses_only_libraries(vars(holder)[name]):
+                stack.callback(type.__setattr__, holder, name, vars(holder)[name])
+                type.__delattr__(holder, name)
+        _copies.add(cls := make(*arguments))
+    return cls
+
+
+def _uses_only_libraries(hook: object) -> bool:
+    """It may register the class with one, which does not travel."""
+    if type(function := getattr(hook, "__func__", hook)) is not FunctionType:
+        return False
+    names = function.__globals__.keys() & cloudpickle._extract_code_globals(function.__code__)
+    values = [function.__globals__[name] for name in names]
+    homes = (it.__name__ if type(it) is ModuleType else getattr(it, "__module__", None) for it in values)
+    is_code = all(type(it) in (FunctionType, ModuleType) or isinstance(it, type) for it in values)
+    return bool(values) and is_code and not any(it == "__main__" or is_of_the_job(str(it)) for it in homes)
 
 
 def _find_in_module(tracking_id: str) -> type | None:
