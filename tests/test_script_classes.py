@@ -168,3 +168,23 @@ REGISTRIES = {
 @pytest.mark.parametrize("kind", REGISTRIES)
 def test_a_class_is_not_registered_again(script, kind):
     succeed(script, REGISTRIES[kind])
+
+
+def test_a_pool_has_the_scripts_singleton(script):
+    program = """
+        class Market:
+            _only = None
+            def __new__(cls):
+                if cls._only is None:
+                    cls._only = super().__new__(cls)
+                    cls._only.rate = 0.0
+                return cls._only
+        class Currency:
+            _known = {}
+            def __new__(cls, code): return cls._known.setdefault(code, super().__new__(cls))
+        Market().rate, EURO = 0.05, Currency("EUR")
+        check(lambda: Market().rate)
+        with tenure.Executor(1) as pool:
+            assert pool.submit(lambda: Currency("EUR") is EURO).result()
+        """
+    succeed(script, program)

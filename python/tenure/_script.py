@@ -12,6 +12,7 @@ This is the caller's side, and `_script_copy` is the worker's.
 """
 
 import contextlib
+import copyreg
 import enum
 import functools
 import itertools
@@ -38,6 +39,7 @@ _DEFINITIONS = (type, FunctionType, _wrappers.Cached)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 _CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
 _OF_ENUMS = (enum.EnumType, enum.Enum)
+_PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
 _WAYS_TO_ALL_GLOBALS = {
@@ -367,6 +369,9 @@ class _PiecePickler(_HolderPickler):
             return _with_attributes(obj.copy().__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
         if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
             return _with_attributes(obj.__reduce__(), vars(obj))
+        if type(type(obj).__new__) is FunctionType and _is_made_of_its_attributes(type(obj)):
+            # A fork would not run it, and a singleton's reads an attribute that is yet to be loaded.
+            return object.__new__, *obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:]
         if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
             return view
         return super().reducer_override(obj)
@@ -410,6 +415,13 @@ class _PiecePickler(_HolderPickler):
         piece.positions[key] = len(piece.objects)
         piece.objects.append(obj)
         return None
+
+
+def _is_made_of_its_attributes(kind: type) -> bool:
+    """Whether it is the script's class, on no built-in but `object`, and leaves its pickling to Python."""
+    bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
+    is_plain = all(it.__module__ == "__main__" and _PICKLING.isdisjoint(vars(it)) for it in bases)
+    return is_plain and kind not in copyreg.dispatch_table
 
 
 def _is_array_with_attributes(obj: Any, array: Any) -> bool:
