@@ -775,6 +775,23 @@ PROGRAMS = {
             note.__doc__, note.__annotations__ = f"text {number}", {"return": number}
             see(get(task.remote()))
     """,
+    "the methods of an earlier put have the script's variables as they are at the call": """
+        RATE, CURVE, FEE = 0, {"shift": 0}, put(0)
+        def shift(): return CURVE["shift"]
+        class Bond:
+            def price(self): return [RATE, shift(), get(FEE)]
+        BOOK = put([Bond()])
+        price, fetch = remote(lambda book: large(book[0].price())), remote(lambda: get(BOOK)[0].price())
+        results = []
+        for RATE in (1, 2):
+            results.append(price.remote(BOOK))
+            CURVE["shift"], FEE = RATE * 10, put(RATE)
+            results.append(price.remote(book=BOOK))
+            see(get(fetch.remote()))
+        see(get([first.remote(it) for it in results]))
+        fault()
+        see([it[0] for it in get(results)])
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass

@@ -16,7 +16,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals
+from tenure import _classes, _globals, _put_globals
 from tenure._reach import has_identity
 
 
@@ -119,6 +119,7 @@ def is_callers(function: FunctionType) -> bool:
 def reduce(reduced: Any) -> Any:
     """Takes what cloudpickle makes of one of the script's functions."""
     _, arguments, state, *_ = reduced
+    _put_globals.note(state[1]["__globals__"])
     is_drivers = _classes.running is None
     return make_function, (is_drivers, *arguments), (state, _classes.now()), None, None, set_state
 

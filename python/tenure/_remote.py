@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, 
 
 from cloudpickle import cloudpickle
 
-from tenure import _changes, _classes, _globals, _lacking, _loaded, _modules, _session
+from tenure import _changes, _classes, _globals, _lacking, _loaded, _modules, _put_globals, _session
 from tenure._code import reloads, sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
@@ -46,6 +46,8 @@ class _Function:
         """Keeps a worker from giving one closure to two functions that have equal pickles."""
         if home is not None and isinstance(function, FunctionType) and "__spec__" not in function.__globals__:
             function.__globals__[_globals.HOME] = home
+        self.given = _put_globals.Names()
+        """The variables that the `put` values among its arguments have mentioned."""
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
         self._pickled: _Pickled | None = None
@@ -93,6 +95,10 @@ class _Function:
             _loaded.at_end.append(templates.clear)
         return template, sending
 
+    def note_arguments(self, values: tuple[object, ...]) -> None:
+        if not (names := _put_globals.among(values)) <= self.given:
+            self.given, self.sending = self.given | names, None
+
     def look_for_changes(self) -> None:
         if _changes.caller is None and _classes.running is not None and _modules.records:
             _changes.set_caller(_changes.Caller(is_task=True))
@@ -113,7 +119,9 @@ class _Function:
 
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
-            code = Code(sending := Sending(self.function), self.name, self._identity, _classes.now())
+            code = Code(
+                sending := Sending(self.function, self.given), self.name, self._identity, _classes.now()
+            )
             if known is not None and code.has_pickle_of(known.code):
                 known = known._replace(sending=sending)
             else:
@@ -180,6 +188,8 @@ class RemoteFunction(Generic[Handles_co]):
         client = _session.current or _session.client()
         if reloads.suspects and (code := sender.current) is not None:
             code.note_function()
+        if _put_globals.by_handle:
+            self._function.note_arguments((*args, *kwargs.values()))
         handles: Handles_co = NotImplemented
         while handles is NotImplemented:
             self._function.look_for_changes()

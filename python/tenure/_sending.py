@@ -2,13 +2,14 @@
 
 import functools
 import io
+import operator
 import pickle
 import weakref
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from tenure import _changes, _classes, _contents, _globals, _torch, _wrappers
+from tenure import _changes, _classes, _contents, _globals, _put_globals, _torch, _wrappers
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -52,8 +53,8 @@ class _TaskPickler(FunctionPickler):
 class Sending:
     """A task's function on its way. Pickling it fills in the rest."""
 
-    def __init__(self, function: object) -> None:
-        self.function = function
+    def __init__(self, function: object, given: _put_globals.Names = frozenset()) -> None:
+        self.function, self.given = function, given
         self.watch = Watch()
         self.changes: _changes.Changes | None = None
         self.caller: Callable[[], _changes.Caller | None] = lambda: None
@@ -97,7 +98,13 @@ def dump_function(sending: object) -> Pickled:
         sending.has_changes = False
     sending.watch = Watch()  # An earlier attempt may have begun one.
     pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
-    handles = dump(pickler, sending.function)
+    function = sending.function
+    if sending.given and sending.has_changes:
+        function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
+    handles = dump(pickler, function)
+    if sending.has_changes and not (names := _put_globals.among(handles)) <= sending.given:
+        sending.given |= names  # It has such a handle among its own variables.
+        return dump_function(sending)
     sending.watch.add_value(sending.function)
     sending.watch.start()
     if sending.has_changes and sending.watch.rest:
@@ -109,7 +116,7 @@ def dump_function(sending: object) -> Pickled:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     # Only that first pickle shows what the function can reach.
     if sending.has_changes and (steps := _first_steps(sending, pickler)):
-        handles = _dump_after(steps, sending.function, file := io.BytesIO())
+        handles = _dump_after(steps, function, file := io.BytesIO())
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
