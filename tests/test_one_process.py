@@ -792,6 +792,13 @@ PROGRAMS = {
         fault()
         see([it[0] for it in get(results)])
     """,
+    "a small array is given another shape in place": """
+        import numpy as np
+        GRID = np.arange(6)
+        task = remote(lambda: GRID.sum(axis=0).tolist())
+        for GRID.shape in ((2, 3), (3, 2)):
+            see(get(task.remote()))
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass

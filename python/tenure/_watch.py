@@ -234,7 +234,9 @@ def _cells_in(value: Any) -> int | None:
 
 def _bytes_of(table: Any) -> bytes | None:
     with contextlib.suppress(Exception):
-        return bytes(table.tobytes() if type(table).__name__ == "ndarray" else pickle.dumps(table, 5))
+        if type(table).__name__ == "ndarray":
+            return f"{table.shape}{table.dtype.str}".encode() + bytes(table.tobytes())
+        return pickle.dumps(table, 5)
     return None
 
 
