@@ -188,3 +188,15 @@ def test_a_pool_has_the_scripts_singleton(script):
             assert pool.submit(lambda: Currency("EUR") is EURO).result()
         """
     succeed(script, program)
+
+
+def test_a_new_type_of_the_script_can_be_sent(script):
+    program = """
+        Price = typing.NewType("Price", float)
+        @dataclasses.dataclass
+        class Quote:
+            bid: Price
+        def quote(bid: Price) -> Quote: return Quote(Price(2 * bid))
+        check(quote, Price(1.5))
+        """
+    succeed(script, program)

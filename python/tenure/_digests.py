@@ -14,7 +14,7 @@ import sys
 import uuid
 from collections.abc import Callable
 from types import FunctionType
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, NewType, TypeVar
 from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
@@ -168,7 +168,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_function
     if cls is TypeVar:
         return _ResultPickler.reduce_type_variable
-    if cls in (functools.cached_property, _wrappers.Cached):
+    if cls in (functools.cached_property, _wrappers.Cached, NewType):
         return _ResultPickler.reduce_as_usual
     if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or name == "dataclasses._MISSING_TYPE":
         return _ResultPickler.reduce_as_usual

@@ -16,7 +16,7 @@ import sys
 import zlib
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType, NoneType
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, NewType, ParamSpec, TypeVar
 
 import cloudpickle
 
@@ -37,7 +37,13 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
-_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property, functools.singledispatchmethod}
+_WRAPPERS = {
+    FunctionType,
+    _wrappers.Cached,
+    functools.cached_property,
+    functools.singledispatchmethod,
+    NewType,
+}
 
 reach: Reach | None = None
 """That of the driver or the task that is making calls. It is told of all code that is pickled."""

@@ -1,6 +1,7 @@
 """The decorators of `functools` that cloudpickle cannot send by value. The reader applies each again."""
 
 import functools
+import typing
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any
@@ -40,6 +41,8 @@ def reduce(obj: Any) -> Any:
         return type(obj), (obj.func,), {"attrname": obj.attrname}
     if type(obj) is functools.singledispatchmethod and "_method_cache" in vars(obj):  # Python 3.13.0 has it.
         return object.__new__, (type(obj),), vars(obj) | {"_method_cache": None}
+    if type(obj) is typing.NewType and obj.__module__ == "__main__":  # Its own pickle is only its name.
+        return typing.NewType, (obj.__qualname__, obj.__supertype__), {"__module__": obj.__module__}
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
 
 

@@ -1,0 +1,21 @@
+# W166: a script's `typing.NewType` could not be sent
+
+## How it showed
+
+After `Price = NewType("Price", float)`, every function or dataclass with that annotation failed to load in a worker, with `AttributeError`.
+
+## Cause
+
+It is pickled by its name in the script, which a worker does not have.
+
+## Fix
+
+The reader makes it again (`_wrappers.py`).
+
+## Tests
+
+`test_a_new_type_of_the_script_can_be_sent` in `tests/test_script_classes.py`.
+
+## Cost
+
+Each pickle has its own copy, so two copies of one are not the same object.
