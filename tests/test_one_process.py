@@ -799,6 +799,15 @@ PROGRAMS = {
         for GRID.shape in ((2, 3), (3, 2)):
             see(get(task.remote()))
     """,
+    "a normal distribution keeps its mean and its deviation": """
+        from scipy import stats
+        RETURNS = stats.Normal(mu=1, sigma=2)
+        see(call(lambda given: [RETURNS.cdf(0).item(), given.cdf(0).item()], stats.Normal(mu=2, sigma=3)))
+        result = remote(lambda: large([stats.Normal(mu=3, sigma=4), 2 * RETURNS, stats.Normal()])).remote()
+        see(call(lambda pair: [it.cdf(0).item() for it in pair[0]], result))
+        fault()
+        see([it.cdf(0).item() for it in get(result)[0]])
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass

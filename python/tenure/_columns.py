@@ -1,6 +1,7 @@
 """Pickles for the arrays and frames whose own would be copied in, so that they are read in place instead.
 
-NumPy's numbers, Arrow, and pandas columns made of either already hand their buffers to the pickler.
+NumPy's numbers, Arrow, and pandas columns made of either already hand their buffers to the pickler. One of SciPy's
+distributions is here too, since its own pickle is wrong.
 """
 
 import sys
@@ -57,9 +58,17 @@ def _polars_from(arrays: dict[str, Any], is_series: bool) -> Any:
     return columns.popitem()[1] if is_series else polars.DataFrame(columns)
 
 
+def _reduce_normal(distribution: Any) -> Any:
+    """SciPy's `Normal.__new__` makes a `StandardNormal` if it has no arguments, as when it is unpickled."""
+    make, arguments, *state = distribution.__reduce_ex__(5)
+    is_affected = make.__name__ == "__newobj__" and len(arguments) == 1
+    return (object.__new__, arguments, *state) if is_affected else None
+
+
 REDUCERS: dict[tuple[str, str], Callable[[Any], Reduced | None]] = {
     ("numpy", "ndarray"): _reduce_array,
     ("polars.dataframe.frame", "DataFrame"): _reduce_polars,
     ("polars.series.series", "Series"): _reduce_polars,
+    ("scipy.stats._new_distributions", "Normal"): _reduce_normal,
 }
 """By the module and the name of the exact class, so that none of those libraries need be imported."""

@@ -170,7 +170,9 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_type_variable
     if cls in (functools.cached_property, _wrappers.Cached, NewType):
         return _ResultPickler.reduce_as_usual
-    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or name == "dataclasses._MISSING_TYPE":
+    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES:
+        return _ResultPickler.reduce_as_usual
+    if name in ("dataclasses._MISSING_TYPE", "scipy.Normal"):
         return _ResultPickler.reduce_as_usual
     if name == "numpy.ndarray":
         return _ResultPickler.reduce_array
