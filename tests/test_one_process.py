@@ -808,6 +808,20 @@ PROGRAMS = {
         fault()
         see([it.cdf(0).item() for it in get(result)[0]])
     """,
+    "a query and a formula name the script's globals": """
+        import math, sys, threading, pandas as pd
+        LOCK = threading.Lock()
+        def breaches():
+            "It takes ~1 s ~ LOCK.acquire(), or more."
+            return len(pd.DataFrame({"loss": [1, 2, 3]}).query("loss > @LIMIT"))
+        def fit(formula): return eval(formula.partition("~")[2].strip(), sys._getframe(1).f_globals)
+        task = remote(breaches)
+        parent = remote(lambda: get(task.remote()))
+        for LIMIT in (1, 2):
+            see([get(task.remote()), get(parent.remote()), call(lambda given: given(), breaches)])
+        see(call(lambda: fit("y ~ math.log(2)")))
+        see(call(lambda LOCK: len(pd.DataFrame({"loss": [1, 2]}).query("loss > @LOCK")), 1))
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass

@@ -16,7 +16,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _put_globals
+from tenure import _classes, _globals, _put_globals, _quoted
 from tenure._reach import has_identity
 
 
@@ -43,6 +43,8 @@ class Script:
     def of(cls, functions: list[FunctionType]) -> "Script | None":
         """`None` if they mention only code, so that there is nothing to share."""
         namespace = functions[-1].__globals__ if functions else {}
+        for function in functions:
+            _quoted.note(function)
         codes = (each.__code__ for each in functions if each.__globals__ is namespace)
         mentioned = set[str]().union(*map(cloudpickle._extract_code_globals, codes))
         names = {name for name in mentioned if name in namespace or name not in vars(builtins)}

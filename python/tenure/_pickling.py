@@ -20,7 +20,7 @@ from typing import Any, NewType, ParamSpec, TypeVar
 
 import cloudpickle
 
-from tenure import _arguments, _classes, _globals, _ufuncs, _wrappers
+from tenure import _arguments, _classes, _globals, _quoted, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
@@ -58,6 +58,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
         if type(obj) in _WRAPPERS and (wrapper := _wrappers.reduce(obj)) is not None:
             return wrapper
+        if type(obj) is FunctionType:
+            _quoted.note(obj)
         if issubclass(type(obj), _CODE):
             is_class = issubclass(type(obj), type)
             reduced = _classes.reduce(obj, self.dates_classes) if is_class else super().reducer_override(obj)

@@ -27,7 +27,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _pickling, _script_copy, _wrappers
+from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -238,6 +238,7 @@ def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, o
 
 
 def _globals_of(function: FunctionType) -> list[str]:
+    _quoted.note(function)
     namespace, names = function.__globals__, list(cloudpickle._extract_code_globals(function.__code__))
     if namespace.get("__name__") == "__main__" and _looks_names_up(function.__code__):
         others = [name for name in namespace.copy() if not name.startswith("__") and name not in names]

@@ -1,0 +1,28 @@
+# W168: a task lacked the globals that it names only in a string
+
+## How it showed
+
+`frame.query("loss > @LIMIT")` raised `UndefinedVariableError` in a task. `smf.ols("y ~ np.log(x)", frame)` raised `NameError` there, and in an Executor.
+`globals().get("LIMIT", 0)` gave 0 in a task, with no error.
+
+## Cause
+
+A function is sent with the globals that its code mentions.
+
+## Fix
+
+Two kinds of string in a script's function now count as mentions (`_quoted.py`): `@NAME` if the function uses `query` or `eval`, and whatever a formula calls.
+
+## Still open
+
+In a task, `globals()` and Python's `eval` find only what the function mentions otherwise. Nor is a query or a formula seen if it is an argument or a global.
+An Executor sends all the globals of a function that uses `globals()` or `eval`. For tasks that was not tried, since each call would then read them all.
+
+## Tests
+
+"a query and a formula" in `tests/test_one_process.py`. `W168` there is expected to fail.
+
+## Cost
+
+By reasoning: pickling a script's function goes through its constants. A string that only looks like a formula can make a function carry a global that it does not need,
+and fail if that cannot be pickled. The names are added to cloudpickle's own cache, so its other users in the process send them too.
