@@ -1,7 +1,7 @@
 """Pickles for the arrays and frames whose own would be copied in, so that they are read in place instead.
 
-NumPy's numbers, Arrow, and pandas columns made of either already hand their buffers to the pickler. One of SciPy's
-distributions is here too, since its own pickle is wrong.
+NumPy's numbers, Arrow, and pandas columns made of either already hand their buffers to the pickler.
+One of SciPy's distributions is here too, since its own pickle is wrong.
 """
 
 import sys

@@ -23,7 +23,8 @@ _mentioned = contextvars.ContextVar[set[tuple[str, bool]] | None]("mentioned", d
 
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
-    token = _mentioned.set(found := set())
+    found: set[tuple[str, bool]] = set()
+    token = _mentioned.set(found)
     try:
         handle = store(value)
     finally:

@@ -42,7 +42,7 @@ def reduce(obj: Any) -> Any:
     if type(obj) is functools.singledispatchmethod and "_method_cache" in vars(obj):  # Python 3.13.0 has it.
         return object.__new__, (type(obj),), vars(obj) | {"_method_cache": None}
     if type(obj) is typing.NewType and obj.__module__ == "__main__":  # Its own pickle is only its name.
-        return typing.NewType, (obj.__qualname__, obj.__supertype__), {"__module__": obj.__module__}
+        return typing.NewType, (obj.__name__, obj.__supertype__), {"__module__": obj.__module__}
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
 
 
