@@ -227,3 +227,25 @@ These ran on 6 cores, which they shared with each other, and were built without 
 | 8 of the 25 lines of `make model-check` | Passed, with 38 million states: `results` and `third-party`, each with `worker,haste` and `crash,haste`; `name` with `crash,haste` and `worker,worker`; `suspect` with `silence` and `suspicion,crash`. |
 | Its other lines | **No result.** Four were stopped unfinished for lack of time: `arguments` and `value` with `worker,haste`, `results` with `silence`, and `name` with `crash,crash`. The other 13 and the planted bugs were not run. |
 | `make test-sim`, after that change | All 4,000 seeds passed. |
+
+## A search for silent wrong answers
+
+Somebody who wrote none of the code wrote 182 small programs, starting at 69e2c57b. Some are neighbours of W1 to W14: seeds, closures, class attributes, registries,
+enums, dataclasses, initializers and files. The rest use NumPy, SciPy, pandas, Polars, Arrow, scikit-learn, joblib, Dask, statsmodels, Numba, pydantic, attrs, SymPy, xarray,
+QuantLib, mpmath, DuckDB and others as an analyst would. 12 were written to try the fixes for W164 and W168.
+
+Each ran in one process, and then as tasks, on an Executor, on joblib or on Dask: 113 on all four. If a pool differed from one process, it was compared with
+the standard one. 22 also ran with their node killed and their results rebuilt. Besides those, 96 objects of libraries went to a task and an Executor, and back.
+
+| | Found |
+|---|---|
+| Wrong answers, fixed | [W160](bugs/W160-keys-of-a-scripts-class.md), [W161](bugs/W161-members-of-enums-in-a-pool.md), [W162](bugs/W162-classes-registered-twice.md), [W165](bugs/W165-shape-changed-in-place.md), [W167](bugs/W167-normal-distribution.md), and most of [W164](bugs/W164-variables-of-an-earlier-put.md) |
+| Errors in sound programs, fixed | [W163](bugs/W163-singletons-in-a-pool.md), [W166](bugs/W166-new-types.md), and most of [W168](bugs/W168-globals-named-in-a-string.md) |
+| Wrong answers, open | [W169](bugs/W169-surroundings-of-the-driver.md), [W170](bugs/W170-caches-and-registered-classes.md), [W171](bugs/W171-globals-are-copies.md). Tasks also missed the driver's decimal context and `numpy.seterr`: see [W112](bugs/W112-what-a-child-misses.md) |
+| Errors and slow calls, open | [W172](bugs/W172-classes-that-a-worker-refuses.md), [W173](bugs/W173-large-globals-of-an-executor.md) |
+| More cases of [W5g](bugs/W5g-changes-that-are-not-seen.md) | Changes in place to a module's Polars frame, xarray, NetworkX graph, calendar of `holidays`, `ContextVar` or `threading.local`. QuantLib's evaluation date, Dask's configuration and `logging.basicConfig`. A pandas accessor or method that the script adds, which raises |
+| Differences that the guide describes | A script's global generator repeats its draws in each worker and each remote function. A module that makes a `uuid4` as it is imported has another in each worker. The methods of a task's result have that task's globals. An argument's arrays are read-only, so SciPy's `gaussian_kde` and `qmc.Sobol` raise if they are one |
+| Refused as unpicklable | A script's global `ContextVar`, `WeakValueDictionary`, registry of Pint, `mpmath.mp`, or function under `cachetools.cached` |
+| Harmless in most programs | A nested class's `__qualname__` loses its outer name. An Executor lists `__subclasses__()` in another order. NumPy's own pickle drops a hard mask and the byte order of dates |
+
+Killing a node showed no wrong answer that the same program did not give without it. The search did not dry up: its last batch of 18 still found W167.

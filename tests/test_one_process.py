@@ -822,6 +822,25 @@ PROGRAMS = {
         see(call(lambda: fit("y ~ math.log(2)")))
         see(call(lambda LOCK: len(pd.DataFrame({"loss": [1, 2]}).query("loss > @LOCK")), 1))
     """,
+    "a stress run bumps a module and puts it back": """
+        import market
+        from unittest import mock
+        task = remote(lambda: market.Loan().price())
+        with mock.patch.dict(market.CURVE, rate=0.25):
+            see(get(task.remote()))
+        with mock.patch("market.Loan.price", lambda self: 7):
+            see(get(task.remote()))
+        see(get(task.remote()))
+    """,
+    "frozen distributions and samples follow the task's seed": """
+        import numpy as np, pandas as pd
+        from scipy import stats
+        LAWS = [stats.t(4), stats.multivariate_normal([0]), stats.rv_discrete(values=([1, 2], [0.5, 0.5]))]
+        def draw(seed, normal=np.random.normal):
+            np.random.seed(seed)
+            return [*(float(it.rvs()) for it in LAWS), normal(), *pd.Series(range(99)).sample(2)]
+        see([call(draw, seed) for seed in (1, 2, 1)])
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass
@@ -988,6 +1007,89 @@ STILL_DIFFERENT = {
         see(get(kind.remote(False)))
         set_up()
         see(get(kind.remote(True)))
+    """,
+    "W164-inside": """
+        RATE = 0
+        class Bond:
+            def price(self): return RATE
+        book = put(Bond())
+        RATE = 1
+        see(call(lambda books: get(books[0]).price(), [book]))
+    """,
+    "W164-attribute": """
+        class Bond: spread = 0
+        book = put(Bond())
+        Bond.spread = 1
+        see(call(lambda bond: bond.spread, book))
+    """,
+    "W168": """
+        LIMIT = 2
+        see(call(lambda: globals().get("LIMIT", 0)))
+    """,
+    "W169-variable": """
+        import os
+        os.environ["SCENARIO"] = "up"
+        see(call(lambda: os.environ.get("SCENARIO", "base")))
+    """,
+    "W169-directory": """
+        import os
+        os.mkdir("up"), os.chdir("up")
+        see(call(lambda: os.path.basename(os.getcwd())))
+    """,
+    "W169-library": """
+        import pandas as pd
+        pd.set_option("display.precision", 2)
+        see(call(lambda: pd.Series([1 / 3]).to_string()))
+    """,
+    "W170-object": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings()["paths"] = 2
+        see(call(lambda: settings()["paths"]))
+    """,
+    "W170-clear": """
+        import pathlib, tempfile
+        with tempfile.TemporaryDirectory() as folder:
+            load = functools.cache(lambda: pathlib.Path(folder, "rate").read_text())
+            task = remote(lambda: load())
+            for rate in "12":
+                pathlib.Path(folder, "rate").write_text(rate), load.cache_clear()
+                see(get(task.remote()))
+    """,
+    "W170-register": """
+        import numbers
+        class Money: pass
+        numbers.Number.register(Money)
+        see(call(lambda: isinstance(Money(), numbers.Number)))
+    """,
+    "W171-setitem": """
+        class Percentages(dict):
+            def __setitem__(self, key, value): super().__setitem__(key, value / 100)
+        CURVE = Percentages()
+        CURVE["year"] = 5
+        see(call(lambda: CURVE["year"]))
+    """,
+    "W171-slice": """
+        import numpy as np
+        CURVE = np.zeros(10)
+        FRONT = CURVE[:5]
+        see(call(lambda: CURVE.fill(1) or FRONT.sum()))
+    """,
+    "W171-key": """
+        class Desk: pass
+        LIMITS = {(RATES := Desk()): 5}
+        see(call(lambda desk: LIMITS.get(desk, 0), RATES))
+    """,
+    "W172-pickle": """
+        import pickle
+        @dataclasses.dataclass
+        class Result: loss: float
+        see(call(lambda: pickle.loads(pickle.dumps(Result(1.0))).loss))
+    """,
+    "W172-enum": """
+        import datetime
+        class Day(datetime.date, enum.Enum): END = 2021, 1, 1
+        see(call(lambda: Day.END.year))
     """,
     "W113": """
         import dispatch

@@ -200,3 +200,21 @@ def test_a_new_type_of_the_script_can_be_sent(script):
         check(quote, Price(1.5))
         """
     succeed(script, program)
+
+
+@pytest.mark.xfail(reason="W173")
+def test_an_executor_does_not_pickle_its_globals_for_each_call(script):
+    program = """
+        class Trade:
+            def __getstate__(self): return count() or {}
+        def count():
+            import sys
+            sys.pickles = getattr(sys, "pickles", 0) + 1
+        BOOK = [Trade()]
+        def size(_): return len(BOOK)
+        with tenure.Executor(1) as pool:
+            assert sum(pool.map(size, range(50))) == 50
+        import sys
+        assert sys.pickles < 10
+        """
+    succeed(script, program)
