@@ -1008,6 +1008,44 @@ STILL_DIFFERENT = {
         set_up()
         see(get(kind.remote(True)))
     """,
+    "W113": """
+        import dispatch
+        task = remote(lambda: dispatch.value(1))
+        def register(number): dispatch.value.register(int, lambda _: number)
+        for number in range(2, 8):
+            register(number)
+            see(get(task.remote()))
+    """,
+    "W112-variable": """
+        import os
+        child = remote(lambda: os.environ.get("RATE"))
+        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
+        see([get(parent.remote(rate)) for rate in "234"])
+    """,
+    "W112-attribute": """
+        def count():
+            count.calls = getattr(count, "calls", 0) + 1
+            return count.calls
+        child = remote(lambda: count())
+        parent = remote(lambda: vars(count).clear() or get(child.remote()))
+        see([get(parent.remote()) for _ in range(4)])
+    """,
+    "W40": """
+        import os
+        open("override.csv", "w").close()
+        see(call(lambda: os.path.exists("override.csv")))
+    """,
+}
+
+
+@pytest.mark.parametrize(
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+)
+def test_a_known_difference_from_one_process_is_gone(site, bug):
+    compare(site, STILL_DIFFERENT[bug])
+
+
+NOT_SENT_WITH_A_CALL = {
     "W164-inside": """
         RATE = 0
         class Bond:
@@ -1091,41 +1129,13 @@ STILL_DIFFERENT = {
         class Day(datetime.date, enum.Enum): END = 2021, 1, 1
         see(call(lambda: Day.END.year))
     """,
-    "W113": """
-        import dispatch
-        task = remote(lambda: dispatch.value(1))
-        def register(number): dispatch.value.register(int, lambda _: number)
-        for number in range(2, 8):
-            register(number)
-            see(get(task.remote()))
-    """,
-    "W112-variable": """
-        import os
-        child = remote(lambda: os.environ.get("RATE"))
-        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
-        see([get(parent.remote(rate)) for rate in "234"])
-    """,
-    "W112-attribute": """
-        def count():
-            count.calls = getattr(count, "calls", 0) + 1
-            return count.calls
-        child = remote(lambda: count())
-        parent = remote(lambda: vars(count).clear() or get(child.remote()))
-        see([get(parent.remote()) for _ in range(4)])
-    """,
-    "W40": """
-        import os
-        open("override.csv", "w").close()
-        see(call(lambda: os.path.exists("override.csv")))
-    """,
 }
 
 
-@pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
-)
-def test_a_known_difference_from_one_process_is_gone(site, bug):
-    compare(site, STILL_DIFFERENT[bug])
+@pytest.mark.xfail(reason="open in the README, under the name of each case", strict=True)
+@pytest.mark.parametrize("bug", NOT_SENT_WITH_A_CALL)
+def test_a_task_has_the_rest_of_the_scripts_state(site, bug):
+    compare(site, NOT_SENT_WITH_A_CALL[bug])
 
 
 def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(site):

@@ -202,7 +202,7 @@ def test_a_new_type_of_the_script_can_be_sent(script):
     succeed(script, program)
 
 
-@pytest.mark.xfail(reason="W173")
+@pytest.mark.xfail(reason="W173", strict=True)
 def test_an_executor_does_not_pickle_its_globals_for_each_call(script):
     program = """
         class Trade:
