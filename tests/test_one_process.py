@@ -936,6 +936,72 @@ PROGRAMS = {
             note.__doc__, note.__annotations__ = f"text {number}", {"return": number}
             see(get(task.remote()))
     """,
+    "the methods of an earlier put have the script's variables as they are at the call": """
+        RATE, CURVE, FEE = 0, {"shift": 0}, put(0)
+        def shift(): return CURVE["shift"]
+        class Bond:
+            def price(self): return [RATE, shift(), get(FEE)]
+        BOOK = put([Bond()])
+        price, fetch = remote(lambda book: large(book[0].price())), remote(lambda: get(BOOK)[0].price())
+        results = []
+        for RATE in (1, 2):
+            results.append(price.remote(BOOK))
+            CURVE["shift"], FEE = RATE * 10, put(RATE)
+            results.append(price.remote(book=BOOK))
+            see(get(fetch.remote()))
+        see(get([first.remote(it) for it in results]))
+        fault()
+        see([it[0] for it in get(results)])
+    """,
+    "a small array is given another shape in place": """
+        import numpy as np
+        GRID = np.arange(6)
+        task = remote(lambda: GRID.sum(axis=0).tolist())
+        for GRID.shape in ((2, 3), (3, 2)):
+            see(get(task.remote()))
+    """,
+    "a normal distribution keeps its mean and its deviation": """
+        from scipy import stats
+        RETURNS = stats.Normal(mu=1, sigma=2)
+        see(call(lambda given: [RETURNS.cdf(0).item(), given.cdf(0).item()], stats.Normal(mu=2, sigma=3)))
+        result = remote(lambda: large([stats.Normal(mu=3, sigma=4), 2 * RETURNS, stats.Normal()])).remote()
+        see(call(lambda pair: [it.cdf(0).item() for it in pair[0]], result))
+        fault()
+        see([it.cdf(0).item() for it in get(result)[0]])
+    """,
+    "a query and a formula name the script's globals": """
+        import math, sys, threading, pandas as pd
+        LOCK = threading.Lock()
+        def breaches():
+            "It takes ~1 s ~ LOCK.acquire(), or more."
+            return len(pd.DataFrame({"loss": [1, 2, 3]}).query("loss > @LIMIT"))
+        def fit(formula): return eval(formula.partition("~")[2].strip(), sys._getframe(1).f_globals)
+        task = remote(breaches)
+        parent = remote(lambda: get(task.remote()))
+        for LIMIT in (1, 2):
+            see([get(task.remote()), get(parent.remote()), call(lambda given: given(), breaches)])
+        see(call(lambda: fit("y ~ math.log(2)")))
+        see(call(lambda LOCK: len(pd.DataFrame({"loss": [1, 2]}).query("loss > @LOCK")), 1))
+    """,
+    "a stress run bumps a module and puts it back": """
+        import market
+        from unittest import mock
+        task = remote(lambda: market.Loan().price())
+        with mock.patch.dict(market.CURVE, rate=0.25):
+            see(get(task.remote()))
+        with mock.patch("market.Loan.price", lambda self: 7):
+            see(get(task.remote()))
+        see(get(task.remote()))
+    """,
+    "frozen distributions and samples follow the task's seed": """
+        import numpy as np, pandas as pd
+        from scipy import stats
+        LAWS = [stats.t(4), stats.multivariate_normal([0]), stats.rv_discrete(values=([1, 2], [0.5, 0.5]))]
+        def draw(seed, normal=np.random.normal):
+            np.random.seed(seed)
+            return [*(float(it.rvs()) for it in LAWS), normal(), *pd.Series(range(99)).sample(2)]
+        see([call(draw, seed) for seed in (1, 2, 1)])
+    """,
     "an abstract class's instance is rebuilt on a fresh worker": """
         import abc
         class Product(abc.ABC): pass
@@ -1175,6 +1241,99 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
         ])
         """)
     assert [driver.read(), driver.read()] == [["error"] * 3, [80, 3, 100, 100, 14, 80]], driver.output()
+
+
+NOT_SENT_WITH_A_CALL = {
+    "W164-inside": """
+        RATE = 0
+        class Bond:
+            def price(self): return RATE
+        book = put(Bond())
+        RATE = 1
+        see(call(lambda books: get(books[0]).price(), [book]))
+    """,
+    "W164-attribute": """
+        class Bond: spread = 0
+        book = put(Bond())
+        Bond.spread = 1
+        see(call(lambda bond: bond.spread, book))
+    """,
+    "W168": """
+        LIMIT = 2
+        see(call(lambda: globals().get("LIMIT", 0)))
+    """,
+    "W169-variable": """
+        import os
+        os.environ["SCENARIO"] = "up"
+        see(call(lambda: os.environ.get("SCENARIO", "base")))
+    """,
+    "W169-directory": """
+        import os
+        os.mkdir("up"), os.chdir("up")
+        see(call(lambda: os.path.basename(os.getcwd())))
+    """,
+    "W169-library": """
+        import pandas as pd
+        pd.set_option("display.precision", 2)
+        see(call(lambda: pd.Series([1 / 3]).to_string()))
+    """,
+    "W170-object": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings()["paths"] = 2
+        see(call(lambda: settings()["paths"]))
+    """,
+    "W170-clear": """
+        import pathlib, tempfile
+        with tempfile.TemporaryDirectory() as folder:
+            load = functools.cache(lambda: pathlib.Path(folder, "rate").read_text())
+            task = remote(lambda: load())
+            for rate in "12":
+                pathlib.Path(folder, "rate").write_text(rate), load.cache_clear()
+                see(get(task.remote()))
+    """,
+    "W170-register": """
+        import numbers
+        class Money: pass
+        numbers.Number.register(Money)
+        see(call(lambda: isinstance(Money(), numbers.Number)))
+    """,
+    "W171-setitem": """
+        class Percentages(dict):
+            def __setitem__(self, key, value): super().__setitem__(key, value / 100)
+        CURVE = Percentages()
+        CURVE["year"] = 5
+        see(call(lambda: CURVE["year"]))
+    """,
+    "W171-slice": """
+        import numpy as np
+        CURVE = np.zeros(10)
+        FRONT = CURVE[:5]
+        see(call(lambda: CURVE.fill(1) or FRONT.sum()))
+    """,
+    "W171-key": """
+        class Desk: pass
+        LIMITS = {(RATES := Desk()): 5}
+        see(call(lambda desk: LIMITS.get(desk, 0), RATES))
+    """,
+    "W172-pickle": """
+        import pickle
+        @dataclasses.dataclass
+        class Result: loss: float
+        see(call(lambda: pickle.loads(pickle.dumps(Result(1.0))).loss))
+    """,
+    "W172-enum": """
+        import datetime
+        class Day(datetime.date, enum.Enum): END = 2021, 1, 1
+        see(call(lambda: Day.END.year))
+    """,
+}
+
+
+@pytest.mark.xfail(reason="open in the README, under the name of each case", strict=True)
+@pytest.mark.parametrize("bug", NOT_SENT_WITH_A_CALL)
+def test_a_task_has_the_rest_of_the_scripts_state(site, bug):
+    compare(site, NOT_SENT_WITH_A_CALL[bug])
 
 
 def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(site):

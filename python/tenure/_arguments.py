@@ -18,7 +18,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals
+from tenure import _classes, _globals, _put_globals, _quoted
 from tenure._reach import _start_of, has_identity, uses_in
 
 
@@ -45,6 +45,8 @@ class Script:
     def of(cls, functions: list[FunctionType]) -> "Script | None":
         """`None` if they mention only code, so that there is nothing to share."""
         namespace = functions[-1].__globals__ if functions else {}
+        for function in functions:
+            _quoted.note(function)
         codes = (each.__code__ for each in functions if each.__globals__ is namespace)
         mentioned = set[str]().union(*map(cloudpickle._extract_code_globals, codes))
         names = {name for name in mentioned if name in namespace or name not in vars(builtins)}
@@ -183,6 +185,7 @@ def is_callers(function: FunctionType) -> bool:
 def reduce(reduced: Any) -> Any:
     """Takes what cloudpickle makes of one of the script's functions."""
     _, arguments, state, *_ = reduced
+    _put_globals.note(state[1]["__globals__"])
     is_drivers = _classes.running is None
     return make_function, (is_drivers, *arguments), (state, _classes.now()), None, None, set_state
 

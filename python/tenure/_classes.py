@@ -14,9 +14,10 @@ import importlib
 import itertools
 import math
 import sys
+import threading
 import uuid
 from collections.abc import Callable
-from types import ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -33,10 +34,19 @@ _MADE_BY_A_TASK = "made-by-a-task-"
 _OF_A_MODULE = "of-a-module:"
 """Starts the id of a class that a module holds under another name than its own."""
 
+_METHOD_WRAPPERS = classmethod, functools.cached_property, property, staticmethod
+_CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__str__", "tuple": "__iter__"}
+"""What a function needs of the class, as in `hash(str(self))`."""
+
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
 _empty: WeakSet[type] = WeakSet()
 """Made by a load, which has yet to give them their attributes."""
+
+_copies: WeakSet[type] = WeakSet()
+"""All that a load has made."""
+
+_making = threading.RLock()
 
 _of_modules: WeakSet[type] = WeakSet()
 """Those that this process's own modules hold. Like any other class of a module, no pickle changes them."""
@@ -94,14 +104,54 @@ def reduce(cls: type, is_dated: bool) -> Any:
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
-        arguments = (*arguments[:3], _contents_of(cls), *arguments[4:])
+        arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
         body = {name: value for name, value in body.items() if name not in members}
-        extras["members"] = {name: _own_attributes(member) for name, member in members.items()}
-    state = body, extras
+        extras["members"] = {name: own_attributes(member) for name, member in members.items()}
+    state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
 
 
-def _contents_of(cls: type[enum.Enum]) -> Attributes:
+class _FirstMethods:
+    """Gives a new class the methods that loading its instances calls, before its other attributes are loaded.
+
+    Those may lead to instances, as a method does that reads a global dict with such keys. Without `__hash__`
+    the keys would be filed by their identity, and no lookup would find them.
+    """
+
+    def __init__(self, *arguments: object) -> None:
+        self._arguments = arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return set_first_methods, self._arguments
+
+
+def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) -> list[_FirstMethods]:
+    """In two steps, since the methods that make an instance may themselves lead to such a dict."""
+    making = ["__setstate__", "__dataclass_fields__"] if "__setstate__" in body else []
+    if issubclass(cls, tuple) and "_fields" in body:
+        making.append("__new__")
+    hashing = ["__hash__", "__eq__"] if body.get("__hash__") is not None else []
+    steps = _with_helpers(hashing, body), _with_helpers(making, body)
+    return [_FirstMethods(cls, it, members) for it in steps if it]
+
+
+def _with_helpers(names: list[str], body: Attributes) -> Attributes:
+    """And those that their code mentions. A frozen dataclass's `__setattr__` would lead to all the rest."""
+    found: Attributes = {}
+    for name in (names := names.copy()):
+        if name in body and name not in found:
+            value = found[name] = body[name]
+            for wrapped in ("fget", "func", "__func__"):
+                value = getattr(value, wrapped, value) if isinstance(value, _METHOD_WRAPPERS) else value
+            codes = [value.__code__] if type(value) is FunctionType else []
+            for code in codes:
+                names += (it for it in code.co_names if it != "__setattr__")
+                names += filter(None, map(_CALLED_BY.get, code.co_names))
+                codes += (it for it in code.co_consts if type(it) is CodeType)
+    return found
+
+
+def contents_of(cls: type[enum.Enum]) -> Attributes:
     """What to make each member from. A `__new__` may have made it another number than its value."""
     kind: Any = getattr(cls, "_member_type_", None)
     if kind not in (int, float, str):
@@ -112,7 +162,7 @@ def _contents_of(cls: type[enum.Enum]) -> Attributes:
     return contents
 
 
-def _own_attributes(member: enum.Enum) -> Attributes:
+def own_attributes(member: enum.Enum) -> Attributes:
     """Those that its class's `__init__` or `__new__` gave it, which cloudpickle leaves out."""
     return {
         name: it for name, it in vars(member).items() if name == "_value_" or not name[0] == name[-1] == "_"
@@ -202,8 +252,38 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
     tracking_id = arguments[-2]
     cls: type | None = _BY_ID.get(tracking_id) or _find_in_module(tracking_id)
     if cls is None:
-        _empty.add(cls := make(*arguments))
+        _empty.add(cls := _make_copy(make, arguments))
     return cls
+
+
+def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    """Without running `__init_subclass__` or a metaclass again, if that is itself a copy.
+
+    They ran when the original was defined, and what they did travels with the class and the globals. A second
+    run would list the class twice in a registry, and would see neither its attributes nor its keywords.
+    """
+    is_enum = make is cloudpickle._make_skeleton_enum
+    metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
+    hooks = [(it, "__init_subclass__") for base in bases if isinstance(base, type) for it in base.__mro__]
+    hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
+    with _making, contextlib.ExitStack() as stack:
+        for holder, name in dict.fromkeys(hooks):
+            if holder in _copies and name in vars(holder) and not _uses_only_libraries(vars(holder)[name]):
+                stack.callback(type.__setattr__, holder, name, vars(holder)[name])
+                type.__delattr__(holder, name)
+        _copies.add(cls := make(*arguments))
+    return cls
+
+
+def _uses_only_libraries(hook: object) -> bool:
+    """It may register the class with one, which does not travel."""
+    if type(function := getattr(hook, "__func__", hook)) is not FunctionType:
+        return False
+    names = function.__globals__.keys() & cloudpickle._extract_code_globals(function.__code__)
+    values = [function.__globals__[name] for name in names]
+    homes = (it.__name__ if type(it) is ModuleType else getattr(it, "__module__", None) for it in values)
+    is_code = all(type(it) in (FunctionType, ModuleType) or isinstance(it, type) for it in values)
+    return bool(values) and is_code and not any(it == "__main__" or is_of_the_job(str(it)) for it in homes)
 
 
 def _find_in_module(tracking_id: str) -> type | None:
@@ -218,22 +298,33 @@ def _find_in_module(tracking_id: str) -> type | None:
     return None
 
 
-def set_state(cls: type, state: tuple[Attributes, dict[str, Any]]) -> None:
-    task, time = running, state[1].get("time", 0)
+def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
+    if cls in _empty:
+        _set_attributes(cls, attributes, members)
+
+
+def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> None:
+    _, body, extras = state
+    task, time = running, extras.get("time", 0)
     if cls not in _empty:
         if task is None or not _may_replace(task, cls, time):
             return
-        _delete_all_but(cls, state[0])
-    cloudpickle._class_setstate(cls, state)
-    for name, attributes in state[1].get("members", {}).items():
-        _set_member(vars(cls)["_member_map_"][name], attributes)
+        _delete_all_but(cls, body)
+    _set_attributes(cls, body, extras.get("members", {}))
     _empty.discard(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
 
 
-def _set_member(member: enum.Enum, attributes: Attributes) -> None:
-    if isinstance(member, int | float | str) and member.value != (value := attributes["_value_"]):
+def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
+    cloudpickle._class_setstate(cls, (attributes, {}))
+    for name, own in members.items():
+        set_member(vars(cls)["_member_map_"][name], own)
+
+
+def set_member(member: enum.Enum, attributes: Attributes) -> None:
+    value = attributes.get("_value_", member.value)
+    if isinstance(member, int | float | str) and member.value != value:
         by_value = type(member)._value2member_map_
         if by_value.get(member.value) is member:
             del by_value[member.value]

@@ -14,7 +14,7 @@ import sys
 import uuid
 from collections.abc import Callable
 from types import FunctionType
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, NewType, TypeVar
 from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
@@ -126,16 +126,16 @@ class _ResultPickler(ValuePickler):
         reduced = self.reduce_as_usual(cls)
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
-        make, (*arguments, tracking_id, extra), (body, slots), *rest = reduced
+        make, (*arguments, tracking_id, extra), (first, body, slots), *rest = reduced
         self._notes.classes[tracking_id] = cls
         if _classes.is_made_by_a_task(tracking_id):
             body.pop("__slotnames__", None)  # A cache, which pickling an instance fills.
             if dataclasses.is_dataclass(cls):  # Its signature, which shows the addresses of defaults.
                 body["__doc__"] = Uncompared(body.get("__doc__"))
-            state: object = (body, Uncompared(slots))
+            state: object = (first, body, Uncompared(slots))
         else:
             # The class is the job's code, and its attributes are whatever earlier tasks left on this worker.
-            state = Uncompared((body, slots))
+            state = Uncompared((first, body, slots))
         return make, (*arguments, Uncompared(tracking_id), extra), state, *rest
 
     def reduce_type_variable(self, variable: object) -> Any:
@@ -168,9 +168,11 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_function
     if cls is TypeVar:
         return _ResultPickler.reduce_type_variable
-    if cls in (functools.cached_property, _wrappers.Cached):
+    if cls in (functools.cached_property, _wrappers.Cached, NewType):
         return _ResultPickler.reduce_as_usual
-    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or name == "dataclasses._MISSING_TYPE":
+    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES:
+        return _ResultPickler.reduce_as_usual
+    if name in ("dataclasses._MISSING_TYPE", "scipy.Normal"):
         return _ResultPickler.reduce_as_usual
     if name == "numpy.ndarray":
         return _ResultPickler.reduce_array

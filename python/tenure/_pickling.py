@@ -16,11 +16,11 @@ import sys
 import zlib
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType, NoneType
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, NewType, ParamSpec, TypeVar
 
 import cloudpickle
 
-from tenure import _arguments, _classes, _globals, _torch, _ufuncs, _wrappers
+from tenure import _arguments, _classes, _globals, _quoted, _torch, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
@@ -37,7 +37,13 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
-_WRAPPERS = {FunctionType, _wrappers.Cached, functools.cached_property, functools.singledispatchmethod}
+_WRAPPERS = {
+    FunctionType,
+    _wrappers.Cached,
+    functools.cached_property,
+    functools.singledispatchmethod,
+    NewType,
+}
 
 reach: Reach | None = None
 """That of the driver or the task that is making calls. It is told of all code that is pickled."""
@@ -54,6 +60,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
         if type(obj) in _WRAPPERS and (wrapper := _wrappers.reduce(obj)) is not None:
             return wrapper
+        if type(obj) is FunctionType:
+            _quoted.note(obj)
         if issubclass(type(obj), _CODE):
             is_class = issubclass(type(obj), type)
             reduced = _classes.reduce(obj, self.dates_classes) if is_class else super().reducer_override(obj)

@@ -12,10 +12,12 @@ This is the caller's side, and `_script_copy` is the worker's.
 """
 
 import contextlib
+import copyreg
 import enum
 import functools
 import itertools
 import logging
+import operator
 import pickle
 import sys
 from collections.abc import Iterator
@@ -25,7 +27,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _pickling, _script_copy, _wrappers
+from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -36,6 +38,8 @@ _LARGEST_BASE_BYTES = 16 << 20
 _DEFINITIONS = (type, FunctionType, _wrappers.Cached)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 _CONSTANTS = (*_DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
+_OF_ENUMS = (enum.EnumType, enum.Enum)
+_PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
 _WAYS_TO_ALL_GLOBALS = {
@@ -202,7 +206,7 @@ class _Walk:
             piece, assignments = self._script.piece_for(holder, name, value)
             self.visit_piece(piece)
             # An enum is made with its members, whose values are data.
-            is_code = piece.is_constant and not any(isinstance(it, enum.EnumType) for it in (holder, value))
+            is_code = piece.is_constant and not any(isinstance(it, _OF_ENUMS) for it in (holder, value))
             variable = id(holder), name, piece.number, assignments
             (self._constants if is_code else self._state.variables).append(variable)
 
@@ -228,11 +232,23 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         with contextlib.suppress(ValueError):  # It is empty.
             yield holder, "cell_contents", holder.cell_contents
     elif isinstance(holder, type):
-        attributes = _classes.reduce(holder, False)[2][0]
+        if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
+            yield from _variables_of_members(holder)
+        attributes = _classes.reduce(holder, False)[2][1]
         yield from ((holder, name, value) for name, value in attributes.items() if name != "__slotnames__")
 
 
+def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:
+    """A member is a holder only if it has more than what it is made from."""
+    for name, content in _classes.contents_of(cls).items():
+        own = _classes.own_attributes(member := cls[name])
+        if content is member._value_ or content == member._value_:
+            del own["_value_"]
+        yield from ((member, *attribute) for attribute in own.items())
+
+
 def _globals_of(function: FunctionType) -> list[str]:
+    _quoted.note(function)
     namespace, names = function.__globals__, list(cloudpickle._extract_code_globals(function.__code__))
     if namespace.get("__name__") == "__main__" and _looks_names_up(function.__code__):
         others = [name for name in namespace.copy() if not name.startswith("__") and name not in names]
@@ -285,6 +301,8 @@ class _Recipe:
 
     def __reduce__(self) -> tuple[Any, ...]:
         holder = self._holder
+        if isinstance(holder, enum.Enum):
+            return operator.getitem, (type(holder), holder._name_)
         if isinstance(holder, dict):
             return _script_copy.make_namespace, (
                 {it: holder[it] for it in _MODULE_ATTRIBUTES if it in holder},
@@ -365,6 +383,9 @@ class _PiecePickler(_HolderPickler):
             return _with_attributes(copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
         if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
             return _with_attributes(obj.__reduce__(), vars(obj))
+        if type(type(obj).__new__) is FunctionType and _is_made_of_its_attributes(type(obj)):
+            # A fork would not run it, and a singleton's reads an attribute that is yet to be loaded.
+            return object.__new__, *obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:]
         if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
             return view
         return super().reducer_override(obj)
@@ -410,6 +431,13 @@ class _PiecePickler(_HolderPickler):
         piece.positions[key] = len(piece.objects)
         piece.objects.append(obj)
         return None
+
+
+def _is_made_of_its_attributes(kind: type) -> bool:
+    """Whether it is the script's class, on no built-in but `object`, and leaves its pickling to Python."""
+    bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
+    is_plain = all(it.__module__ == "__main__" and _PICKLING.isdisjoint(vars(it)) for it in bases)
+    return is_plain and kind not in copyreg.dispatch_table
 
 
 def _is_array_with_attributes(obj: Any, array: Any) -> bool:
