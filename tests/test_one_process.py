@@ -821,17 +821,6 @@ PROGRAMS = {
             return get(child.remote())
         see([get(parent.remote(value)) for value in (0, 2, 3, 0, 4)])
     """,
-    "a set-up is noted in its function's attribute": """
-        import mimetypes
-        def set_up():
-            if not getattr(set_up, "is_done", False):
-                mimetypes.add_type("text/csv", ".trades")
-                set_up.is_done = True
-        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
-        see(get(kind.remote(False)))
-        set_up()
-        see(get(kind.remote(True)))
-    """,
     "a function keeps its process id, its lock or a setting in an attribute": """
         import os, threading
         CALLS = [0]
@@ -852,18 +841,28 @@ PROGRAMS = {
         pid(), lock(), rate(5)
         see(get([task.remote(True), read.remote()]))
     """,
-    "a set-up is noted in a global of the script": """
-        import mimetypes
-        IS_DONE = False
-        def set_up():
-            global IS_DONE
-            if not IS_DONE:
-                mimetypes.add_type("text/csv", ".trades")
-                IS_DONE = True
-        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
-        see(get(kind.remote(False)))
-        set_up()
-        see(get(kind.remote(True)))
+    "a function keeps a folder or a name that its tasks must share": """
+        import os, tempfile
+        def folder():
+            if not hasattr(folder, "made"): folder.made = tempfile.TemporaryDirectory().name
+            return folder.made
+        def name():
+            if not hasattr(name, "made"): name.made = f"run-{os.getpid()}"
+            return name.made
+        tasks = [remote(lambda is_wanted, it=it: is_wanted and it()) for it in (folder, name)]
+        see(get([it.remote(False) for it in tasks]))
+        own = [folder(), name()]
+        see(get([it.remote(True) for it in tasks]) == own)
+    """,
+    "the script's set-up counts its calls": """
+        import csv
+        CALLS = 0
+        def step():
+            global CALLS
+            CALLS += 1
+            csv.field_size_limit(1000 * CALLS)
+        step(), step()
+        see(call(lambda: step() or csv.field_size_limit()))
     """,
     "the script has undone a set-up of its own, or reads its flag": """
         import csv, decimal
@@ -1162,6 +1161,30 @@ STILL_DIFFERENT = {
         import config
         config.curve().extend([0.5, bytes(17 << 20)])
         see(call(lambda: len(config.curve())))
+    """,
+    "W106-attribute": """
+        import mimetypes
+        def set_up():
+            if not getattr(set_up, "is_done", False):
+                mimetypes.add_type("text/csv", ".trades")
+                set_up.is_done = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
+    """,
+    "W106-global": """
+        import mimetypes
+        IS_DONE = False
+        def set_up():
+            global IS_DONE
+            if not IS_DONE:
+                mimetypes.add_type("text/csv", ".trades")
+                IS_DONE = True
+        kind = remote(lambda is_wanted: is_wanted and (set_up() or mimetypes.guess_type("a.trades")[0]))
+        see(get(kind.remote(False)))
+        set_up()
+        see(get(kind.remote(True)))
     """,
     "W106-script": """
         import mimetypes

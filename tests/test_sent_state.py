@@ -2,6 +2,12 @@
 
 import pytest
 
+EFFECT = """
+    import mimetypes
+    def register(): mimetypes.add_type("text/curve", ".curve")
+    def is_registered(): return mimetypes.guess_type("a.curve")[0] == "text/curve"
+"""
+
 
 def start(site, program: str, **modules: str):
     for name, source in modules.items():
@@ -293,6 +299,7 @@ def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
     assert with_ignored_files(site, source, []).read() in ("error", 5)
 
 
+SET_UP = "import case; case.check(); report(run(case.check))"
 IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).result())"
 
 # Each has the source of `case`, and the program.
@@ -312,6 +319,60 @@ STILL_DIFFERENT = {
         "def check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",
     ),
+    "W106-number": (
+        """
+        import effect
+        IS_READY = 0
+        def check():
+            global IS_READY
+            if not IS_READY: effect.register(); IS_READY = 1
+            return effect.is_registered()
+        """,
+        SET_UP,
+    ),
+    "W106-helpers": (
+        """
+        import effect
+        DONE = set()
+        def is_done(name): return name in DONE
+        def note(name): DONE.add(name)
+        def check():
+            if not is_done("formats"): effect.register(); note("formats")
+            return effect.is_registered()
+        """,
+        SET_UP,
+    ),
+    "W106-settings": (
+        """
+        import effect
+        IS_READY, SETTINGS = False, {"formats": None}
+        def check():
+            global IS_READY
+            if not IS_READY and SETTINGS["formats"]: effect.register(); IS_READY = True
+            return effect.is_registered()
+        """,
+        "import case; case.SETTINGS['formats'] = 'all'; " + SET_UP,
+    ),
+    "W86-pool": (
+        """
+        import effect
+        STATE = {"is_ready": False}
+        def check():
+            if not STATE["is_ready"]: effect.register(); STATE["is_ready"] = True
+            return effect.is_registered()
+        """,
+        "import case; case.check()" + IN_A_POOL,
+    ),
+    "W86-decimal": (
+        """
+        import decimal
+        STATE = {"is_ready": False}
+        def check():
+            if not STATE["is_ready"]: decimal.getcontext().prec = 5; STATE["is_ready"] = True
+            return str(decimal.Decimal(1) / 3) == "0.33333"
+        """,
+        SET_UP,
+    ),
 }
 
 
@@ -320,7 +381,7 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
-    driver = start(site, program, case=case, data="PRICES = None")
+    driver = start(site, program, case=case, effect=EFFECT, data="PRICES = None")
     assert driver.read() is True, driver.output()
 
 

@@ -1,158 +1,15 @@
-"""A task has the set-up of a library that its driver has run once, and repeats nothing else of that block."""
+"""Programs that are right only while a worker does not repeat the set-up that its driver has run (W86)."""
 
 import textwrap
 
-import pytest
-
 START = """
-import csv, decimal, mimetypes, os, threading
+import csv, decimal, mimetypes, os
 NAME = f".{__name__}"
 def register(name=NAME): mimetypes.add_type("text/curve", name)
 def is_registered(name=NAME): return name in mimetypes.types_map
 """
 
 # The driver runs `check` of each module, after its `change` if it has one, and then a task does.
-SKIPPED = {
-    "a flag that is a number": """
-        IS_READY = 0
-        def check():
-            global IS_READY
-            if not IS_READY: register(); IS_READY = 1
-            return is_registered()
-    """,
-    "a set that helpers keep": """
-        DONE = set()
-        def is_done(name): return name in DONE
-        def note(name): DONE.add(name)
-        def check():
-            if not is_done("formats"): register(); note("formats")
-            return is_registered()
-    """,
-    "a flag beside settings": """
-        IS_READY, SETTINGS = False, {"formats": None}
-        def change(): SETTINGS["formats"] = "all"
-        def check():
-            global IS_READY
-            if not IS_READY and SETTINGS["formats"]: register(); IS_READY = True
-            return is_registered()
-    """,
-    "a flag in an instance": """
-        class Formats:
-            def __init__(self): self.is_ready = False
-            def check(self):
-                if not self.is_ready: self.is_ready = not register()
-                return is_registered()
-        FORMATS = Formats()
-        def check(): return FORMATS.check()
-    """,
-    "data that the driver then changes": """
-        RATES = None
-        def rates():
-            global RATES
-            if RATES is None: RATES = register() or [5]
-            return RATES
-        def change(): rates().append(6)
-        def check(): return rates() == [5, 6] and is_registered()
-    """,
-    "a key in a dict, and an early return": """
-        STATE = {"is_ready": False}
-        def ensure():
-            if STATE["is_ready"]: return
-            import csv as library
-            options = {}
-            options["delimiter"] = "|"
-            library.register_dialect(NAME, **options)
-            STATE["is_ready"] = True
-        def check(): return ensure() or csv.get_dialect(NAME).delimiter == "|"
-    """,
-    "a list of what is done": """
-        DONE = []
-        def ensure(name):
-            if name not in DONE: DONE.append(name); register(name)
-        def check(): return all(ensure(NAME + it) or is_registered(NAME + it) for it in "ab")
-    """,
-    "the last setting": """
-        LIMIT = None
-        def use(limit):
-            global LIMIT
-            if limit != LIMIT: csv.field_size_limit(limit); LIMIT = limit
-        def change(): use(4000)
-        def check(): return use(5000) or csv.field_size_limit() == 5000
-    """,
-    "a setting that is applied when it differs": """
-        class Formats:
-            applied = wanted = None
-            def check(self):
-                if self.applied != self.wanted: register(self.wanted); self.applied = self.wanted
-                return is_registered()
-        FORMATS = Formats()
-        def change(): FORMATS.wanted = NAME
-        def check(): return FORMATS.check()
-    """,
-    "a cache": """
-        CURVES = {}
-        def get(name):
-            curve = CURVES.get(name)
-            if curve is None: register(name); curve = CURVES[name] = [5]
-            return curve
-        def check(): return get(NAME) == [5] and is_registered()
-    """,
-    "a flag in an instance that the driver has made": """
-        class Formats:
-            def __init__(self): self.is_ready = False
-            def ensure(self):
-                if not self.is_ready: register(); self.is_ready = True
-        FORMATS = None
-        def change(): globals().update(FORMATS=Formats())
-        def check(): return FORMATS.ensure() or is_registered()
-    """,
-    "a private flag, and a set-up in the base class": """
-        class Base:
-            def set_up(self): [register(NAME + it) for it in "ab"]
-        class Formats(Base):
-            def __init__(self): self.__is_ready = False
-            def set_up(self):
-                if not self.__is_ready: super().set_up(); self.__is_ready = True
-        FORMATS = Formats()
-        def check(): return FORMATS.set_up() or is_registered(NAME + "b")
-    """,
-    "a singleton under a lock": """
-        LOCK, ONLY = threading.Lock(), None
-        class Formats:
-            def __init__(self): self.name = NAME; register(self.name)
-        def check():
-            global ONLY
-            if ONLY is None:
-                with LOCK:
-                    if ONLY is None: ONLY = Formats()
-            return is_registered()
-    """,
-    "a class's flag, and a loop": """
-        class Formats:
-            level, NAMES = 0, "ab"
-            @classmethod
-            def check(cls):
-                if cls.level == 0:
-                    for it in cls.NAMES: register(NAME + it)
-                    cls.level = 1
-                return is_registered(NAME + "b")
-        def check(): return Formats.check()
-    """,
-    "a block that also begins a file and fills a table": """
-        STATE, PATH, ROWS = {}, None, []
-        def load(): ROWS.append(7); return NAME
-        def add(row):
-            if not STATE.get("is_begun"):
-                open(PATH, "w").close()
-                name = load()
-                register(name)
-                STATE["is_begun"] = True
-            with open(PATH, "a") as file: file.write(row)
-        def change(): globals().update(PATH=os.path.abspath("../../rows.csv")), add("a")
-        def check(): return add("b") or open(PATH).read()[:2] == "ab" and ROWS == [7] and is_registered()
-    """,
-}
-
 NOT_REPEATED = {
     "one that the import has run": """
         class Formats:
@@ -231,6 +88,42 @@ NOT_REPEATED = {
             return random.getstate() != random.Random(5).getstate() or os.getpid() == STATE["pid"]
         def change(): STATE["pid"] = os.getpid(); globals().update(missing=int)
     """,
+    "one whose argument begins a file": """
+        STATE = {}
+        def add(row):
+            if "is_begun" not in STATE:
+                mimetypes.add_type("text/rows", open(STATE["path"], "w").name)
+                STATE["is_begun"] = True
+            with open(STATE["path"], "a") as file: file.write(row)
+        def change(): STATE["path"] = os.path.abspath("../../rows.csv"); add("a")
+        def check(): return add("b") or open(STATE["path"]).read()[:2] == "ab"
+    """,
+    "one that needs an argument, and on which no result depends": """
+        import numpy
+        CURVES = {}
+        def curve(name, is_strict=False):
+            if name not in CURVES:
+                if is_strict: numpy.seterr(all="raise")
+                CURVES[name] = 5
+            return CURVES[name]
+        def check(): return curve("base") == 5
+    """,
+    "one that has a flag of its own, inside a loader": """
+        IS_READY, CURVES = False, {}
+        def ensure():
+            global IS_READY
+            if not IS_READY: mimetypes.knownfiles.append(NAME); IS_READY = True
+        def check():
+            if not CURVES: ensure(); CURVES["base"] = 5
+            return ensure() or mimetypes.knownfiles.count(NAME) == 1
+    """,
+    "a limit that the driver has raised again": """
+        STATE = {"is_ready": False}
+        def ensure():
+            if not STATE["is_ready"]: csv.field_size_limit(5); STATE["is_ready"] = True
+        def change(): ensure(), csv.field_size_limit(131072)
+        def check(): return ensure() or csv.field_size_limit() == 131072
+    """,
 }
 
 
@@ -249,49 +142,5 @@ def differences(site, cases: dict[str, str]) -> list[object]:
     return found and [*found, driver.output()]
 
 
-def test_a_task_has_a_set_up_that_its_driver_has_noted_as_done(site):
-    assert differences(site, SKIPPED) == []
-
-
 def test_a_task_has_no_set_up_that_its_driver_lacks(site):
     assert differences(site, NOT_REPEATED) == []
-
-
-def test_a_set_up_that_cannot_be_repeated_is_not_skipped_in_silence(site):
-    source = """
-        RATES = None
-        def check(name):
-            global RATES
-            if RATES is None: register(name); RATES = [5]
-            return is_registered(name)
-        def other(): return 1
-        """
-    site.write("home/job/case.py", START + textwrap.dedent(source))
-    site.add_nodes()
-    driver = site.start("import case; case.check('.a'); report([run(case.check, '.a'), run(case.other)])")
-    assert driver.read() == ["error", 1] and "case.check has set up a library" in driver.finish()
-
-
-STILL_SKIPPED = {
-    "W86-thread": """
-        STATE = {"is_started": False}
-        def check():
-            if not STATE["is_started"]:
-                threading.Thread(target=threading.Event().wait, name=NAME, daemon=True).start()
-                STATE["is_started"] = True
-            return any(it.name == NAME for it in threading.enumerate())
-    """,
-    "W86-handler": """
-        CURVES = {}
-        def check():
-            try: CURVES["base"]
-            except KeyError: CURVES["base"] = register()
-            return is_registered()
-    """,
-}
-
-
-@pytest.mark.xfail(reason="W86", raises=AssertionError)
-@pytest.mark.parametrize("bug", STILL_SKIPPED)
-def test_a_task_has_a_set_up_of_another_kind(site, bug):
-    assert differences(site, {bug: STILL_SKIPPED[bug]}) == []

@@ -33,7 +33,7 @@ A second review found that a helper's name, text, annotations and `__dict__` wer
 It also found what follows from seeing a function's first attribute, which now acts as a changed global does. If the driver sets one after its first call, a flag makes tasks
 skip a set-up ([W106](W106-set-ups-in-other-forms.md)), a cached process id or lock is sent, and a worker's counter in that function's globals starts again. Those programs
 were right before. The fix is kept, since without it any setting that is made in that way is ignored. W106 has since mended them for a function that sets
-its own flag, lock or process id. Any other new attribute still restarts a worker's counter, as a changed global does.
+its own lock or process id, but not for a flag. Any other new attribute still restarts a worker's counter, as a changed global does.
 
 A third review found that watching those five parts in a driver restarted workers' counters, and sent annotations that cannot be pickled. So only tasks watch them,
 where the look takes 2.8 µs. That last change has a test ("does not restart a worker's count"), but was not reviewed.

@@ -1,4 +1,4 @@
-# W86: a task skips a set-up that the driver has run (partly open)
+# W86: a task skips a set-up that the driver has run (open)
 
 ## How it showed
 
@@ -11,40 +11,22 @@ That object has changed, so it travels ([W17](W17-changes-to-modules.md)). The e
 
 ## Fix
 
-The flag still travels, and now the effect follows it. Leaving the flag behind was tried first, and failed (see the review below).
-
-- The caller looks in the reached code for blocks that write what their own guard reads, and that set up a library (`_once.py`). It cuts each
-  down to those statements, with the conditions, loops, locals and calls that lead to them.
-- A new worker evaluates each guard before and after it makes the caller's changes (`_set_ups.py`). If they have closed it, the caller has run
-  that block, and the worker runs what is left of it. So the form of the flag does not matter: a number, data, a key, or an attribute of an instance.
-- Every variable that travels keeps the caller's value. The rest of the block does not run, so it begins no file and fills no table again. What works out
-  the set-up's arguments does run again, with its effects.
-- If the set-up cannot be repeated, as when it needs an argument that nothing has kept, a task that calls that function raises.
-
-A set-up is an assignment inside a library, or a call of a library's function whose name is like `register`, `add_type`, `set_option` or `configure`.
-Seeds, logging, signals and exit handlers are not repeated. A flag that the script assigns a constant to stands for no set-up. If the caller has
-the defaults of `decimal`, NumPy, pandas, SciPy or scikit-learn, so has the worker afterwards.
-
-**Still open:**
-
-- A set-up by another name, or of another kind, such as starting a thread. `register(name)` must run in each process and `create(name)` must not, and only the name tells them apart.
-- A guard that is an `except` clause, is in a nested function, has two keys, or calls a function that has effects.
-- The set-up is repeated with the variables as they are at the call. If the driver has since changed one that it reads, or has set another library back, the task differs.
-- A pool's workers do not repeat set-ups ([W5g](W5g-changes-that-are-not-seen.md)).
+None. Flags that are globals or class attributes are recognised ([W81](W81-state-of-one-process.md)), and so are global sets
+([K10](K10-marks-of-one-process.md)). A dict cannot be told from data, and leaving an instance's flag behind would have its loader
+fill the driver's table a second time. Use a global flag or `functools.cache`, or do the set-up at import.
 
 ## Tests
 
-`tests/test_set_ups.py`, and `test_a_task_runs_a_set_up_that_the_driver_has_run`. The two `W86` cases in the former are expected to fail.
+`test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail, as are `W86-pool` and `W86-decimal` in `tests/test_sent_state.py`.
+`tests/test_set_ups.py` has programs that a fix must leave right.
 
 ## Cost
 
-A caller that has changed a module parses the reached functions of that module, and what they call. With all of scikit-learn as the job's own code, the first
-such call took 3.2 s where it took 1.8, and later ones no longer than before. A function whose set-up needs an argument now raises in a task if the driver has run it,
-even if no result depends on that set-up. A call with such a name that acts on a server, as a library's `register_model` may, is made once in each worker, as at d808c23.
+None.
 
 ## Review
 
-This is of an earlier fix, which we undid. It parsed the job's modules for blocks that run only until they set a flag in an instance, a list or a dict.
+We built a fix, and undid it. It parsed the job's modules for blocks that run only until they set a flag in an instance, a list or a dict.
 If nothing else that such a block may fill had changed, the worker kept its own flag and ran the block again. That mended nine kinds of
 flag, but not a set-up that also loads data. An independent review then broke eight programs that are right without it:
 
@@ -59,3 +41,21 @@ flag, but not a set-up that also loads data. An independent review then broke ei
 
 More rules could mend some of these, but not the first two. `register(name)` must run in each process and `create(name)` must not, and
 the job's code looks the same for both. `test_a_task_does_not_repeat_a_set_up_whose_effect_it_has` keeps three of these programs.
+
+We built a second fix, and undid that too. The flag travelled, and the caller cut each such block down to its assignments inside a library and its calls with names like
+`register`, `add_type` or `set_option`. A worker whose guard the changes had closed ran what was left, and the function raised if that failed. It mended 15 forms of flag, and
+programs like the eight above stayed right. An independent review then wrote programs against it. The fix made 27 of them, which are right without it, wrong or refused:
+
+| The block | With the fix |
+|---|---|
+| Has `library.set_output(open(path, "w"))` or `library.init(path)`, or begins a file in an argument or a condition (five programs) | The task erased the driver's rows, with no error. |
+| Writes a header with `library.add_row` | The header was there twice. |
+| Sets a library, which the driver then sets back or sets otherwise, or which the block itself undoes (seven) | The task had the old setting: 0.33333 in place of 28 digits. |
+| Is a loader that calls a set-up with a flag or a cache of its own (three) | A hook was added two or three times, or registering raised. |
+| Fills a cache, and the driver filled that by hand | The task had a setting that the driver never made. |
+| Sets `decimal`'s precision | A module that the driver had imported earlier computed its constant as 0.0027778 in the worker. |
+| Reads an argument or a file, loops, makes a folder or shares its cache (nine) | The function raised in every task, though no result depended on the set-up. |
+
+A list of known calls would mend the first two rows, but would leave out every other library, and would not mend the third or the sixth. We did not build that. What is
+left to try is to run no code again, and to send the caller's own settings of the libraries that `_settings.py` can read, as a pool does. Each import in the worker would then
+need the settings of its own time (`_import_context.py`), and each thread of the driver has its own.

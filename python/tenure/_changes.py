@@ -17,7 +17,7 @@ import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from itertools import groupby
 from types import FunctionType
 from typing import Any, NamedTuple, cast
@@ -28,12 +28,9 @@ from tenure import (
     _inheritance,
     _loaders,
     _modules,
-    _once,
     _parts,
     _pickling,
     _reach,
-    _set_ups,
-    _settings,
     _task_imports,
 )
 from tenure._native import ObjectRef, checksum, unpickle
@@ -132,9 +129,6 @@ class Caller:
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [], {}, {})
-        self._set_ups: list[_set_ups.SetUp] = []
-        self._search, self._searched = _once.Search([]), (set[FunctionType](), 0)
-        """The functions in which those were looked for, and how many modules were imported then."""
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -191,21 +185,20 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports, set_ups = self._imports(changed), self._set_ups_for(changed, checksums != self._checksums)
-        if (checksums, imports, set_ups) == (self._checksums, self._last_imports, self._set_ups):
+        imports = self._imports(changed)
+        if (checksums, imports) == (self._checksums, self._last_imports):
             return
         steps = [
             _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
-        group = int(checksum(repr((before.group, checksums, imports, set_ups)).encode())[:16], 16)
+        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
         links = _parts.links_from(changed, self.reach.variables)
-        defaults = _settings.at_their_defaults() if set_ups else []
-        layers = *before.layers, _pickling.freeze((imports, steps, links, set_ups, defaults), _is_original)
+        layers = *before.layers, _pickling.freeze((imports, steps, links), _is_original)
         self.changes = Changes(group, layers) if steps or imports.draws else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._last_imports, self._set_ups = checksums, imports, set_ups
+        self._checksums, self._last_imports = checksums, imports
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -214,13 +207,6 @@ class Caller:
                 "Each new value needs new workers, which is slow. Pass it as an argument instead.",
                 stacklevel=1,
             )
-
-    def _set_ups_for(self, changed: Collection[Variable], are_new: bool) -> list[_set_ups.SetUp]:
-        if not changed:
-            return []
-        if (now := (set(self.reach.functions.values()), len(sys.modules))) != self._searched:
-            self._search, self._searched, are_new = _once.Search(self.reach.functions.values()), now, True
-        return _set_ups.among(self._search, changed) if are_new else self._set_ups
 
     def _imports(self, changed: dict[Variable, _Packed]) -> _Imports:
         records = _modules.records.copy()
@@ -542,8 +528,7 @@ def enter_group(group: int, layers: Any) -> None:
     finders: list[_task_imports._Finder] = []
     for data, handles in layers:
         loaded = set(sys.modules)
-        imports, steps, links, set_ups, defaults = unpickle(data, None, handles)
-        repeater = _set_ups.Repeater(set_ups)
+        imports, steps, links = unpickle(data, None, handles)
         _inheritance._kept.append(steps)  # A copy's `__del__` would clean up what the caller still uses.
         for name in loaded.intersection(imports.after):
             raise RuntimeError(
@@ -557,12 +542,10 @@ def enter_group(group: int, layers: Any) -> None:
         made = [it for it in steps if not it.is_by_imports]
         finders.append(late := _task_imports.TakingBack(imports.late, {it[0]: _parts_of(it) for it in made}))
         late.go_first()
-        _assign_all(made, late.note, repeater.before_assigning)
+        _assign_all(made, late.note)
         if [name for name in imports.after if _can_import(name)]:  # They may have added to a registry again.
             _assign_all(it for it in steps if it.is_in_place and not it.is_by_imports)
-        _assign_all((it for it in steps if it.is_by_imports), repeater.before_assigning)
-        if due := repeater.due():
-            _set_up(due, defaults, unpickle(data, None, handles)[1])
+        _assign_all(it for it in steps if it.is_by_imports)
         for link in links:
             _parts.restore(link)
     inherited = Changes(group, layers)
@@ -597,24 +580,10 @@ def _can_import(module: str) -> bool:
     return False
 
 
-def _set_up(due: list[Any], defaults: list[Callable[[], object]], steps: list[_Assignment]) -> None:
-    """Working out a set-up's arguments may change a variable, and the caller may have undone a setting."""
-    _inheritance._kept.append(steps)
-    steps = [it for it in steps if it.variable.module in sys.modules]
-    before = [_modules.mark_now(*it.variable) for it in steps]
-    failed = _set_ups.repeat(due)
-    _assign_all(it for it, mark in zip(steps, before, strict=True) if _modules.mark_now(*it.variable) != mark)
-    for restore in defaults:
-        restore()
-    for each in failed:
-        _set_ups.refuse(*each)
-
-
-def _assign_all(steps: Iterable[_Assignment], *before: Callable[[Variable], object]) -> None:
+def _assign_all(steps: Iterable[_Assignment], note: Callable[[Variable], None] = lambda _: None) -> None:
     for step in steps:
         if _can_import(step.variable.module):
-            for each in before:
-                each(step.variable)
+            note(step.variable)
             _assign(step)
 
 

@@ -61,7 +61,6 @@ class _TaskPickler(FunctionPickler):
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
-            _attributes.reset_flags(obj, state)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 

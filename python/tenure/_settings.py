@@ -28,12 +28,6 @@ def of_this_process(*, with_defaults: bool = False) -> list[Callable[[], object]
     ]
 
 
-def at_their_defaults() -> list[Callable[[], object]]:
-    """Calls that give another process the defaults, of those modules whose defaults this one has."""
-    found = ((name, _read(name)) for name in _SETTINGS.keys() - {"os", "warnings"})
-    return [functools.partial(_make, name, values) for name, values in found if values and values[1]]
-
-
 def seed_of_this_process() -> list[Callable[[], object]]:
     """A fork reseeds `random` but not NumPy, so one worker goes on from the program's `numpy.random.seed`."""
     numpy = sys.modules.get("numpy.random")

@@ -29,12 +29,6 @@ def script_sets(variable: Variable) -> bool:
     return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
 
 
-def script_sets_a_constant(variable: Variable) -> bool:
-    """As in `config.IS_READY = 1`. Then no set-up stands behind that flag."""
-    constant = variable.path[-1], repr(variable.read()) if type(variable.read()) in (bool, int, str) else ""
-    return any(constant in _constants_in(source) for source in _sources_of_the_script())
-
-
 def script_calls(name: str) -> bool:
     """A reset, as in `start(0)`, does not count."""
     return any(name in _called_in(source) for source in _sources_of_the_script())
@@ -60,17 +54,6 @@ def _source_at(path: str) -> bytes:
 def _called_in(source: str | bytes) -> set[str]:
     calls = (it for it in ast.walk(parse(source)) if type(it) is ast.Call)
     return {_spelling_of(it.func)[1] for it in calls if not _is_reset(it)}
-
-
-@functools.lru_cache(maxsize=4096)
-def _constants_in(source: str | bytes) -> set[tuple[str, str]]:
-    assignments = (it for it in ast.walk(parse(source)) if type(it) is ast.Assign)
-    return {
-        (target.attr, repr(it.value.value))
-        for it in assignments
-        for target in it.targets
-        if type(target) is ast.Attribute and type(it.value) is ast.Constant
-    }
 
 
 def _is_reset(call: ast.Call) -> bool:
