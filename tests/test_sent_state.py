@@ -377,7 +377,7 @@ STILL_DIFFERENT = {
 
 
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it[:4])) for it in STILL_DIFFERENT]
+    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0])) for it in STILL_DIFFERENT]
 )
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
@@ -523,6 +523,52 @@ AS_IN_ONE_PROCESS = {
         "LOG = []\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return int(2 in BOOK['rows'])",
         "from case import LOG, read; LOG.append(1)",
     ),
+    "a part that is a copy again, after it was the list itself": (
+        "LOG, BOOK = [1], {}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
+        "from case import BOOK, LOG, read; BOOK['rows'] = LOG; run(read); BOOK['rows'] = LOG.copy()",
+    ),
+    "a part that is a variable's copy of the defaults": (
+        "DEFAULT = {'n': 1}\nNOW, BOOK = DEFAULT, {}\n"
+        "def read():\n BOOK['now']['n'] = 2\n return NOW and DEFAULT['n']",
+        "import case; case.BOOK['now'] = case.NOW = dict(case.DEFAULT); read = case.read",
+    ),
+    "the driver's own objects in a dict that the task only adds to": (
+        """
+        COUNTS = {"calls": 0}
+        class Failure(Exception):
+            def __init__(self, what, where): super().__init__(what)
+        def read(): COUNTS["calls"] += 1; return 1
+        """,
+        "from case import COUNTS, Failure, read; COUNTS['last'] = Failure(1, 2); COUNTS[Failure(1, 2)] = 0",
+    ),
+    "a key whose copy is another key, beside a lock": (
+        """
+        import dataclasses, threading
+        class Desk: pass
+        @dataclasses.dataclass(frozen=True)
+        class Key: desk: Desk
+        BOOK = {"lock": threading.Lock(), Key(Desk()): 1, float("nan"): 1, "rate": 0}
+        def read(): return BOOK["rate"] * len(BOOK) - 3
+        """,
+        "from case import BOOK, read; BOOK['rate'] = 1",
+    ),
+    "a new type, where the module's own default cannot be pickled": (
+        """
+        import functools, threading
+        value = functools.singledispatch(lambda of: 0)
+        value.register(object, lambda of, lock=threading.Lock(): 0)
+        def read(): return value("")
+        """,
+        "from case import read, value; value.register(str, lambda of: 1)",
+    ),
+    "an array of the job's own class that is resized": (
+        "import numpy\nclass Grid(numpy.ndarray): pass\nGRID = Grid(3)\ndef read(): return GRID.ndim",
+        "import case; run(case.read); case.GRID.resize(5, refcheck=False); read = case.read",
+    ),
+    "W109-index": (
+        "TOTALS = []\ndef read():\n TOTALS[0] += 1\n return 1",
+        "from case import TOTALS, read; TOTALS.append(0)",
+    ),
     "a list with a method of its own": (
         """
         ADDED = []
@@ -612,7 +658,10 @@ AS_IN_ONE_PROCESS = {
 
 @pytest.mark.parametrize(
     "what",
-    [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in AS_IN_ONE_PROCESS],
+    [
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it.partition("-")[0])] * (it[0] == "W"))
+        for it in AS_IN_ONE_PROCESS
+    ],
 )
 def test_a_task_agrees_with_one_process_about(site, what):
     case, program = AS_IN_ONE_PROCESS[what]

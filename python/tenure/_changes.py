@@ -8,6 +8,7 @@ base run would be there in the stressed one.
 """
 
 import contextlib
+import copy
 import functools
 import importlib
 import inspect
@@ -19,7 +20,7 @@ import weakref
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from itertools import groupby
-from types import FunctionType
+from types import FunctionType, NoneType
 from typing import Any, NamedTuple, cast
 
 from tenure import (
@@ -44,6 +45,7 @@ _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
 _COLLECTIONS = list, set, deque
+_WITH_NUMBERS = {"datetime", "decimal", "fractions", "numpy", "pandas"}
 
 
 class Changes(NamedTuple):
@@ -129,6 +131,7 @@ class Caller:
         self._watch = Watch()
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [], {}, {})
+        self._links: list[_parts.Link] = []
         self._large: set[int] = set()
         """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
@@ -185,20 +188,21 @@ class Caller:
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
         checksums = {variable: packed.checksum for variable, packed in changed.items()}
-        imports = self._imports(changed)
-        if (checksums, imports) == (self._checksums, self._last_imports):
+        # An assigned variable arrives in one pickle with its holders, or is left as the worker has it.
+        originals = list(filter(_is_original, self.reach.variables)) if changed else []
+        imports, links = self._imports(changed), _parts.links_from(changed, originals)
+        if (checksums, imports, links) == (self._checksums, self._last_imports, self._links):
             return
         steps = [
             _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
-        group = int(checksum(repr((before.group, checksums, imports)).encode())[:16], 16)
-        links = _parts.links_from(changed, self.reach.variables)
+        group = int(checksum(repr((before.group, checksums, imports, links)).encode())[:16], 16)
         layers = *before.layers, _pickling.freeze((imports, steps, links), _is_original)
         self.changes = Changes(group, layers) if steps or imports.draws else inherited
         different = {it for it in self._checksums | checksums if self._checksums.get(it) != checksums.get(it)}
-        self._checksums, self._last_imports = checksums, imports
+        self._checksums, self._last_imports, self._links = checksums, imports, links
         self._versions += bool(different)
         if different and self._versions == _MANY_VERSIONS:
             module, path = min(different)
@@ -421,8 +425,9 @@ class _Packer:
         if not _is_original(variable):
             return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
         if registry := registry_of(value):
-            if inspect.unwrap(cast(Any, registry[object])) is inspect.unwrap(value):
-                del registry[object]  # It is the worker's own function.
+            default: Any = registry[object]
+            if inspect.unwrap(default) is inspect.unwrap(value) or _pack_value(default) is None:
+                del registry[object]  # The worker keeps its own.
             return _pack_value(_inheritance._Registry(registry))
         return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
 
@@ -468,11 +473,29 @@ def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
 
 
 def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any, object]:
-    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in table.copy().items()}
+    """It has no object of the job's, for which a worker would import a module that no task needs."""
+    entries = ((key, it) for key, it in table.copy().items() if _is_of_a_library(key) and _is_addable(it))
+    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in entries}
+
+
+def _is_of_a_library(value: Any) -> bool:
+    if type(value) in (tuple, frozenset):
+        return all(map(_is_of_a_library, value))
+    return type(value) in (str, bytes, bool, int, float, complex, NoneType) or (
+        str(type(value).__module__).partition(".")[0] in _WITH_NUMBERS
+    )
+
+
+def _is_addable(value: Any) -> bool:
+    if type(value) is defaultdict:
+        return value.default_factory in (int, float, list)
+    return type(value) in (dict, list, deque, Counter) or _is_of_a_library(value)
 
 
 def _to_add_to(value: Any) -> object:
     """A handle would be held for as long as the workers live."""
+    if type(value) is defaultdict:
+        return defaultdict(value.default_factory)
     if type(value) in (str, list, tuple, deque, Counter):
         return type(value)()
     return value if type(value) in (int, float) or not _may_have_handles(value) else None
@@ -493,9 +516,10 @@ def _is_plain_key(key: Any) -> bool:
         return True
     if issubclass(type(key), tuple | frozenset):
         return all(map(_is_plain_key, key))
-    return (isinstance(key, type) or type(key).__hash__ is not vars(object)["__hash__"]) and _pack_value(
-        key
-    ) is not None
+    with contextlib.suppress(Exception):
+        is_by_value = isinstance(key, type) or type(key).__hash__ is not vars(object)["__hash__"]
+        return is_by_value and _pack_value(key) is not None and bool(copy.deepcopy(key) == key)
+    return False
 
 
 def _is_machinery(value: object) -> bool:

@@ -74,7 +74,9 @@ def serial_of(value: object) -> int:
     kind = type(value)
     package = str(_attribute_of(kind, "__module__")).partition(".")[0]
     if id(kind) in _PLAIN or (package in _LIBRARIES_OF_DATA and not issubclass(kind, type)):
-        return 0  # A weak reference would also keep an array from being resized.
+        return 0
+    if issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())):
+        return 0  # A weak reference would keep it from being resized.
     try:
         reference = weakref.ref(value, functools.partial(_serials.pop, id(value)))
     except TypeError:
