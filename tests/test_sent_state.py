@@ -565,6 +565,16 @@ AS_IN_ONE_PROCESS = {
         "import numpy\nclass Grid(numpy.ndarray): pass\nGRID = Grid(3)\ndef read(): return GRID.ndim",
         "import case; run(case.read); case.GRID.resize(5, refcheck=False); read = case.read",
     ),
+    "W121-numbers": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\nCURVE.unit = 1\n"
+        "def read(): return int(CURVE[0]) * CURVE.unit",
+        "from case import CURVE, read; run(read); CURVE[:] = 1",
+    ),
+    "W121-attribute": (
+        "import numpy\nclass Curve(numpy.ndarray): unit = 0\nCURVE = numpy.zeros(3).view(Curve)\n"
+        "def read(): return CURVE.unit",
+        "from case import CURVE, read; CURVE.unit = 1",
+    ),
     "W109-index": (
         "TOTALS = []\ndef read():\n TOTALS[0] += 1\n return 1",
         "from case import TOTALS, read; TOTALS.append(0)",

@@ -1,4 +1,4 @@
-# W109: a task depended on a collection that it seemed only to add to
+# W109: a task depended on a collection that it seemed only to add to (partly open)
 
 ## How it showed
 
@@ -19,8 +19,18 @@ that place (`_parts.py`). That looks three levels deep, in containers of up to 1
 
 ## Tests
 
-The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`.
+The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`, and three from the review. `W109-index` there is expected to fail.
 
 ## Cost
 
 A driver that adds a key before each call, to a dict that its tasks add to, needs a new worker for each call. It is warned at the 100th.
+
+## Review
+
+An independent attack broke five programs that were right before. Three are of keys: the values and keys that travelled had objects of the job's classes, so a worker imported
+a module that no task needed and emptied its file (twice), or could not load them. Now only numbers, dates, arrays, strings and empty collections travel, under such keys. Any other
+new key, such as a member of the job's enumeration, still raises `KeyError`. In the other two, a part that had become a copy was still made one object with the variable. Now a change in what is
+shared needs a new worker, and only a variable that still has its import's object is put back. Those changes have tests, but were not reviewed.
+
+Two costs remain. A driver that notes a timing under a new key before each call, in a dict whose count its tasks add to, has a worker for each call. And a reader that only a pickle
+leads to ([W101](W101-modules-named-by-chance.md)) finds an empty list under a new key, where it had a `KeyError`.

@@ -22,3 +22,8 @@ The list, the dict and the named tuple in `test_a_task_agrees_with_one_process_a
 ## Cost
 
 By reasoning: one more pass over a small changed value, before an import.
+
+## Review
+
+An independent attack changed a dict that is its own `__dict__`, and named tuples as keys, before and after an import. It broke nothing. A `defaultdict` whose class
+has a constructor without arguments cannot be sent, as before: that raises.

@@ -27,3 +27,6 @@ Reasoned, not measured: one weak reference for each function, class and other ob
 
 An independent review ran 119 programs. It found the same fault in `functools.cache` wrappers, which now get a number too ("a module's cached function is replaced").
 That addition was not reviewed. It also found [W113](W113-type-registered-again.md).
+
+An attack on the numbers for classes and other objects found no false change among some 40 kinds of value of the standard library, SciPy, pandas and scikit-learn, and a dropped
+object was freed. But the weak reference kept an array of the job's own class from being resized. Such an array now has no number. That attack also found [W121](W121-arrays-of-the-jobs-classes.md).

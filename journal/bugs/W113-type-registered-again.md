@@ -20,3 +20,8 @@ The watch compares the registry's functions, also in the script. Summaries use t
 ## Cost
 
 By reasoning: one comparison for each registered type, at each call.
+
+## Review
+
+An independent attack found that an entry for `object` that the module had made, and that cannot be pickled, kept the driver's other entries from travelling, with no error. Such an entry
+now stays behind alone. So the driver's own is still missed if it cannot be pickled. Decorated functions and a built-in default were right.

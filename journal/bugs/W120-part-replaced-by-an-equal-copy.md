@@ -20,3 +20,7 @@ None has been tried. Each import would have to record which parts its variables 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer saw the test fail, and tried no fix either. The same happens to a variable: after `B = A` in the module and `module.B = list(module.A)` in the driver, they are one list in a task.

@@ -37,3 +37,5 @@ its own lock or process id, but not for a flag. Any other new attribute still re
 
 A third review found that watching those five parts in a driver restarted workers' counters, and sent annotations that cannot be pickled. So only tasks watch them,
 where the look takes 2.8 µs. That last change has a test ("does not restart a worker's count"), but was not reviewed.
+
+The review of those later changes is in [W106](W106-set-ups-in-other-forms.md#review).

@@ -28,3 +28,9 @@ A task that goes through a module's list of listeners raises if the driver has a
 
 An independent attack tried sets, deques, pairs, fitted models and objects that register themselves: see
 [W100](W100-models-with-a-generator.md).
+
+An independent attack on the wider keys found that a key whose copy is not equal to it, such as `nan` or a frozen dataclass around a plain instance, was there twice in the worker. Such keys
+are passed over again.
+
+One cost remains, which strings had already. If tasks fill a module's dict of connections only through an argument or a closure, and also name it, the driver's connection
+under a tuple now raises when it is used. Before, the worker made its own. We kept that, since the alternative is an entry that is missing with no error.

@@ -56,6 +56,6 @@ programs like the eight above stayed right. An independent review then wrote pro
 | Sets `decimal`'s precision | A module that the driver had imported earlier computed its constant as 0.0027778 in the worker. |
 | Reads an argument or a file, loops, makes a folder or shares its cache (nine) | The function raised in every task, though no result depended on the set-up. |
 
-A list of known calls would mend the first two rows, but would leave out every other library, and would not mend the third or the sixth. We did not build that. What is
+A list of known calls, and no other call in their arguments, would mend the first two rows, but would leave out every other library, and would not mend the third or the sixth. We did not build that. What is
 left to try is to run no code again, and to send the caller's own settings of the libraries that `_settings.py` can read, as a pool does. Each import in the worker would then
 need the settings of its own time (`_import_context.py`), and each thread of the driver has its own.

@@ -31,5 +31,5 @@ of 500,000 entries in reach, each new `remote(f)` takes about 70 ms to compare t
 ## Review
 
 An independent attack tried other classes' `append`, and `eval`: see [W103](W103-names-in-queries.md). Two more were as at d808c23: a task's `+=` on
-a key that the driver added raised `KeyError`, and a log that was read only through another object was not that object's list. Those are fixed in
+a key that the driver added raised `KeyError`, and a log that was read only through another object was not that object's list. For those, see
 [W109](W109-logs-that-tasks-depend-on.md).
