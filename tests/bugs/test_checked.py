@@ -831,7 +831,6 @@ def two_drivers_are_cut_off_together():
         assert repeats == [0, 0], f"{repeats} of their tasks ran again"
 
 
-@pytest.mark.xfail(reason="K23", strict=False)
 def test_two_drivers_that_are_cut_off_together_repeat_no_work(sandboxed):
     sandboxed(two_drivers_are_cut_off_together)
 

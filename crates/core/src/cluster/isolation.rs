@@ -3,7 +3,7 @@
 //! A driver that hears nobody has nowhere to run work again. Suspecting every node would only queue up rebuilds of
 //! results that are not lost, and they would all run when the cut heals. A missing head and a dead peer look the same
 //! as a cut, so the driver pings other members too, until one of them answers. Only an answer counts: a driver that can
-//! hear but not send still gets other messages for a while.
+//! hear but not send still gets other messages for a while. Another driver's answer does not, since both may be behind one cut.
 //!
 //! Nor do its own tasks show an owner as lost while it hears nobody, since the error would end a job that has lost
 //! nothing. That is so unless the head's machine shows that the network works.
@@ -35,7 +35,7 @@ const RECONNECTING_TAKES: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Isolation {
-    /// When anybody last answered a ping or a heartbeat, and when the head did.
+    /// When a runner or the head last answered, and when the head did.
     answered: Time,
     head_answered: Time,
     /// When answers last began again, after none for a long time.

@@ -71,10 +71,6 @@ impl Membership {
         }
     }
 
-    pub fn host(&self) -> std::net::IpAddr {
-        self.address.ip()
-    }
-
     pub fn is_admitted(&self) -> bool {
         self.standing == Standing::Admitted
     }
@@ -125,7 +121,7 @@ impl Membership {
 
     /// Whether it seems to listen on another machine's loopback. It will never answer, though the head hears it.
     fn is_behind_loopback(&self, node: NodeId, cx: &Context) -> bool {
-        !self.host().is_loopback()
+        !self.address.ip().is_loopback()
             && cx.roster.peer(node).is_some_and(|peer| peer.address.ip().is_loopback())
             && !cx.suspicion.has_heard(node)
     }

@@ -93,6 +93,11 @@ impl Suspicion {
         self.isolation.iter_mut().for_each(|isolation| isolation.on_head_answered(now));
     }
 
+    /// A member that could run work has answered a ping.
+    pub fn on_runner_answered(&mut self, now: Time) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
+    }
+
     pub fn want_news(&mut self) {
         self.isolation.iter_mut().for_each(Isolation::want_news);
     }
@@ -156,7 +161,6 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
-        self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;

@@ -29,12 +29,7 @@ impl Node {
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
         self.reads.review_postponed(cx);
-        // Another driver on this machine would answer though the machine were cut off.
-        let host = self.membership.host();
-        let is_beside = |line: &Member| {
-            line.peer.address.ip() == host && line.profile.as_ref().is_some_and(|it| it.is_only_driver())
-        };
-        let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_beside(line));
+        let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_only_driver(line));
         let members = members.map(|line| line.peer.incarnation.node);
         if let Some(member) = cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now)
         {
@@ -91,6 +86,9 @@ impl Node {
 
     pub(super) fn on_pong(&mut self, node: NodeId) {
         let cx = &mut self.services.cx;
+        if !cx.roster.get(node).is_some_and(is_only_driver) {
+            cx.suspicion.on_runner_answered(cx.now);
+        }
         if cx.suspicion.on_pong(node, cx.now) {
             cx.send(node, Message::Ping);
         } else {
@@ -426,4 +424,9 @@ impl Node {
         self.reads.forget(process, &mut self.services);
         self.owners.close(process, &mut self.services);
     }
+}
+
+/// Its answer does not show a driver that there is anywhere to run work again. Both may be behind one cut.
+fn is_only_driver(line: &Member) -> bool {
+    line.profile.as_ref().is_some_and(|it| it.is_only_driver())
 }

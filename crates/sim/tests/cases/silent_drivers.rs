@@ -567,3 +567,28 @@ fn a_dead_drivers_task_waits_until_its_submitter_hears_the_verdict() {
         .at(2.0, crash(0, Plain))
         .check(|report| assert!(report.exemptions.contains_key(&Exemption::TaskAwaitsVerdict)));
 }
+
+/// Each driver runs a chain on nodes 1 to 3, and keeps reading the other's value. The cut is round both of them.
+#[test]
+fn two_drivers_that_are_cut_off_together_repeat_no_work() {
+    let job = |other: usize| {
+        let meet = [put(SMALL, &[]), publish(0), sleep(0.5), Step::Load(other)];
+        let link = || Task::new([sleep(0.2)], vec![value(LARGE, &[])]);
+        let chain = (2..22).map(|place| submit(link(), &[place - 1][..usize::from(place > 2)], &[]));
+        let polls = (0..60).flat_map(|_| [Step::Peek(vec![Pick::At(1)], seconds(1.0)), sleep(0.2)]);
+        meet.into_iter().chain(chain).chain(polls).chain([get(21), sleep(10.0)]).collect::<Vec<_>>()
+    };
+    let mut second = job(0);
+    second.insert(0, sleep(0.3));
+    for span in [3.0, 7.0] {
+        let mut script = Script::new(3, job(1)).driver(second.clone());
+        for driver in [0, 4].map(Place::Node) {
+            for other in [Place::Head, Place::Node(1), Place::Node(2), Place::Node(3)] {
+                for (from, to) in [(Some(driver), Some(other)), (Some(other), Some(driver))] {
+                    script = script.at(2.5, Fault::Cut { from, to, span: seconds(span) });
+                }
+            }
+        }
+        loses_nothing(script);
+    }
+}
