@@ -20,27 +20,35 @@ starts every member's 6 s again. Meanwhile it does not vouch for the silent node
 
 Answers that have waited out a pause of the head do not count. After a pause of 6 s or more, the head gives members 3 s to call.
 
-## What is left
+The head could still stop, or be cut off, between the last answer and its announcement. So it now keeps track of the verdicts on silence that no member is known to
+have heard (`cluster/unannounced.rs`). A new head starts with all that it finds saved. If a member calls while such a verdict is over 2 s old, the head sends no updates for
+up to 3 s. Each `Hello` shows whether its sender has heard the verdict. If every live member and the node itself have called, and none has, the head withdraws the verdict.
 
-The head can still stop, or be cut off, between the last answer and its announcement. That is the time that it takes to save the verdict, and in a large fleet up to
-0.5 s more while news gathers. Before, it was 3 s. A head that finds such a verdict cannot take it back, since a member that it cannot ask may have heard it, and freed
-what the node held. And a head's pause of under 6 s still makes a verdict late by as much.
+## What cannot be fixed
+
+The verdict stands if one member has heard it, or does not call in those 3 s and so may have. That member may have freed what the node holds, and no head can undo that.
+The node then loses what it has made since, as before. That takes a second fault, or an announcement that is cut short after its first message.
+
+A head's pause of under 6 s still makes a verdict late by as much.
 
 ## Tests
 
 - `verdict_that_nobody_heard` in `tests/bugs/test_checked.py`.
 - In the simulator's `cases/verdicts.rs`: `cut_off_either_way`, `only_a_few_members_would_hear` and `wakes_from_a_long_pause`. All four fail without the fix.
 - Two in `cluster/attendance.rs`, for old answers and for members that never answer.
-- What is left: `saved_but_never_announced` in `crates/sim/tests/heads`, which is expected to panic.
+- In `crates/sim/tests/heads`: `saved_but_never_announced` and `withdraws_it_for_good`. `stands_if_the_node_or_any_member` and `only_one_member_has_heard` show when it must stand.
+  The simulator's `NoRevival` rule now allows a head to undo a verdict that no live member has heard, and checks that none has.
 
 ## Cost
 
 Protocol: the messages `CheckQuorum` and `InTouch`, one of each for every member whenever a verdict on silence is due. That verdict comes one round trip later, and waits while
 most members are too busy to answer. It comes up to 3 s later after a long pause of the head. If most members fail in the 3 s before a verdict, that one now waits with theirs, for up to 5 minutes.
 
+After a verdict that nobody has heard, all news from the head waits for up to 3 s, and so do joins.
+
 ## Review
 
-By somebody who did not write the fix. Nothing broke.
+Of the quorum check, by somebody who did not write it. Nothing broke.
 
 - **Simulator.** A node died in clusters of 1 to 4 nodes, with no idle drivers or five. In the 2.5 s before its verdict a second node died, the driver paused, or the head paused, was muted or was replaced.
   In 162 such scripts, on three timings each, the oracle found no broken promise, and as many verdicts came in the end as without the check.

@@ -31,6 +31,11 @@ pub struct Cluster {
     pub machines: BTreeMap<NodeId, Machine>,
     /// Every incarnation that the present head has told anybody is alive.
     pub told_alive: BTreeSet<Incarnation>,
+    /// The head is cut off just after it has saved its next verdict.
+    pub cuts_head_at_verdict: bool,
+    pub is_head_cut_off: bool,
+    /// What it has sent into the cut.
+    held_up: Vec<(ConnectionId, FromHead)>,
     status: Option<Vec<Member>>,
     numbers: std::ops::RangeFrom<u64>,
 }
@@ -47,8 +52,19 @@ impl Cluster {
             },
             now,
         ));
-        let (folder, machines, told_alive) = Default::default();
-        let mut cluster = Self { now, head, folder, machines, told_alive, status: None, numbers: 1.. };
+        let (folder, machines, told_alive, held_up) = Default::default();
+        let mut cluster = Self {
+            now,
+            head,
+            folder,
+            machines,
+            told_alive,
+            cuts_head_at_verdict: false,
+            is_head_cut_off: false,
+            held_up,
+            status: None,
+            numbers: 1..,
+        };
         let nodes = [(); COUNT].map(|()| cluster.join());
         cluster.pass(Duration::from_secs(7));
         (cluster, nodes)
@@ -157,6 +173,16 @@ impl Cluster {
         }
     }
 
+    /// Lets through what the head has sent this member into the cut.
+    pub fn deliver_held_up(&mut self, to: Incarnation) {
+        for (connection, message) in std::mem::take(&mut self.held_up) {
+            if self.machine(to).connection == Some(connection) {
+                self.deliver(connection, message);
+            }
+        }
+        self.step();
+    }
+
     fn deliver(&mut self, connection: ConnectionId, message: FromHead) {
         match &message {
             FromHead::Status(lines) => self.status = Some(lines.iter().map(|line| line.0.clone()).collect()),
@@ -178,17 +204,24 @@ impl Stepped for Cluster {
     fn step(&mut self) {
         self.now = self.now + Self::STEP;
         for machine in self.machines.values_mut().filter(|machine| !machine.is_paused) {
-            if machine.connection.is_none() && self.head.is_some() {
+            let head = self.head.as_mut().filter(|_| !self.is_head_cut_off);
+            if machine.connection.is_none() && head.is_some() {
                 machine.connection = self.numbers.next().map(ConnectionId);
                 machine.core.handle(self.now, Event::HeadConnected);
             }
-            machine.poll(self.now, self.head.as_mut());
+            machine.poll(self.now, head);
         }
         let mut effects = Vec::new();
         self.head.as_mut().map(|head| head.poll(self.now, &mut effects));
         for effect in effects {
             match effect {
-                HeadEffect::Save(lines) => self.folder.extend(lines.into_iter().map(RosterRecord::Line)),
+                HeadEffect::Save(lines) => {
+                    if lines.iter().any(|line| line.verdict.is_some()) {
+                        self.is_head_cut_off |= std::mem::take(&mut self.cuts_head_at_verdict);
+                    }
+                    self.folder.extend(lines.into_iter().map(RosterRecord::Line));
+                }
+                HeadEffect::Send(to, message) if self.is_head_cut_off => self.held_up.push((to, message)),
                 HeadEffect::Replace(records) => self.folder = records,
                 HeadEffect::Send(connection, message) => self.deliver(connection, message),
                 HeadEffect::Probe(_) | HeadEffect::Close(INTRUDER, _) => {}
