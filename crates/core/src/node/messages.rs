@@ -209,6 +209,7 @@ impl Node {
     }
 
     fn on_release(&mut self, from: NodeId, results: Vec<ResultId>) {
+        self.keep_for_late_holds(&results);
         for result in results {
             if let Some(owner) = self.owners.get_mut(result.owner) {
                 owner.unlist(from, result.seq);

@@ -9,6 +9,7 @@
 //! | `fates` | suspicions, verdicts, and deaths of processes |
 //! | `grace` | what other jobs are told of a silent driver, before its verdict |
 //! | `presumption` | reads that give up on an owner without a verdict |
+//! | `late_holds` | what a silent driver releases, whose name another process may have loaded |
 //! | `parking` | memory that silent peers hold without a verdict |
 //! | `unanswered` | the warning that only silent nodes fit a task |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
@@ -22,6 +23,7 @@ mod grace;
 mod group_ends;
 mod inquiries;
 mod last_warnings;
+mod late_holds;
 mod messages;
 mod parking;
 mod presumption;
@@ -37,6 +39,7 @@ use std::time::Duration;
 
 use self::admission::Admission;
 use self::group_ends::GroupWait;
+use self::late_holds::Absence;
 use self::parking::Parking;
 use self::presumption::Bearings;
 use self::repeats::Repeats;
@@ -88,6 +91,7 @@ pub struct Node {
     ticked: Time,
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
+    absence: Absence,
     parking: Parking,
     unanswered: Unanswered,
     last_warnings: Option<last_warnings::LastWarnings>,
@@ -133,6 +137,7 @@ impl Node {
             bearings: Bearings::default(),
             ticked: now,
             stalled_at: None,
+            absence: Absence::default(),
             parking: Parking::default(),
             unanswered: Unanswered::default(),
             has_had_events: false,
@@ -467,6 +472,7 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
         self.note_own_stall(gap);
+        self.review_absence();
         self.watch_peers(gap);
         // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
         if gap < OWN_PAUSE {

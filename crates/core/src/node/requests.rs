@@ -26,6 +26,9 @@ impl Node {
     }
 
     fn serve(&mut self, process: ProcessId, request: Request) {
+        if let Request::Release(results) = &request {
+            self.keep_for_late_holds(results);
+        }
         let (owner, services) = (self.owners.of(process).expect("it is alive"), &mut self.services);
         let account = services.processes.account(process);
         match request {

@@ -197,6 +197,14 @@ impl Owner {
         self.holders.unlist(node, seq, &mut self.books.results);
     }
 
+    pub fn keep_for_late_holds(&mut self, seq: Seq) {
+        self.holders.keep_for_late_holds(seq, &mut self.books.results);
+    }
+
+    pub fn end_wait_for_late_holds(&mut self) {
+        self.holders.end_wait_for_late_holds(&mut self.books.results);
+    }
+
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, cx: &Context) {
         if self.is_held(seq) {
             self.holders.retain_for(driver, seq, &mut self.books.results, cx.now);

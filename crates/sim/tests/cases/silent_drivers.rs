@@ -592,3 +592,28 @@ fn two_drivers_that_are_cut_off_together_repeat_no_work() {
         loses_nothing(script);
     }
 }
+
+/// The load gives up 6 s into the owner's silence. The owner lets go after that, while it is cut off or as it wakes.
+#[test]
+fn a_name_that_was_loaded_during_a_silence_outlasts_its_owners_handle() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [12.0, 30.0].map(|span| (how, span))) {
+        let makers = [vec![put(LARGE, &[])], vec![submit(leaf(1), &[], &[]), finish(0)]];
+        for make in makers {
+            let owner = [make, vec![publish(0), sleep(12.0), release(0), sleep(80.0)]].concat();
+            let script = Script::new(2, [sleep(3.0), Step::Load(0), sleep(45.0), get(0)]).driver(owner);
+            script.silence(how, 3, 2.0, span).check(|report| {
+                saw(report, "hold: name's owner lost", 1..);
+                saw(report, "error", ..1);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_name_that_nobody_loaded_during_a_silence_is_freed_soon_after_it() {
+    for how in SILENCES {
+        let owner = [put(LARGE, &[]), publish(0), sleep(10.0), release(0), sleep(80.0)];
+        let script = Script::new(2, [sleep(23.0), Step::Load(0)]).driver(owner);
+        script.silence(how, 3, 2.0, 12.0).check(|report| saw(report, "hold: name refused", 1..));
+    }
+}
