@@ -107,6 +107,8 @@ pub(crate) struct Ended {
     pub is_void: bool,
     /// It ended with its node, so nobody knows how far it had got.
     pub is_lost: bool,
+    /// Its outcome was withheld by this runner until the driver's verdict. The runner's workers may have died since.
+    pub withheld_by: Option<NodeId>,
     pub follower: Option<AttemptId>,
     /// The last task of its lane, if it is time to top that up.
     pub extend: Option<TaskId>,
@@ -206,8 +208,15 @@ impl Lanes {
         lane.len -= 1;
         lane.ran_us += u64::from(ran_us);
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
-        let ended =
-            Ended { id, task, is_void, is_lost: false, follower, extend: last.map(|placed| placed.task) };
+        let ended = Ended {
+            id,
+            task,
+            is_void,
+            is_lost: false,
+            withheld_by: None,
+            follower,
+            extend: last.map(|placed| placed.task),
+        };
         let is_last = lane.len == 0;
         Some((ended, turn, is_last.then(|| self.lanes.remove(&first).expect("a lane ends once"))))
     }

@@ -297,8 +297,15 @@ impl Placement {
         self.draining.remove(&node);
         let lanes = self.outstanding.remove(&node).unwrap_or_default();
         self.policy.on_lost(node, &lanes, now);
-        let ended =
-            |(id, task)| Ended { id, task, is_void: true, is_lost: true, follower: None, extend: None };
+        let ended = |(id, task)| Ended {
+            id,
+            task,
+            is_void: true,
+            is_lost: true,
+            withheld_by: None,
+            follower: None,
+            extend: None,
+        };
         lanes.attempts().into_iter().map(ended).collect()
     }
 

@@ -324,7 +324,11 @@ impl Node {
         for (runner, attempt, outcome) in services.placement.take_withheld() {
             let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
-            returned.push((runner, Ended { follower: None, extend: None, ..ended }, outcome));
+            returned.push((
+                runner,
+                Ended { withheld_by: Some(runner), follower: None, extend: None, ..ended },
+                outcome,
+            ));
         }
         returned.iter().for_each(|(_, it, _)| self.owners.prolong_cover(it.task, services));
         if !returned.is_empty() {
@@ -335,12 +339,12 @@ impl Node {
         returned
     }
 
-    /// At the verdict the runner let go of the handles inside the outputs. One that the driver's node does not hold
-    /// itself may have been freed since, so then the task must run again.
+    /// At the verdict the runner let go of the handles inside the outputs, and retained those of its own workers. Any other
+    /// that the driver's node does not hold itself may have been freed since, so then the task must run again.
     fn accept_withheld(&mut self, runner: NodeId, ended: Ended, outcome: Outcome) {
         let is_held = |&handle: &ResultId| match self.owners.get(handle.owner) {
             Some(owner) => handle.owner == ended.task.owner && owner.is_held(handle.seq),
-            None => self.services.borrows.holds(handle) > 0,
+            None => handle.owner.node == runner || self.services.borrows.holds(handle) > 0,
         };
         let is_covered = outcome.values(ended.task).flat_map(|(_, value)| &value.inner).all(is_held);
         let outcome = if is_covered { outcome } else { Outcome::HandedBack };

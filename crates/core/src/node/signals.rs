@@ -75,7 +75,14 @@ impl Node {
         match gate {
             Gate::Container(container) => services.borrows.release(container, &mut services.cx),
             Gate::Outcome(slot) => self.runner.on_listed(slot, services),
-            Gate::Output { owner, task, attempt } => {
+            Gate::Output { owner, task, attempt, withheld_by }
+                if refused.iter().any(|(result, _)| Some(result.owner.node) == withheld_by) =>
+            {
+                if let Some(owner) = self.owners.of(owner) {
+                    owner.on_withheld_too_long(task, attempt, services);
+                }
+            }
+            Gate::Output { owner, task, attempt, .. } => {
                 let freed =
                     refused.into_iter().find(|(_, why)| *why == Refusal::Freed).map(|(result, _)| result);
                 if let Some(owner) = self.owners.of(owner) {

@@ -31,7 +31,8 @@ pub(super) fn secure(
 ) -> u32 {
     let (task, attempt) = (ended.task.seq, ended.id);
     let borrowed = books.results.contain(result, &output.inner, services);
-    let gate = Gate::Output { owner: ended.task.owner.process, task, attempt };
+    let gate =
+        Gate::Output { owner: ended.task.owner.process, task, attempt, withheld_by: ended.withheld_by };
     let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
     let fetching = keep(books, result, Keeping::Output { task, attempt }, services);
     u32::from(listing) + u32::from(fetching)

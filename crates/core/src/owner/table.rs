@@ -375,6 +375,12 @@ impl Owner {
         securing::on_secured(&mut self.books, task, attempt, step, services);
     }
 
+    /// A handle inside outputs that were withheld has been lost meanwhile. Another run makes a new one, and uses no retry.
+    pub fn on_withheld_too_long(&mut self, task: TaskSeq, attempt: AttemptId, services: &mut Services) {
+        let step = Err(Insecure::Unavailable(Unavailable::NoSource));
+        securing::on_secured(&mut self.books, task, attempt, step, services);
+    }
+
     /// A copy that the owner's node is to keep has arrived, or will not. The caller ends the pin.
     pub fn on_fetched(
         &mut self,

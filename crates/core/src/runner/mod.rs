@@ -211,11 +211,13 @@ impl Runner {
     /// A paused driver may read an outcome just before it hears its verdict, and accept it. So the handles inside must
     /// last as if it had been listed for them. Call it before their holds end.
     pub fn retain_unsettled(&self, driver: NodeId, cx: &mut Context) {
-        let is_sent = |id: SlotId| id.submitter == driver && self.slots.get(id).is_none();
-        for &result in
-            self.slots.unsettled.iter().filter(|&(id, _)| is_sent(id)).flat_map(|(_, handles)| handles)
-        {
-            cx.send(result.owner.node, Message::Retain { result, driver });
+        let me = cx.me.node;
+        for (id, handles) in self.slots.unsettled.iter().filter(|(id, _)| id.submitter == driver) {
+            let is_sent = self.slots.get(id).is_none();
+            // A withheld outcome is accepted only if the driver holds the other nodes' handles itself.
+            for &result in handles.iter().filter(|result| is_sent || result.owner.node == me) {
+                cx.send(result.owner.node, Message::Retain { result, driver });
+            }
         }
     }
 

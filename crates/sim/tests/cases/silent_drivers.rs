@@ -449,12 +449,23 @@ fn a_withheld_output_is_not_used_if_another_attempt_was_stopped_part_way() {
     script.silence(Silence::Cut, 0, 9.0, 30.0).check(|report| saw(report, "task: run again", 2..=2));
 }
 
-/// What is left of K20.
 #[test]
-#[should_panic(expected = "\"task: run again\" in")]
 fn a_task_that_has_returned_its_own_handle_too_outlasts_its_drivers_verdict() {
     let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
-    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0));
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [10.0, 28.0, 50.0].map(|span| (how, span))) {
+        loses_nothing(returning_behind_two_silences(task.clone(), how, span));
+    }
+}
+
+#[test]
+fn a_withheld_output_is_not_used_if_the_worker_that_owns_a_handle_inside_it_has_died() {
+    let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+    for (at, death) in [(10.0, Fault::CrashWorker(1)), (28.0, crash(1, Plain)), (33.0, crash(1, Silent))] {
+        returning_behind_two_silences(task.clone(), Silence::Cut, 28.0).at(at, death).check(|report| {
+            saw(report, "task: run again", 1..=1);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 #[test]
