@@ -110,6 +110,10 @@ impl Node {
                 silent.insert(node);
             }
         }
+        // A head that comes back is told for how long the drivers of this node's workers have been missed.
+        for (_, job) in self.runner.workers().filter(|_| has_missed_head) {
+            cx.expect(job.driver());
+        }
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
         let has_late_verdict = self.parking.late_sweep_at.take_if(|due| *due <= cx.now).is_some();
         self.parking.held_for_silent.retain(|_, until| cx.now < *until);

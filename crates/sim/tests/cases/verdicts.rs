@@ -271,3 +271,33 @@ fn stalls_of_half_the_fleet_that_recur_every_few_seconds_stop_repeating_work() {
     }
     script.check(|report| saw(report, "task: run again", ..=24));
 }
+
+/// The driver in slot 6 has a long task, and the head is cut off from 7 s to 25 s. The driver in slot 0 ends at 40 s.
+fn driver_while_the_head_is_cut_off(then: impl Into<Vec<Step>>) -> Script {
+    let long = submit(task_on(1, [sleep(45.0)], value(SMALL, &[])), &[], &[]);
+    let (head, span) = (Some(Place::Head), seconds(18.0));
+    Script::new(5, then)
+        .driver([put(SMALL, &[]), publish(0), long, get(1)])
+        .at(7.0, Fault::Cut { from: head, to: None, span })
+        .at(7.0, Fault::Cut { from: None, to: head, span })
+}
+
+/// Its goodbye to the head was lost in the cut. Only a verdict lets the other job's task, which needs the whole node, start.
+#[test]
+fn a_driver_that_was_killed_while_the_head_was_cut_off_has_its_verdict_soon_after() {
+    let mut whole_node = leaf(1);
+    whole_node.needs.cpu *= 2;
+    let killed = Fault::CrashNode { slot: 6, manner: Manner::Plain, restart_after: seconds(200.0) };
+    driver_while_the_head_is_cut_off([sleep(26.0), submit(whole_node, &[], &[]), finish(0)])
+        .at(10.0, killed)
+        .check(|report| assert!(report.took < seconds(40.0), "{:?}", report.took));
+}
+
+#[test]
+fn a_live_driver_keeps_its_grace_period_if_a_firewall_refuses_it_as_the_head_comes_back() {
+    for at in [12.0, 18.0, 24.0, 28.0] {
+        driver_while_the_head_is_cut_off([sleep(1.0)])
+            .at(at, Fault::Reject(6, seconds(15.0)))
+            .check(|report| saw(report, "verdict", ..1));
+    }
+}
