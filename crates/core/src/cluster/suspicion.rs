@@ -393,6 +393,10 @@ impl Suspicion {
         (timeout, if late > on_time { 1 } else { usize::MAX })
     }
 
+    pub fn is_watched(&self, node: NodeId) -> bool {
+        self.watches.contains_key(&node)
+    }
+
     pub fn is_watching(&self) -> bool {
         !self.watches.is_empty()
     }

@@ -41,7 +41,7 @@ use self::admission::Admission;
 use self::group_ends::GroupWait;
 use self::late_holds::Absence;
 use self::parking::Parking;
-use self::presumption::Bearings;
+use self::presumption::{Bearings, Polls};
 use self::repeats::Repeats;
 use self::unanswered::Unanswered;
 use crate::borrows::Borrows;
@@ -88,6 +88,7 @@ pub struct Node {
     membership: Membership,
     admission: Admission,
     bearings: Bearings,
+    polls: Polls,
     ticked: Time,
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
@@ -135,6 +136,7 @@ impl Node {
             membership: Membership::new(address, profile),
             admission: Admission::default(),
             bearings: Bearings::default(),
+            polls: Polls::default(),
             ticked: now,
             stalled_at: None,
             absence: Absence::default(),

@@ -5,7 +5,8 @@
 //!
 //! A process that is out of touch is probably the one that is cut off. A worker is in touch while its job's driver
 //! answers, and a driver while it hears somebody (`cluster/isolation.rs`). Out of touch, a read gives up only when it has
-//! itself waited for the full time, and no task shows the error, since a cut must not fail a job's own handles.
+//! itself waited for the full time, and no task shows the error, since a cut must not fail a job's own handles. A worker's
+//! earlier polls of its own driver count towards that time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use super::Node;
 use crate::context::{Context, Services};
 use crate::locator::Asker;
-use crate::reads::Item;
+use crate::reads::{Item, ReadId};
 use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
 use crate::{JobId, NodeId, ProcessId, ResultId, Time};
 
@@ -24,27 +25,51 @@ const BREAK: Duration = PRESUME_LOST_AFTER.checked_div(2).unwrap();
 #[derive(Clone, Debug, Default)]
 pub(super) struct Bearings(BTreeMap<JobId, Time>);
 
+/// When each worker began its first read that timed out waiting for its driver. That is forgotten once the driver answers a ping.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Polls(BTreeMap<(ProcessId, NodeId), Time>);
+
 impl Node {
+    /// Call it before a read expires.
+    pub(super) fn note_poll(&mut self, read: ReadId) {
+        let Some(opened) = self.reads.opened(read).filter(|_| read.process != ProcessId::DRIVER) else {
+            return;
+        };
+        let Some(driver) = self.owners.job_of(read.process).map(JobId::driver) else { return };
+        if self.reads.awaited(read, 0).any(|result| result.owner.node == driver) {
+            self.polls.0.entry((read.process, driver)).or_insert(opened);
+        }
+    }
+
     pub(super) fn presume_losses(&mut self) {
         self.services.locator.forget_given_up();
         let silent_drivers = self.give_up_on_silent_drivers();
         self.take_bearings();
         let lost = self.presumed_lost(&silent_drivers);
-        let Self { services: Services { cx, borrows, locator, .. }, owners, reads, runner, bearings, .. } =
-            self;
+        let Self {
+            services: Services { cx, borrows, locator, .. },
+            owners,
+            reads,
+            runner,
+            bearings,
+            polls,
+            ..
+        } = self;
+        polls.0.retain(|&(_, driver), _| cx.suspicion.is_watched(driver));
         let (now, is_driver_in_touch) = (cx.now, cx.suspicion.is_in_touch(cx.now));
         let is_in_touch = |process| match process {
             ProcessId::DRIVER => is_driver_in_touch,
             _ => owners.job_of(process).is_some_and(|job| bearings.is_in_touch(job, now)),
         };
-        let is_told = |asker| match asker {
-            Asker::Read(Item { read, .. }) => reads
-                .opened(read)
-                .is_some_and(|at| is_in_touch(read.process) || now - at >= PRESUME_LOST_AFTER),
+        let is_told = |node, asker| match asker {
+            Asker::Read(Item { read, .. }) => reads.opened(read).is_some_and(|opened| {
+                let since = polls.0.get(&(read.process, node)).map_or(opened, |&polled| polled.min(opened));
+                is_in_touch(read.process) || now - since >= PRESUME_LOST_AFTER
+            }),
             Asker::Task { owner, .. } => is_in_touch(owner),
         };
         for &node in &lost {
-            runner.on_presumed(locator.give_up(node, is_told, cx), cx);
+            runner.on_presumed(locator.give_up(node, |asker| is_told(node, asker), cx), cx);
             // A load is no read. If a driver that is itself cut off ended one, a live owner could free the result under it.
             borrows.on_silent_lender(node, |process| process != ProcessId::DRIVER || is_driver_in_touch, cx);
         }

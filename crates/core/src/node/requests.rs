@@ -110,7 +110,8 @@ impl Node {
                     services.cx.reply(process, Reply::Created { request, extent: None });
                 }
                 self.runner.expire_lease_wait(process, request, &mut services.cx);
-                self.reads.expire(ReadId { process, request }, services);
+                self.note_poll(ReadId { process, request });
+                self.reads.expire(ReadId { process, request }, &mut self.services);
             }
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tenure_sim::Exemption;
-use tenure_sim::plan::{Fault, Folder, Harm, Manner, Pick, Place, Slot, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Harm, Manner, Place, Slot, Step, Task};
 
 use crate::script::*;
 
@@ -32,20 +32,6 @@ fn a_load_waits_for_an_owner_behind_a_long_cut() {
     };
     assert!(!returns_early(6));
     assert!(!returns_early(20), "K13: the load returned, and the value was freed afterwards");
-}
-
-#[test]
-#[should_panic(expected = "T8: every read")]
-fn a_task_that_polls_its_dead_drivers_handle_is_told_in_time() {
-    let is_told = |timeout: u64| {
-        let polls = (0..10 / timeout).map(|_| Step::Peek(vec![Pick::At(0)], seconds(timeout)));
-        let steps: Vec<_> = [sleep(4.0)].into_iter().chain(polls).chain([sleep(60.0)]).collect();
-        let driver = [put(LARGE, &[]), submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]), get(1)];
-        let script = Script::new(2, [sleep(30.0)]).driver(driver).at(3.0, crash(3, Manner::Silent));
-        passes(&script.0).coverage.total("error") > 0
-    };
-    assert!(is_told(10));
-    assert!(is_told(1), "T8: every read for 10 s only timed out");
 }
 
 #[test]

@@ -628,3 +628,16 @@ fn a_name_that_nobody_loaded_during_a_silence_is_freed_soon_after_it() {
         script.silence(how, 3, 2.0, 12.0).check(|report| saw(report, "hold: name refused", 1..));
     }
 }
+
+#[test]
+fn a_task_that_polls_its_dead_drivers_handle_is_told_in_time() {
+    let is_told = |timeout: u64| {
+        let polls = (0..10 / timeout).map(|_| Step::Peek(vec![Pick::At(0)], seconds(timeout as f32)));
+        let steps: Vec<_> = [sleep(4.0)].into_iter().chain(polls).chain([sleep(60.0)]).collect();
+        let driver = [put(LARGE, &[]), submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]), get(1)];
+        let script = Script::new(2, [sleep(30.0)]).driver(driver).at(3.0, crash(3, Silent));
+        passes(&script.0).coverage.total("error") > 0
+    };
+    assert!(is_told(10));
+    assert!(is_told(1), "T8: every read for 10 s only timed out");
+}
