@@ -55,16 +55,16 @@ impl Askers {
         self.others.retain(|&asker| is_kept(asker));
     }
 
-    /// `silent` is the node whose return would undo the loss.
+    /// `silent` is the node whose return would undo the loss of `missed`.
     fn give_up(
         &mut self,
         result: ResultId,
-        silent: NodeId,
+        (missed, silent): (ResultId, NodeId),
         is_told: impl Fn(Asker) -> bool,
         cx: &mut Context,
     ) {
         for asker in self.iter().filter(|&asker| is_told(asker)) {
-            let failure = Failure { node: silent, ..Failure::of(result, Cause::OwnerLost) };
+            let failure = Failure { node: silent, ..Failure::of(missed, Cause::OwnerLost) };
             let answer = Answer::Failed(failure.provisional().into());
             cx.signal(Signal::Located { asker, result, answer });
         }
@@ -165,13 +165,13 @@ impl Locator {
         &mut self,
         result: ResultId,
         need: Need,
-        driver: NodeId,
+        (missed, driver): (ResultId, NodeId),
         is_told: impl Fn(Asker) -> bool,
         cx: &mut Context,
     ) {
         let questions = self.by_node.get_mut(&result.owner.node);
         if let Some(askers) = questions.and_then(|questions| questions.get_mut(&(result, need))) {
-            askers.give_up(result, driver, is_told, cx);
+            askers.give_up(result, (missed, driver), is_told, cx);
             self.deferred.push((result, need));
         }
     }
@@ -213,7 +213,7 @@ impl Locator {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
             told.extend(askers.iter().filter(|&asker| is_told(asker)).map(|asker| (asker, result)));
-            askers.give_up(result, node, &is_told, cx);
+            askers.give_up(result, (result, node), &is_told, cx);
         }
         told
     }
@@ -240,6 +240,16 @@ impl Locator {
 
     pub fn askers_of(&self, node: NodeId) -> impl Iterator<Item = Asker> {
         self.by_node.get(&node).into_iter().flat_map(Map::values).flat_map(Askers::iter)
+    }
+
+    /// The tasks that wait for a value from this node, each with its owner and that value.
+    pub fn inputs_awaited_from(&self, node: NodeId) -> impl Iterator<Item = (ProcessId, TaskSeq, ResultId)> {
+        self.by_node.get(&node).into_iter().flatten().flat_map(|(&(result, _), askers)| {
+            askers.iter().filter_map(move |asker| match asker {
+                Asker::Task { owner, task } => Some((owner, task, result)),
+                Asker::Read(_) => None,
+            })
+        })
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {

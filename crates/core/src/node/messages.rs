@@ -74,7 +74,7 @@ impl Node {
             Message::Located { result, need, answer } => {
                 services.locator.on_located(result, need, answer, &mut services.borrows, &mut services.cx);
             }
-            Message::Suspended { result, need, job } => self.on_suspended(result, need, job),
+            Message::Suspended { result, need, job, missed } => self.on_suspended(result, need, job, missed),
             Message::Cancel(result, how) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.cancel(result.seq, how, services);
@@ -239,11 +239,11 @@ impl Node {
 
     /// To other jobs, the workers of a driver that seems dead seem dead too. Its own job is not told, unless this node
     /// has suspended it as well, and so ignores the answer.
-    fn on_suspended(&mut self, result: ResultId, need: Need, job: JobId) {
+    fn on_suspended(&mut self, result: ResultId, need: Need, job: JobId, missed: ResultId) {
         let Services { cx, locator, .. } = &mut self.services;
         let is_suspended_here = cx.roster.is_dead(job.driver());
         let is_told = |asker: Asker| is_suspended_here || self.owners.job_of(asker.process()) != Some(job);
-        locator.on_suspended(result, need, job.driver(), is_told, cx);
+        locator.on_suspended(result, need, (missed, job.driver()), is_told, cx);
     }
 
     fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {

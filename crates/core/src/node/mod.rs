@@ -89,6 +89,8 @@ pub struct Node {
     admission: Admission,
     bearings: Bearings,
     polls: Polls,
+    /// When other jobs are next told of the tasks that wait for their own silent driver.
+    report_missed_at: Time,
     ticked: Time,
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
@@ -137,6 +139,7 @@ impl Node {
             admission: Admission::default(),
             bearings: Bearings::default(),
             polls: Polls::default(),
+            report_missed_at: now,
             ticked: now,
             stalled_at: None,
             absence: Absence::default(),

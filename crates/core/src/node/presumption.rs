@@ -15,7 +15,7 @@ use super::Node;
 use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::reads::{Item, ReadId};
-use crate::timing::{PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
+use crate::timing::{PING_AFTER, PRESUME_LOST_AFTER, SUSPECT_AFTER, VERDICT_AFTER};
 use crate::{JobId, NodeId, ProcessId, ResultId, Time};
 
 /// A busy driver answers late. It is enough that it does so twice as fast as an owner must.
@@ -77,6 +77,11 @@ impl Node {
         let is_lost = |node| lost.contains(&node) || silent_drivers.contains(&node);
         let is_sure = |node, job| silent_drivers.contains(&node) || bearings.is_in_touch(job, now);
         runner.review_shelved(is_lost, is_sure, services);
+        // The job's own readers ask again after each report, so there is not one on every tick.
+        if now >= self.report_missed_at {
+            self.report_missed_at = now + PING_AFTER;
+            self.owners.report_missed(&lost, &mut self.services);
+        }
     }
 
     /// The head vouches for a driver in its grace period, but its verdict would come too late.

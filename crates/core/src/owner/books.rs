@@ -1,6 +1,6 @@
 //! The tables that starting a task and ending one both work on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::lineage::Lineage;
 use super::pacing::Pacing;
@@ -8,13 +8,13 @@ use super::packs::Packs;
 use super::repeats::Repeats;
 use super::results::Results;
 use super::stand_ins::StandIns;
-use super::tasks::Tasks;
+use super::tasks::{Phase, Tasks};
 use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
 use crate::policy::{ChainLengths, Replication};
-use crate::{JobId, OwnerId, Seq, TaskSeq, Time};
+use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -44,6 +44,8 @@ pub(super) struct Books {
     pub apart: Timers<TaskSeq>,
     /// While its job's driver is away: when to stop waiting for it.
     pub suspended_until: Option<Time>,
+    /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
+    pub shelved_for_driver: BTreeMap<TaskSeq, (Phase, ResultId)>,
     pub has_used_other_platforms: bool,
     pub unread: Unread,
     pub attempts_outstanding: usize,
@@ -79,6 +81,7 @@ impl Books {
             retries: Timers::default(),
             apart: Timers::default(),
             suspended_until: None,
+            shelved_for_driver: BTreeMap::new(),
             has_used_other_platforms: false,
             unread: Unread::default(),
             attempts_outstanding: 0,

@@ -148,6 +148,19 @@ impl Owners {
         self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.suspend(services));
     }
 
+    /// Tells other jobs of the workers' tasks that wait for their own driver, if that is among the `lost`.
+    pub fn report_missed(&mut self, lost: &BTreeSet<NodeId>, Services { cx, locator, .. }: &mut Services) {
+        let mut missing = BTreeMap::<ProcessId, Vec<_>>::new();
+        for (process, task, input) in lost.iter().flat_map(|&node| locator.inputs_awaited_from(node)) {
+            if self.job_of(process) == Some(JobId::of_driver(input.owner.node)) {
+                missing.entry(process).or_default().push((task, input));
+            }
+        }
+        for (process, owner) in &mut self.living {
+            owner.report_missed(missing.remove(process).unwrap_or_default(), cx);
+        }
+    }
+
     pub fn resume(&mut self, job: JobId, services: &mut Services) {
         self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.resume(services));
     }

@@ -13,7 +13,7 @@ use super::starting;
 use super::tasks::{Phase, Task};
 use crate::context::{Context, Services};
 use crate::timing::DORMANCY;
-use crate::{Message, ResultId, Seq, Stop, TaskSeq};
+use crate::{Message, ResultId, Seq, Set, Stop, TaskSeq};
 
 pub(super) fn suspend(books: &mut Books, services: &mut Services) {
     books.suspended_until = Some(services.cx.now + DORMANCY);
@@ -55,6 +55,25 @@ pub(super) fn resume(books: &mut Books, services: &mut Services) {
         books.tasks.wake(seq, &mut books.results, services);
         if matches!(books.tasks.phase(seq), Some(Phase::Waiting { .. })) {
             starting::restart(books, seq);
+        }
+    }
+}
+
+/// Before the verdict, these tasks need a value of the silent driver's. They do not stall, since their own job must not be
+/// told. But other jobs' reads of their results must end in time, and so must reads of what depends on those.
+pub(super) fn report_missed(books: &mut Books, mut missing: Vec<(TaskSeq, ResultId)>, cx: &mut Context) {
+    let Books { tasks, results, waiters, shelved_for_driver, .. } = books;
+    shelved_for_driver.retain(|&seq, (placed, _)| tasks.phase(seq) == Some(*placed));
+    missing.extend(shelved_for_driver.iter().map(|(&seq, &(_, missed))| (seq, missed)));
+    let mut seen = Set::default();
+    while let Some((seq, missed)) = missing.pop() {
+        let Some(task) = tasks.get(seq).filter(|task| task.run.is_some() && seen.insert(seq)) else {
+            continue;
+        };
+        // A result that has been ready shows no other owner's loss.
+        for output in task.outputs(seq).filter(|&it| results.get(it).is_some_and(|it| !it.is_finished())) {
+            missing.extend(waiters.tasks(output).iter().map(|&next| (next, missed)));
+            waiters.report_missed(output, missed, results, cx);
         }
     }
 }

@@ -229,7 +229,7 @@ impl Owner {
         }
         if self.books.is_suspended() {
             let (result, job) = (self.name(seq), self.job());
-            return services.cx.send(node, Message::Suspended { result, need, job });
+            return services.cx.send(node, Message::Suspended { result, need, job, missed: result });
         }
         self.books.waiters.add_node(seq, node, need);
         if need == Need::Value {
@@ -353,10 +353,21 @@ impl Owner {
         loss: Arc<Failure>,
         services: &mut Services,
     ) {
-        if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
-            stalling::on_shelved(&mut self.books, task, loss);
-            ending::take_back_followers(&mut self.books, runner, attempt, services);
+        let placed = Phase::Placed(runner, attempt);
+        if self.books.tasks.phase(task) != Some(placed) {
+            return;
         }
+        if loss.node == self.job().driver() {
+            self.books.shelved_for_driver.insert(task, (placed, loss.result));
+        } else {
+            stalling::on_shelved(&mut self.books, task, loss);
+        }
+        ending::take_back_followers(&mut self.books, runner, attempt, services);
+    }
+
+    /// Tells other jobs of the tasks that cannot go on without the job's silent driver. These wait for a value of its as an input.
+    pub(super) fn report_missed(&mut self, missing: Vec<(TaskSeq, ResultId)>, cx: &mut Context) {
+        suspension::report_missed(&mut self.books, missing, cx);
     }
 
     pub fn on_strike(&mut self, task: TaskSeq, strike: Strike) {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::results::Results;
 use crate::context::{Context, Services};
-use crate::{Answer, Map, Message, Need, NodeId, Refusal, Seq, Set, TaskSeq};
+use crate::{Answer, Map, Message, Need, NodeId, Refusal, ResultId, Seq, Set, TaskSeq};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Waiters {
@@ -108,9 +108,21 @@ impl Waiters {
         for (&seq, waiting) in &mut self.by_result {
             let (result, job) = (results.owner.result(seq), results.job);
             for (node, need) in waiting.nodes.drain(..) {
-                cx.send(node, Message::Suspended { result, need, job });
+                cx.send(node, Message::Suspended { result, need, job, missed: result });
             }
         }
+    }
+
+    /// The result needs a value of the job's silent driver. The nodes that wait for it are told so in place of an answer.
+    pub fn report_missed(&mut self, seq: Seq, missed: ResultId, results: &Results, cx: &mut Context) {
+        let Some(waiting) = self.by_result.get_mut(&seq) else { return };
+        let (result, job) = (results.owner.result(seq), results.job);
+        waiting.nodes.retain(|&mut (node, need)| {
+            if node != job.driver() {
+                cx.send(node, Message::Suspended { result, need, job, missed });
+            }
+            node == job.driver()
+        });
     }
 
     pub fn is_idle(&self) -> bool {

@@ -131,7 +131,11 @@ impl Runner {
                 continue;
             }
             cx.expect_owner(node);
-            if !miss.is_reported && node != job.driver() && (is_hearsay || is_sure(node, job)) {
+            // A worker passes on the loss of its own driver only to other jobs.
+            if !miss.is_reported
+                && node != id.submitter
+                && (is_hearsay || node == job.driver() || is_sure(node, job))
+            {
                 miss.is_reported = true;
                 cx.send(id.submitter, Message::Shelved { attempt: id.attempt, missed: miss.result, node });
             }

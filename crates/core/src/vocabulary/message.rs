@@ -44,6 +44,8 @@ pub enum Message {
         result: ResultId,
         need: Need,
         job: JobId,
+        /// The driver's value that it needs, or else the result itself.
+        missed: ResultId,
     },
     Cancel(ResultId, Cancellation),
     /// A task has been blocked on this result for a while. The tasks that it needs inherit this rank.

@@ -641,3 +641,26 @@ fn a_task_that_polls_its_dead_drivers_handle_is_told_in_time() {
     assert!(is_told(10));
     assert!(is_told(1), "T8: every read for 10 s only timed out");
 }
+
+/// A worker of the driver in slot 3 publishes a result that needs the driver's value. The driver in slot 0 reads it for 10 s.
+fn reading_what_needs_another_jobs_driver(child: Step) -> Script {
+    let steps = [sleep(3.0), child, submit(leaf(2), &[1], &[]), publish(2), sleep(25.0), get(2)];
+    let parent = submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]);
+    Script::new(2, [sleep(4.5), Step::Load(0), Step::Peek(vec![Pick::At(0)], seconds(9.0)), release(0)])
+        .driver([put(LARGE, &[]), parent, get(1)])
+}
+
+#[test]
+fn another_job_is_told_in_time_that_a_workers_task_needs_its_silent_drivers_value() {
+    let no_head = Fault::CrashHead { manner: Plain, restart_after: seconds(15.0), folder: Folder::Current };
+    let reader = task_on(2, [get(0)], value(SMALL, &[]));
+    for (child, reads) in [(submit(leaf(2), &[0], &[]), 0), (submit(reader, &[], &[0]), 1)] {
+        let script = || reading_what_needs_another_jobs_driver(child.clone());
+        let (dead, paused) =
+            (|| script().at(2.0, crash(3, Silent)), script().silence(Silence::Stall, 3, 2.0, 14.0));
+        for script in [dead(), dead().at(2.0, no_head), paused] {
+            script.check(|report| saw(report, "error", 1 + reads..=1 + reads));
+        }
+        script().silence(Silence::Stall, 3, 2.0, 7.0).check(|report| saw(report, "error", ..1));
+    }
+}
