@@ -72,8 +72,10 @@ impl Session {
         Seq(self.next_seq.fetch_add(count.into(), Ordering::Relaxed))
     }
 
-    /// Waits until the node has heard of a result, so that its name cannot get there first by another way.
+    /// Tells the owner that the result has a name. Waits until the node has heard of the result, so that
+    /// its name cannot get there first by another way.
     pub fn make_known(&self, py: Python<'_>, result: ResultId) -> PyResult<()> {
+        self.channel.post(Request::Name(result));
         if result.owner == self.owner && result.seq.0 >= self.known_seq.load(Ordering::Relaxed) {
             self.catch_up(py)?;
         }

@@ -30,9 +30,6 @@ const POSTPONE_AFTER: Duration = HEARTBEAT.saturating_mul(2);
 /// The other members have had their time to answer.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(2_500);
 
-/// No head reports a driver as silent any sooner, and no reader gives up on it.
-const MAY_SEEM_DEAD_AFTER: Duration = Duration::from_secs(4);
-
 /// After a cut, links come back one at a time, as each is dialled again.
 const RECONNECTING_TAKES: Duration = Duration::from_secs(3);
 
@@ -130,12 +127,6 @@ impl Isolation {
     pub fn is_up_to_date(&self, now: Time) -> bool {
         let has_caught_up = self.resumed.is_none_or(|resumed| now - resumed >= RECONNECTING_TAKES);
         self.is_head_down || (has_caught_up && now - self.answered < CUT_OFF_AFTER)
-    }
-
-    /// Whether other members may be about to give up on it. After a pause, that shows only until the first tick.
-    pub fn may_seem_dead(&self, now: Time) -> bool {
-        let last_sign = if self.is_head_down { self.reviewed } else { self.answered.min(self.reviewed) };
-        self.answered != Time::default() && now - last_sign >= MAY_SEEM_DEAD_AFTER
     }
 
     /// Returns whether a refused link shows at once that its peer is gone. A firewall round this driver refuses every

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::timing::{HEAD_SILENCE, HEARTBEAT};
+use crate::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
     RosterUpdate, RosterVersion, TermId, Time, ToHead, Unheard, Usage, Violation,
@@ -34,6 +34,8 @@ pub(crate) struct Membership {
     /// What peers have shown it since, and no update has confirmed.
     hearsay: BTreeMap<NodeId, Recency>,
     verdicts_expected_until: Time,
+    /// After a time with no head, peers have until then to reach this node again.
+    reconnecting_until: Time,
     silent_drivers: Vec<Incarnation>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
@@ -66,6 +68,7 @@ impl Membership {
             version: None,
             hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
+            reconnecting_until: Time::default(),
             silent_drivers: Vec::new(),
             quiet: Default::default(),
         }
@@ -83,6 +86,23 @@ impl Membership {
     /// Whether a head is in touch that would give a verdict on a silent peer.
     pub fn expects_verdicts(&self, now: Time) -> bool {
         now < self.verdicts_expected_until
+    }
+
+    /// Whether some peer may have given up on this node, and have yet to reach it again.
+    pub fn may_seem_dead(&self, now: Time) -> bool {
+        self.has_missed_head(now) || now < self.reconnecting_until
+    }
+
+    /// No peer gives up on a node within a shorter silence.
+    fn has_missed_head(&self, now: Time) -> bool {
+        self.standing != Standing::New && now >= self.verdicts_expected_until + HEAD_SILENCE
+    }
+
+    fn expect_verdicts(&mut self, now: Time) {
+        if self.has_missed_head(now) {
+            self.reconnecting_until = now + VERDICT_AFTER;
+        }
+        self.verdicts_expected_until = now + HEAD_SILENCE;
     }
 
     /// Whether a head that is in touch says that this driver is silent, and has put off its verdict.
@@ -148,7 +168,7 @@ impl Membership {
                     }
                 }
                 if gives_verdicts {
-                    self.verdicts_expected_until = cx.now + HEAD_SILENCE;
+                    self.expect_verdicts(cx.now);
                 }
             }
             FromHead::CheckQuorum(stamp) => cx.effects.push(Effect::ToHead(ToHead::InTouch(stamp))),
@@ -197,8 +217,9 @@ impl Membership {
         if let Some(connection) = &mut self.connection {
             connection.is_welcomed = true;
         }
-        if std::mem::replace(&mut self.standing, Standing::Admitted) != Standing::Admitted {
-            self.verdicts_expected_until = cx.now + HEAD_SILENCE;
+        if !self.is_admitted() {
+            self.expect_verdicts(cx.now);
+            self.standing = Standing::Admitted;
             cx.effects.push(Effect::Joined(cx.me));
         }
     }

@@ -308,11 +308,6 @@ impl Suspicion {
         self.isolation.as_ref().is_none_or(|isolation| isolation.is_up_to_date(now))
     }
 
-    /// True for a driver that has been paused or cut off for so long that others may take it for lost.
-    pub fn may_seem_dead(&self, now: Time) -> bool {
-        self.isolation.as_ref().is_some_and(|isolation| isolation.may_seem_dead(now))
-    }
-
     /// Returns whether to suspect the peer at once. If not, [`take_refusals`](Self::take_refusals) may yet give it.
     pub fn on_refused(&mut self, peer: Incarnation, now: Time) -> bool {
         self.isolation.as_mut().is_none_or(|isolation| isolation.on_refused(peer, now))

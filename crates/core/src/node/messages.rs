@@ -65,6 +65,11 @@ impl Node {
                     owner.on_unconfirmed(result.seq);
                 }
             }
+            Message::Named(result) => {
+                if let Some(owner) = self.owners.get_mut(result.owner) {
+                    owner.on_named(result.seq);
+                }
+            }
             Message::Retain { result, driver } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.retain_for(driver, result.seq, &services.cx);
@@ -209,7 +214,6 @@ impl Node {
     }
 
     fn on_release(&mut self, from: NodeId, results: Vec<ResultId>) {
-        self.keep_for_late_holds(&results);
         for result in results {
             if let Some(owner) = self.owners.get_mut(result.owner) {
                 owner.unlist(from, result.seq);

@@ -9,7 +9,6 @@
 //! | `fates` | suspicions, verdicts, and deaths of processes |
 //! | `grace` | what other jobs are told of a silent driver, before its verdict |
 //! | `presumption` | reads that give up on an owner without a verdict |
-//! | `late_holds` | what a silent driver releases, whose name another process may have loaded |
 //! | `parking` | memory that silent peers hold without a verdict |
 //! | `unanswered` | the warning that only silent nodes fit a task |
 //! | `last_warnings` | unread failures, to a driver that is leaving |
@@ -23,7 +22,6 @@ mod grace;
 mod group_ends;
 mod inquiries;
 mod last_warnings;
-mod late_holds;
 mod messages;
 mod parking;
 mod presumption;
@@ -39,7 +37,6 @@ use std::time::Duration;
 
 use self::admission::Admission;
 use self::group_ends::GroupWait;
-use self::late_holds::Absence;
 use self::parking::Parking;
 use self::presumption::{Bearings, Polls};
 use self::repeats::Repeats;
@@ -94,7 +91,6 @@ pub struct Node {
     ticked: Time,
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
-    absence: Absence,
     parking: Parking,
     unanswered: Unanswered,
     last_warnings: Option<last_warnings::LastWarnings>,
@@ -142,7 +138,6 @@ impl Node {
             report_missed_at: now,
             ticked: now,
             stalled_at: None,
-            absence: Absence::default(),
             parking: Parking::default(),
             unanswered: Unanswered::default(),
             has_had_events: false,
@@ -159,6 +154,7 @@ impl Node {
             return;
         }
         self.has_had_events |= !matches!(event, Event::FromHead(_));
+        self.owners.await_late_holds(self.membership.may_seem_dead(now));
         let Services { cx, placement, store, .. } = &mut self.services;
         cx.now = now;
         match event {
@@ -417,6 +413,7 @@ impl Node {
     /// Returns when there will next be work to do.
     fn work(&mut self) -> Time {
         let now = self.services.cx.now;
+        self.owners.await_late_holds(self.membership.may_seem_dead(now));
         if now >= self.ticked + TICK {
             self.tick();
         }
@@ -477,7 +474,6 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         self.has_had_events = false;
         self.note_own_stall(gap);
-        self.review_absence();
         self.watch_peers(gap);
         // After this node's own pause, attempts only seem late: their outcomes have yet to be read.
         if gap < OWN_PAUSE {

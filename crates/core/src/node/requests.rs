@@ -26,9 +26,6 @@ impl Node {
     }
 
     fn serve(&mut self, process: ProcessId, request: Request) {
-        if let Request::Release(results) = &request {
-            self.keep_for_late_holds(results);
-        }
         let (owner, services) = (self.owners.of(process).expect("it is alive"), &mut self.services);
         let account = services.processes.account(process);
         match request {
@@ -115,6 +112,12 @@ impl Node {
             }
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
+            }
+            Request::Name(result) => {
+                // A dead handle's owner may be a node that nobody knows.
+                if result.owner.node == services.cx.me.node || account.holds.contains(result) {
+                    services.cx.send(result.owner.node, Message::Named(result));
+                }
             }
             Request::StrayRead => self.runner.on_stray_read(process),
             Request::SideRead(request) => self.runner.on_side_read(process, request),

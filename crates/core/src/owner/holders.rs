@@ -20,8 +20,6 @@ pub(super) struct Holders {
     /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
     /// Under this node's own name is what had been lent when it was itself declared dead, and what suspended tables need.
     dormant: Map<NodeId, Dormant>,
-    /// What was released while this driver may have seemed dead. It is retained, and may be held again.
-    kept_for_late_holds: SeqSet,
 }
 
 /// Whether a dead node may yet want what it had borrowed.
@@ -56,7 +54,7 @@ impl Holders {
     pub fn can_list(&self, seq: Seq, results: &Results) -> bool {
         results.is_held(seq)
             || self.dormant.values().any(|dormant| dormant.results.contains(seq))
-            || self.kept_for_late_holds.contains(seq)
+            || results.awaits_late_hold(seq)
     }
 
     /// Returns whether the node is now listed.
@@ -116,22 +114,6 @@ impl Holders {
         if dormant.results.insert(seq) {
             results.retain(seq);
         }
-    }
-
-    /// A value with other owners' handles inside is left out, since those owners would free them.
-    pub fn keep_for_late_holds(&mut self, seq: Seq, results: &mut Results) {
-        if results.is_held(seq)
-            && results.borrowed_within(seq).is_empty()
-            && self.kept_for_late_holds.insert(seq)
-        {
-            results.retain(seq);
-            // A rebuild would repeat its task's side effects.
-            results.entry(seq).stored_mut().into_iter().for_each(|stored| stored.is_spared = true);
-        }
-    }
-
-    pub fn end_wait_for_late_holds(&mut self, results: &mut Results) {
-        std::mem::take(&mut self.kept_for_late_holds).iter().for_each(|seq| results.unretain(seq));
     }
 
     /// A value is no longer held. If a silent driver had borrowed it, the handles inside must last as it does.

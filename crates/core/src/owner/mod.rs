@@ -97,17 +97,34 @@ pub(crate) struct Owners {
     touched: BTreeSet<ProcessId>,
     estates: Estates,
     tally_of_dead: Tally,
+    awaits_late_holds: bool,
 }
 
 impl Owners {
     pub fn new(node: NodeId, recipe_budget_bytes: u64) -> Self {
         let (living, touched, estates) = Default::default();
-        Self { node, recipe_budget_bytes, living, touched, estates, tally_of_dead: Tally::default() }
+        Self {
+            node,
+            recipe_budget_bytes,
+            living,
+            touched,
+            estates,
+            tally_of_dead: Tally::default(),
+            awaits_late_holds: false,
+        }
     }
 
     pub fn open(&mut self, process: ProcessId, job: JobId) {
-        self.living
-            .insert(process, Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes));
+        let mut owner = Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes);
+        owner.await_late_holds(self.awaits_late_holds);
+        self.living.insert(process, owner);
+    }
+
+    /// Says whether some load of a name may have given up on this node, so that its hold has yet to arrive.
+    pub fn await_late_holds(&mut self, is_awaiting: bool) {
+        if std::mem::replace(&mut self.awaits_late_holds, is_awaiting) != is_awaiting {
+            self.each().for_each(|owner| owner.await_late_holds(is_awaiting));
+        }
     }
 
     /// `None` if it is dead, or is not on this node.

@@ -197,12 +197,13 @@ impl Owner {
         self.holders.unlist(node, seq, &mut self.books.results);
     }
 
-    pub fn keep_for_late_holds(&mut self, seq: Seq) {
-        self.holders.keep_for_late_holds(seq, &mut self.books.results);
+    /// Some process has pickled a handle of the result.
+    pub fn on_named(&mut self, seq: Seq) {
+        self.books.results.on_named(seq);
     }
 
-    pub fn end_wait_for_late_holds(&mut self) {
-        self.holders.end_wait_for_late_holds(&mut self.books.results);
+    pub(super) fn await_late_holds(&mut self, is_awaiting: bool) {
+        self.books.results.await_late_holds(is_awaiting);
     }
 
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, cx: &Context) {
@@ -570,6 +571,7 @@ impl Owner {
         let books = &mut self.books;
         self.holders.tick(&mut books.results, services.cx.now);
         books.tasks.tick(&mut books.results, services);
+        books.results.expire_names(services.cx.now);
         books.results.park(services);
         let pass_on = before_release(&self.holders, books.is_suspended());
         books.results.collect_cycles(pass_on, services);

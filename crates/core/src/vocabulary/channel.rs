@@ -109,6 +109,8 @@ pub enum Request {
         runner: NodeId,
         group: WorkerGroup,
     },
+    /// A handle of this result has been pickled outside the runtime.
+    Name(ResultId),
     /// A thread that an earlier task started is about to read.
     StrayRead,
     /// The running task is about to empty a file or, unless it `has_begun`, to be called after a delay. Answered by an

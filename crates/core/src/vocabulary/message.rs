@@ -24,6 +24,8 @@ pub enum Message {
     /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
     /// way of each runner that is given the handle, and each submitter to which it is returned.
     Unconfirmed(ResultId),
+    /// A process that holds the result has pickled its handle, so any other may load it.
+    Named(ResultId),
     /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
     Retain {
         result: ResultId,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Fault, Pick, Place, Step};
+use tenure_sim::plan::{Fault, Folder, Pick, Place, Step};
 
 use crate::script::*;
 
@@ -194,21 +194,34 @@ fn a_worker_that_is_given_a_long_dead_owners_value_never_sees_the_gap_inside_it(
     }
 }
 
-#[test]
-fn a_name_that_is_freed_before_its_silent_driver_hears_of_it_reads_as_freed() {
-    // The owner is back and lets go, before it could hear of any hold.
+/// The name is loaded while its owner is paused. That is back at 14 s, and cannot hear of the hold until 18 s.
+fn loaded_unheard(released_at: fn(f32) -> f32) -> [Script; 2] {
     let (from, to) = (Some(Place::Node(0)), Some(Place::Node(2)));
-    let script = |later| {
+    with_either_driver(2, |later| {
         Script::new(1, [sleep(10.0 + later), Step::Load(0), sleep(30.0), get(0)])
-            .driver([put(LARGE, &[]), publish(0), sleep(15.0 + later), release(0), sleep(60.0)])
+            .driver([put(LARGE, &[]), publish(0), sleep(released_at(later)), release(0), sleep(75.0)])
             .at(2.0, Fault::Pause(Place::Node(2), Duration::from_secs_f32(12.0 + later)))
             .at(13.0 + later, Fault::Cut { from, to, span: Duration::from_secs(5) })
-    };
-    for script in with_either_driver(2, script) {
+    })
+}
+
+#[test]
+fn a_name_that_is_freed_before_its_silent_driver_hears_of_it_reads_as_freed() {
+    for script in loaded_unheard(|_| 1.0) {
         script.check(|report| {
             saw(report, "hold: name's owner lost", 1..=1);
             saw(report, "error: freed", 1..);
             saw(report, "error: owner lost", ..1);
+        });
+    }
+}
+
+#[test]
+fn one_that_its_driver_lets_go_just_after_the_silence_waits_for_the_hold() {
+    for script in loaded_unheard(|later| 15.0 + later) {
+        script.check(|report| {
+            saw(report, "hold: name's owner lost", 1..=1);
+            saw(report, "error", ..1);
         });
     }
 }
@@ -247,5 +260,23 @@ fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_tha
             saw(report, "get: values", 2..=2);
             saw(report, "error", ..1);
         });
+    }
+}
+
+#[test]
+fn a_name_that_is_loaded_behind_a_long_cut_with_no_head_keeps_its_value() {
+    for span in [6, 20, 28].map(Duration::from_secs) {
+        let restart_after = Duration::from_secs(30);
+        let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
+        let (loader, owner) = (Some(Place::Node(0)), Some(Place::Node(2)));
+        Script::new(1, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)])
+            .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
+            .at(2.0, no_head)
+            .at(2.0, Fault::Cut { from: loader, to: owner, span })
+            .at(2.0, Fault::Cut { from: owner, to: loader, span })
+            .check(|report| {
+                saw(report, "get: values", 1..);
+                saw(report, "error", ..1);
+            });
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tenure_sim::Exemption;
-use tenure_sim::plan::{Fault, Folder, Harm, Manner, Place, Slot, Step, Task};
+use tenure_sim::plan::{Fault, Harm, Manner, Place, Slot, Step, Task};
 
 use crate::script::*;
 
@@ -18,20 +18,29 @@ fn cut_link(script: Script, at: f32, [one, other]: [Slot; 2], span: Duration) ->
     script.at(at, Fault::Cut { from: one, to: other, span }).at(at, Fault::Cut { from: other, to: one, span })
 }
 
+/// The loader is cut off together with node 1. Its owner is in touch with the head, and sees nothing amiss.
 #[test]
 #[should_panic(expected = "K13: the load")]
-fn a_load_waits_for_an_owner_behind_a_long_cut() {
-    let returns_early = |span| {
-        let no_head =
-            Fault::CrashHead { manner: Manner::Plain, restart_after: seconds(30), folder: Folder::Current };
-        let script = Script::new(1, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)])
-            .driver([put(LARGE, &[]), publish(0), sleep(15.0), release(0), sleep(60.0)])
-            .at(2.0, no_head);
-        let coverage = passes(&cut_link(script, 2.0, [0, 2], seconds(span)).0).coverage;
-        coverage.total("hold: name's owner lost") > 0 && coverage.total("get: values") == 0
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value() {
+    let is_freed = |span| {
+        let mut script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)]).driver([
+            put(LARGE, &[]),
+            publish(0),
+            sleep(13.0),
+            release(0),
+            sleep(60.0),
+        ]);
+        for near in [0, 1].map(Place::Node) {
+            for far in [2, 3, 4, 5].map(Place::Node).into_iter().chain([Place::Head]) {
+                for (from, to) in [(Some(near), Some(far)), (Some(far), Some(near))] {
+                    script = script.at(2.0, Fault::Cut { from, to, span: seconds(span) });
+                }
+            }
+        }
+        passes(&script.0).coverage.total("error: freed") > 0
     };
-    assert!(!returns_early(6));
-    assert!(!returns_early(20), "K13: the load returned, and the value was freed afterwards");
+    assert!(!is_freed(5));
+    assert!(!is_freed(14), "K13: the load returned, and the value was freed afterwards");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod containers;
 mod cycles;
+mod names;
 mod replicated;
 mod retained;
 mod values;
@@ -39,6 +40,7 @@ pub(super) struct Results {
     parking: Timers<Seq>,
     retained: Retained,
     cycles: Cycles,
+    names: names::Names,
     /// Spreads readers over the copies of a popular result.
     rotation: usize,
 }
@@ -66,6 +68,7 @@ impl Results {
             parking: Timers::default(),
             retained: Retained::default(),
             cycles: Cycles::default(),
+            names: names::Names::default(),
             rotation: 0,
         }
     }
@@ -174,6 +177,7 @@ impl Results {
                 break seq;
             }
         };
+        self.keep_if_named(seq, services.cx.now);
         before(seq, self, &mut services.cx);
         self.release_inner(seq, services);
         let task = self.task_of(seq);

@@ -248,7 +248,11 @@ impl Thread {
             }
             Step::Drop(pick) => client.release(self.row.take(pick), scene),
             Step::DropViews => client.unpin(std::mem::take(&mut self.views), scene),
-            Step::Publish(pick) => self.publish(self.row.result(pick)?, client, scene.env),
+            Step::Publish(pick) => {
+                let result = self.row.result(pick)?;
+                client.send(Request::Name(result), scene.env);
+                self.publish(result, client, scene.env)
+            }
             Step::Load(index) if names_known > 0 => {
                 self.attempt().into_iter().for_each(|attempt| attempt.loaded_names = true);
                 let result = scene.oracle.names[names_known - 1 - index % names_known];
