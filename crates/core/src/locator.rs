@@ -9,7 +9,7 @@ use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
 use crate::reads::Item;
 use crate::{
-    Answer, Cause, Failure, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq,
+    Answer, Cause, Failure, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes, TaskSeq,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,6 +197,20 @@ impl Locator {
         for ((result, _), askers) in self.by_node.remove(&node).unwrap_or_default() {
             for asker in askers.iter() {
                 cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+            }
+        }
+    }
+
+    /// The head has passed on word of these deaths, from nodes that this one cannot reach. The questions stay, since
+    /// those nodes will answer them in the end.
+    pub fn on_owners_dead(&mut self, dead: Vec<OwnerId>, cx: &mut Context) {
+        let dead = BTreeSet::from_iter(dead);
+        for node in dead.iter().map(|owner| owner.node).collect::<BTreeSet<_>>() {
+            let questions = self.by_node.get_mut(&node).into_iter().flatten();
+            for (&(result, _), askers) in questions.filter(|((result, _), _)| dead.contains(&result.owner)) {
+                for asker in std::mem::take(askers).iter() {
+                    cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+                }
             }
         }
     }

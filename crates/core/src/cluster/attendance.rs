@@ -18,7 +18,9 @@ use super::overload::{self, Overload};
 use super::quorum::{Census, Quorum};
 use super::quorum_check::QuorumCheck;
 use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
-use crate::{ConnectionId, FromHead, Incarnation, Member, NodeId, Peer, ProbeStamp, Time, Unheard, Usage};
+use crate::{
+    ConnectionId, FromHead, Incarnation, Member, NodeId, OwnerId, Peer, ProbeStamp, Time, Unheard, Usage,
+};
 
 /// A node that has been silent this long has missed a heartbeat, and is quiet.
 const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(2);
@@ -426,6 +428,11 @@ impl Attendance {
 
     pub fn usage(&self, node: NodeId) -> Usage {
         self.lives.get(&node).and_then(|life| life.usage.clone()).unwrap_or_default()
+    }
+
+    pub fn dead_owners(&self, node: NodeId) -> impl Iterator<Item = OwnerId> {
+        let usage = self.lives.get(&node).and_then(|life| life.usage.as_ref());
+        usage.into_iter().flat_map(|it| &it.dead_owners).map(move |&process| OwnerId { node, process })
     }
 
     pub fn awake(&self) -> Duration {

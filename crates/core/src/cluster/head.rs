@@ -28,6 +28,9 @@ const STATUS_WITHIN: Duration = Duration::from_millis(1500);
 /// So many nodes a tick are told who is quiet. One that reaches the next head is enough.
 const WITNESSES_PER_TICK: usize = 16;
 
+/// A member that can reach hardly any peer is not sent all their dead workers.
+const DEAD_OWNERS_PER_ACK: usize = 1024;
+
 #[derive(Clone, Debug)]
 pub struct HeadConfig {
     pub origin: Origin,
@@ -281,11 +284,20 @@ impl Head {
                 self.feeds.on_heartbeat(connection, wanted, now);
                 let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
+                let dead_owners = unreachable.iter().flat_map(|&node| self.attendance.dead_owners(node));
+                let dead_owners = dead_owners.take(DEAD_OWNERS_PER_ACK).collect();
                 let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
                 let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
                 let is_overloaded = self.attendance.is_overload_lasting();
                 let silent_drivers = self.silent_drivers.clone();
-                let ack = FromHead::Ack { gives_verdicts, is_overloaded, vouched, silent_drivers, quiet };
+                let ack = FromHead::Ack {
+                    gives_verdicts,
+                    is_overloaded,
+                    vouched,
+                    dead_owners,
+                    silent_drivers,
+                    quiet,
+                };
                 self.send(connection, ack);
             }
             (ToHead::Applied, Some(_)) => {

@@ -156,7 +156,14 @@ impl Membership {
             FromHead::Update(ref update) => self.on_update(update, cx),
             _ if self.connection.is_none() => {}
             FromHead::RosterRequest => self.say_hello(None, cx),
-            FromHead::Ack { gives_verdicts, is_overloaded, ref vouched, ref silent_drivers, ref quiet } => {
+            FromHead::Ack {
+                gives_verdicts,
+                is_overloaded,
+                ref vouched,
+                ref silent_drivers,
+                ref quiet,
+                ..
+            } => {
                 if is_overloaded {
                     cx.suspicion.on_overload_reported(cx.now);
                 }

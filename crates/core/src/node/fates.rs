@@ -159,6 +159,9 @@ impl Node {
             FromHead::Drain => self.runner.drain(&mut self.services),
             FromHead::Update(update) => self.on_roster_update(update),
             FromHead::Advice(advice) => self.on_advice(advice),
+            FromHead::Ack { dead_owners, .. } => {
+                self.services.locator.on_owners_dead(dead_owners, &mut self.services.cx)
+            }
             _ => {}
         }
         for peer in self.services.cx.suspicion.take_refusals(self.services.cx.now) {

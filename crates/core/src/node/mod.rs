@@ -280,6 +280,7 @@ impl Node {
         self.runner.report(&mut usage, self.services.cx.now);
         usage.messages_total = self.services.cx.messages_total;
         usage.exclusions = self.services.placement.policy.exclusions(self.services.cx.now);
+        usage.dead_owners = self.owners.lately_dead(self.services.cx.now);
         usage.draining = self.runner.is_draining().then(|| Remains {
             tasks: self.runner.attempts() as u64,
             copies: self.services.store.copies() as u64,

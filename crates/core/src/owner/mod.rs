@@ -73,7 +73,7 @@ mod verifying;
 mod views;
 mod waiters;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use books::Tally;
 use estates::Estates;
@@ -84,9 +84,13 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
+use crate::timing::LONGEST_CUT;
 use crate::{
     JobId, Map, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time,
 };
+
+/// Each heartbeat names at most this many dead workers.
+const DEAD_REPORTED: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -97,6 +101,8 @@ pub(crate) struct Owners {
     touched: BTreeSet<ProcessId>,
     estates: Estates,
     tally_of_dead: Tally,
+    /// The latest workers to have died with results, and when. The oldest is first.
+    lately_dead: VecDeque<(Time, ProcessId)>,
     awaits_late_holds: bool,
 }
 
@@ -110,6 +116,7 @@ impl Owners {
             touched,
             estates,
             tally_of_dead: Tally::default(),
+            lately_dead: VecDeque::new(),
             awaits_late_holds: false,
         }
     }
@@ -202,7 +209,20 @@ impl Owners {
     pub fn close(&mut self, process: ProcessId, services: &mut Services) {
         let Some(owner) = self.living.remove(&process) else { return };
         self.tally_of_dead += owner.tally();
+        if process != ProcessId::DRIVER && !owner.is_empty() {
+            self.lately_dead.push_back((services.cx.now, process));
+            self.lately_dead.drain(..self.lately_dead.len().saturating_sub(DEAD_REPORTED));
+        }
         self.estates.open(process, owner.die(services));
+    }
+
+    /// The workers whose readers may still be waiting behind a cut.
+    pub fn lately_dead(&self, now: Time) -> Vec<ProcessId> {
+        self.lately_dead
+            .iter()
+            .filter(|(at, _)| now - *at < LONGEST_CUT)
+            .map(|&(_, process)| process)
+            .collect()
     }
 
     /// The inputs of a task of an owner here.

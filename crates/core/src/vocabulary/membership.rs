@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, Platform, Resources, TermId,
+    Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, OwnerId, Platform, ProcessId,
+    Resources, TermId,
 };
 
 /// An incarnation, and how to reach it.
@@ -174,6 +175,8 @@ pub struct Usage {
     pub messages_total: u64,
     /// The nodes that it has excluded, each with the time until it is tried again. That is zero while it is on probation.
     pub exclusions: Vec<(Exclusion, Duration)>,
+    /// Its workers that have lately died with results. The head tells the members that cannot reach this node.
+    pub dead_owners: Vec<ProcessId>,
 }
 
 /// What a draining node has yet to be rid of.
@@ -260,6 +263,8 @@ pub enum FromHead {
         is_overloaded: bool,
         /// Those of its `unreachable` peers on which the head would give a verdict in time, if they died.
         vouched: Vec<NodeId>,
+        /// The workers that those `unreachable` peers have reported dead.
+        dead_owners: Vec<OwnerId>,
         /// The drivers that would have had their verdict by now, but for their grace period.
         silent_drivers: Vec<Incarnation>,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.

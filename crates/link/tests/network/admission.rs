@@ -18,6 +18,7 @@ const ACK: FromHead = FromHead::Ack {
     gives_verdicts: true,
     is_overloaded: false,
     vouched: Vec::new(),
+    dead_owners: Vec::new(),
     silent_drivers: Vec::new(),
     quiet: Vec::new(),
 };

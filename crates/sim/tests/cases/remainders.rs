@@ -4,18 +4,12 @@
 
 use std::time::Duration;
 
-use tenure_sim::Exemption;
-use tenure_sim::plan::{Fault, Harm, Manner, Place, Slot, Step, Task};
+use tenure_sim::plan::{Fault, Harm, Manner, Place, Step, Task};
 
 use crate::script::*;
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
-}
-
-fn cut_link(script: Script, at: f32, [one, other]: [Slot; 2], span: Duration) -> Script {
-    let (one, other) = (Some(Place::Node(one)), Some(Place::Node(other)));
-    script.at(at, Fault::Cut { from: one, to: other, span }).at(at, Fault::Cut { from: other, to: one, span })
 }
 
 /// The loader is cut off together with node 1. Its owner is in touch with the head, and sees nothing amiss.
@@ -41,19 +35,6 @@ fn a_load_on_the_small_side_of_a_cut_keeps_its_value() {
     };
     assert!(!is_freed(5));
     assert!(!is_freed(14), "K13: the load returned, and the value was freed afterwards");
-}
-
-#[test]
-#[should_panic(expected = "T11: the read")]
-fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_died() {
-    let is_late = |span| {
-        let lender = task_on(1, [put(LARGE, &[])], value(SMALL, &[0]));
-        let script = Script::new(2, [submit(lender, &[], &[]), get(0), sleep(5.0), get(1)]);
-        let script = cut_link(script, 3.0, [0, 1], seconds(span)).at(4.0, Fault::CrashWorker(1));
-        passes(&script.0).exemptions.contains_key(&Exemption::OwnersNodeUnreachable)
-    };
-    assert!(!is_late(5));
-    assert!(!is_late(30), "T11: the read outlasted its owner by over 10 s");
 }
 
 #[test]

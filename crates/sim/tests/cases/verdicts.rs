@@ -301,3 +301,21 @@ fn a_live_driver_keeps_its_grace_period_if_a_firewall_refuses_it_as_the_head_com
             .check(|report| saw(report, "verdict", ..1));
     }
 }
+
+/// The cut lasts from 3 s to 33 s, and the read begins at 5 s. The head hears both ends.
+#[test]
+fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_died() {
+    let lender = task_on(1, [put(LARGE, &[])], value(SMALL, &[0]));
+    let script = || {
+        let script = Script::new(2, [submit(lender.clone(), &[], &[]), get(0), sleep(5.0), get(1)]);
+        partition(script, &[Place::Node(0)], &[Place::Node(1)], 30.0)
+    };
+    for dies_at in [4.0, 20.0] {
+        script().at(dies_at, Fault::CrashWorker(1)).check(|report| {
+            saw(report, "error: owner lost", 1..);
+            assert!(report.took < seconds(dies_at + 6.0), "{:?}", report.took);
+            assert!(!report.exemptions.contains_key(&tenure_sim::Exemption::OwnersNodeUnreachable));
+        });
+    }
+    script().check(|report| saw(report, "error", ..1));
+}
