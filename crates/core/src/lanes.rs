@@ -107,8 +107,8 @@ pub(crate) struct Ended {
     pub is_void: bool,
     /// It ended with its node, so nobody knows how far it had got.
     pub is_lost: bool,
-    /// Its outcome was withheld by this runner until the driver's verdict. The runner's workers may have died since.
-    pub withheld_by: Option<NodeId>,
+    /// Its outcome was withheld until the driver's verdict, so the workers that own handles inside it may have died since.
+    pub was_withheld: bool,
     pub follower: Option<AttemptId>,
     /// The last task of its lane, if it is time to top that up.
     pub extend: Option<TaskId>,
@@ -213,7 +213,7 @@ impl Lanes {
             task,
             is_void,
             is_lost: false,
-            withheld_by: None,
+            was_withheld: false,
             follower,
             extend: last.map(|placed| placed.task),
         };

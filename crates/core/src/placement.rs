@@ -302,7 +302,7 @@ impl Placement {
             task,
             is_void: true,
             is_lost: true,
-            withheld_by: None,
+            was_withheld: false,
             follower: None,
             extend: None,
         };

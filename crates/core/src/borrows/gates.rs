@@ -5,7 +5,7 @@
 
 use crate::context::{Context, Signal};
 use crate::runner::{Doom, SlotId};
-use crate::{AttemptId, JobId, Map, NodeId, OwnerId, ProcessId, Refusal, RequestId, ResultId, TaskSeq};
+use crate::{AttemptId, JobId, Map, OwnerId, ProcessId, Refusal, RequestId, ResultId, TaskSeq};
 
 /// Something that must not happen until this node is listed for some results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub(crate) enum Gate {
     /// Sending an attempt's outcome, which ends the pending task's cover.
     Outcome(SlotId),
     /// Making ready a result that contains the handles.
-    Output { owner: ProcessId, task: TaskSeq, attempt: AttemptId, withheld_by: Option<NodeId> },
+    Output { owner: ProcessId, task: TaskSeq, attempt: AttemptId, was_withheld: bool },
     /// Letting a process see the handles.
     Reply { process: ProcessId, request: RequestId, by_name: bool },
 }

@@ -329,7 +329,7 @@ impl Node {
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
             returned.push((
                 runner,
-                Ended { withheld_by: Some(runner), follower: None, extend: None, ..ended },
+                Ended { was_withheld: true, follower: None, extend: None, ..ended },
                 outcome,
             ));
         }
@@ -342,12 +342,12 @@ impl Node {
         returned
     }
 
-    /// At the verdict the runner let go of the handles inside the outputs, and retained those of its own workers. Any other
-    /// that the driver's node does not hold itself may have been freed since, so then the task must run again.
+    /// At the verdict the runner let go of the handles inside the outputs, and asked their owners to retain them. A worker's
+    /// is granted or refused for certain. A driver may be silent, so the task runs again unless this node holds that handle itself.
     fn accept_withheld(&mut self, runner: NodeId, ended: Ended, outcome: Outcome) {
         let is_held = |&handle: &ResultId| match self.owners.get(handle.owner) {
             Some(owner) => handle.owner == ended.task.owner && owner.is_held(handle.seq),
-            None => handle.owner.node == runner || self.services.borrows.holds(handle) > 0,
+            None => handle.owner.process != ProcessId::DRIVER || self.services.borrows.holds(handle) > 0,
         };
         let is_covered = outcome.values(ended.task).flat_map(|(_, value)| &value.inner).all(is_held);
         let outcome = if is_covered { outcome } else { Outcome::HandedBack };

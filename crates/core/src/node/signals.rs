@@ -75,8 +75,8 @@ impl Node {
         match gate {
             Gate::Container(container) => services.borrows.release(container, &mut services.cx),
             Gate::Outcome(slot) => self.runner.on_listed(slot, services),
-            Gate::Output { owner, task, attempt, withheld_by }
-                if refused.iter().any(|(result, _)| Some(result.owner.node) == withheld_by) =>
+            Gate::Output { owner, task, attempt, was_withheld: true }
+                if refused.iter().any(|(result, _)| result.owner.process != ProcessId::DRIVER) =>
             {
                 if let Some(owner) = self.owners.of(owner) {
                     owner.on_withheld_too_long(task, attempt, services);

@@ -32,7 +32,7 @@ pub(super) fn secure(
     let (task, attempt) = (ended.task.seq, ended.id);
     let borrowed = books.results.contain(result, &output.inner, services);
     let gate =
-        Gate::Output { owner: ended.task.owner.process, task, attempt, withheld_by: ended.withheld_by };
+        Gate::Output { owner: ended.task.owner.process, task, attempt, was_withheld: ended.was_withheld };
     let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
     let fetching = keep(books, result, Keeping::Output { task, attempt }, services);
     u32::from(listing) + u32::from(fetching)

@@ -211,11 +211,12 @@ impl Runner {
     /// A paused driver may read an outcome just before it hears its verdict, and accept it. So the handles inside must
     /// last as if it had been listed for them. Call it before their holds end.
     pub fn retain_unsettled(&self, driver: NodeId, cx: &mut Context) {
-        let me = cx.me.node;
         for (id, handles) in self.slots.unsettled.iter().filter(|(id, _)| id.submitter == driver) {
             let is_sent = self.slots.get(id).is_none();
-            // A withheld outcome is accepted only if the driver holds the other nodes' handles itself.
-            for &result in handles.iter().filter(|result| is_sent || result.owner.node == me) {
+            // A withheld outcome is accepted only if the driver holds other drivers' handles itself.
+            for &result in
+                handles.iter().filter(|result| is_sent || result.owner.process != ProcessId::DRIVER)
+            {
                 cx.send(result.owner.node, Message::Retain { result, driver });
             }
         }

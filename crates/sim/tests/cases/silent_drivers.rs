@@ -458,6 +458,24 @@ fn a_task_that_has_returned_its_own_handle_too_outlasts_its_drivers_verdict() {
 }
 
 #[test]
+fn so_does_one_that_has_returned_a_handle_of_its_childs() {
+    let child = task_on(2, [put(LARGE, &[])], value(SMALL, &[0]));
+    let task = task_on(1, [submit(child, &[], &[]), get(1), sleep(0.4)], value(SMALL, &[0, 2]));
+    for how in SILENCES {
+        loses_nothing(returning_behind_two_silences(task.clone(), how, 28.0));
+    }
+}
+
+/// What is left of K20.
+#[test]
+#[should_panic(expected = "\"task: run again\" in")]
+fn a_task_that_has_returned_a_third_drivers_handle_outlasts_its_drivers_verdict() {
+    let task = task_on(1, [Step::Load(0), sleep(0.5)], value(SMALL, &[0, 1]));
+    let third = [sleep(2.0), put(LARGE, &[]), publish(0), sleep(100.0)];
+    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0).driver(third));
+}
+
+#[test]
 fn a_withheld_output_is_not_used_if_the_worker_that_owns_a_handle_inside_it_has_died() {
     let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
     for (at, death) in [(10.0, Fault::CrashWorker(1)), (28.0, crash(1, Plain)), (33.0, crash(1, Silent))] {
