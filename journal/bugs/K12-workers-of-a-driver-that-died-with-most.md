@@ -11,7 +11,15 @@
 A head that hears fewer than half its members cannot tell their deaths from its own cut, and gives no verdict for 5 minutes. Only a verdict ends a silent driver's workers, since ending
 them sooner would cost a live driver its job (C30, D1). The simulator excuses that as `JobAwaitsQuorum`.
 
-No fix has been tried: the two cases look the same, and waiting is the choice that loses nothing.
+## Why it cannot be fixed
+
+Take two histories. In one, the driver and most nodes lose power. In the other they are only cut off from the head and the remaining nodes, for up to 5 minutes. The head and those nodes
+see exactly the same in both, so they must do the same. C7 wants the workers ended in the first. C30 says that no worker is killed until a head has decided, and a head that decided in
+the second would take a live job's workers, and the majority's.
+
+A lease that runs out on each node is the same choice, made by the node. It would keep finished results, since the node inherits a stopped worker's table. But it would
+end every running task of a live job on the far side of a cut that outlasts the lease, which C30 forbids. So it was not built. A task that is about to empty a file is already
+ended after 25 s (`runner/lease_waits.rs`), because it waits and holds its CPU anyway.
 
 ## What a user sees, and how to avoid it
 

@@ -16,8 +16,19 @@ its owner still held the result. `loads` returned, the owner then let go, and th
 
 A driver's load gives up on an owner only while that driver is in touch (`node/presumption.rs`).
 
-**What is left:** a load still returns early if the loader hears others but not the owner, or is a task on a node that is cut off. Promise 4 needs that, since the owner may be dead.
-Through such a cut of over 8 s, keep the original until the other process has read it. The simulator's `a_load_waits_for_an_owner_behind_a_long_cut` shows that, and is expected to panic.
+A load must still give up on a silent owner if the loader hears others, since the owner may be dead (promise 4). So the owner now covers that hold
+(`owner/results/names.rs`). `pickle.dumps` tells it that the result has a name. No load gives up while a head vouches for the owner. So a named result that is let go
+when the owner has had no head for 4 s is retained on disk, and a hold for it is granted. That lasts until 6 s after the owner has a head again, and 5 minutes at most.
+It covers an owner that is paused or cut off, and any cut with no head or with a head in a minority.
+
+A first version kept everything that a silent driver let go, and needed no message. It did not cover a cut with no head, and sent results with no name to disk.
+
+## What is left
+
+- The loader is a driver that is cut off together with a few nodes, and the owner is with the head and most members. The owner sees nothing amiss. It could keep named results while
+  the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was not built. The simulator's
+  `a_load_on_the_small_side_of_a_cut_keeps_its_value` shows it, and is expected to panic.
+- By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives.
 
 ## Tests
 
@@ -26,11 +37,19 @@ Through such a cut of over 8 s, keep the original until the other process has re
 - `a_name_that_is_freed_while_the_driver_that_loads_it_is_cut_off…` has the same script, and now requires that the load waits and is refused.
 - `a_task_that_carries_a_stale_name…` now pauses the owner first, so that the load gives up while its driver is in touch. It still fails without the fix for L26.
 
+For the owner's part: `loaded_during_a_silence_outlasts` and `behind_a_long_cut_with_no_head` in the simulator's `cases`, which failed without it. The second was
+`a_load_waits_for_an_owner_behind_a_long_cut`. `nobody_loaded_during_a_silence` shows that the result is freed afterwards.
+`a_name_that_is_freed_before_its_silent_driver_hears_of_it…` required this very loss. Its owner now lets go before the silence, and its old script is
+`one_that_its_driver_lets_go_just_after_the_silence…`, which requires the value.
+
 ## Cost
+
+Protocol: the request `Name` and the message `Named`, one for each `pickle.dumps` of a handle. While a result is kept, a load of its name succeeds where it would have been refused,
+and its worker is not retired, nor its node drained.
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
 
 ## Review
 
-An independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
+Of the first change: an independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
 lost.

@@ -20,18 +20,19 @@ No gate opens earlier, and no cover ends earlier. After 250 ms the runner sends 
 and drops it when `Ended` comes. If it hears its own verdict first, it accepts the copy where it used to hand the attempt back (`node/fates.rs`).
 The attempt's cover lasts for the slack as before, and the result is ready only once the driver's node is listed for the handles inside.
 
-The runner's holds ended at the verdict. So the copy is used only if the driver's node itself still holds every handle inside it, as it does those that it gave to the task.
+The runner's holds end at the verdict. It first asks the owners to retain the handles inside, as it does for an outcome that it has sent. If a worker's handle is refused
+all the same, because that worker has died meanwhile, the task runs again and uses no retry. Another driver's handle must still be held by the driver's node itself, as those that it gave to the task are.
 
 ## What is left
 
-The task still runs again if its output also contains a handle that the driver does not hold, such as one that the task made. Nothing has held that since the verdict.
-Accepting such an output was tried, and reads of the handle then raised `OwnerLostError`.
+The task still runs again if its output also contains a third driver's handle that its own driver does not hold, such as one that the task loaded by name. If that driver is silent,
+nobody can say whether it has freed the result. Accepting the output only if that driver answers was not tried.
 
 ## Tests
 
 `has_returned_a_silent` in `tests/bugs/test_checked.py`. In `crates/sim/tests/cases/silent_drivers.rs`, `a_task_that_has_returned_a_silent_lenders_handle…` and
-`a_withheld_output_serves_the_next_task…` fail without the fix. `a_withheld_output_is_not_used…` fails without the check of the handles.
-`a_task_that_has_returned_its_own_handle_too…` shows what is left, and is expected to fail.
+`a_withheld_output_serves_the_next_task…` fail without the fix. So does `a_task_that_has_returned_its_own_handle_too…`.
+`a_withheld_output_is_not_used_if_the_worker…` has the worker or its node die first. `a_task_that_has_returned_a_third_drivers_handle…` shows what is left, and is expected to fail.
 
 ## Cost
 
@@ -39,7 +40,7 @@ A new message, so a new protocol number. An outcome that is withheld for over 25
 
 ## Review
 
-Somebody who did not write the fix tried to break it, and found one fault. It is mended.
+This was before workers' handles were accepted. Somebody who did not write the fix tried to break it, and found one fault. It is mended.
 
 The driver used the copy even if its verdict had just stopped an earlier attempt of that task, on a node that had paused and come back. That attempt may have
 left a file short ([W9](W9-repeat-cut-short.md)), and before the fix the task ran again. It now does so again whenever another of its attempts is lost at the verdict.

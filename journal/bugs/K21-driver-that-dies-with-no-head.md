@@ -1,6 +1,4 @@
-# K21: a driver that is killed while the head is cut off keeps its workers until long after the cut (open)
-
-**Open.** It costs CPUs and memory for a while.
+# K21: a driver that was killed while the head was cut off kept its workers until long after the cut
 
 ## How it showed
 
@@ -18,12 +16,19 @@ Only a head's verdict ends a driver's workers, and three waits add up:
 
 Those 19 s also follow [K12](K12-workers-of-a-driver-that-died-with-most.md): with the same seed, a worker in `majority` ended 19 s after most members were back.
 
-No fix has been tried. The nodes that worked for the driver were not cut off from it, and could tell the head how its connections ended.
+## Fix
 
-## What a user sees, and how to avoid it
+A node with no head pings the drivers of its workers, and its next `Hello` says for how long each has been silent. The head dials such a driver. The verdict is due once both the head
+and the nodes have missed it for 19 s, and its port has refused a call 2 s or more after the clocks were last restarted (`has_used_its_grace_period` in `cluster/attendance.rs`).
+Any sign of life undoes that. So a live driver behind a firewall still has 19 s from when the nodes lost it.
 
-The dead job's tasks run on until the head has been back for up to 25 s. Restarting the nodes that run them ends them.
+A driver that lost power refuses nothing. It looks like one that is slow to call after the cut, and keeps its full time: see [K12](K12-workers-of-a-driver-that-died-with-most.md).
 
 ## Tests
 
-`killed_while_the_head` in `tests/bugs/test_checked.py`, which is expected to fail.
+`killed_while_the_head` in `tests/bugs/test_checked.py`, and `killed_while_the_head_was_cut_off` in the simulator's `cases/verdicts.rs`, which fails without the fix.
+`keeps_its_grace_period_if_a_firewall_refuses_it` is the live driver.
+
+## Cost
+
+With no head, each node that has workers pings their drivers every 2 s. There is no new message.

@@ -59,8 +59,8 @@ T4 and T8 were later played on real processes, by somebody who wrote neither.
 
 - **T4 holds**, for a driver that is unplugged and one that is muted. `get`, `wait`, a future, and a `get` that also has one of the driver's own handles all end after 8 s.
   Its own handles wait, with a warning. `pickle.loads` and then `get` take 8 s each.
-- **T8 holds** for `get`, `wait` and a future, with a head and with none. A task that polls with timeouts under 8 s only ever times out, since no one read has waited so long.
-- Of what was left as it was, the readers of a task that needs its own driver's value are an open bug, [T13](T13-another-jobs-reader.md). A task that only returns a silent
+- **T8 holds** for `get`, `wait` and a future, with a head and with none. A task that polled with timeouts under 8 s only ever timed out, which T8's file takes up.
+- Of what was left as it was, the readers of a task that needs its own driver's value were a bug, [T13](T13-another-jobs-reader.md). A task that only returns a silent
   owner's handle does not need that owner's value, and succeeds once there is a verdict. An error would fail a read that costs only time.
 
 ## Cost

@@ -12,14 +12,16 @@ A read does not give up while a head vouches for the owner's node. The head vouc
 
 The head's word counts for 5 minutes, the longest that a cut may last. The read then fails with the provisional `OwnerLostError`.
 
-The bound is not 8 s, because the head knows that the node lives, and its readers would fail whenever one link was slow. If a worker dies on that node
-meanwhile, its readers' error is late: that is `OwnersNodeUnreachable` in the guarantees. The simulator's `a_reader_that_cannot_reach_a_live_node…`
-shows that, and is expected to panic.
+The bound is not 8 s, because the head knows that the node lives, and its readers would fail whenever one link was slow.
+
+If a worker died on that node meanwhile, its readers' error was that late too. So each heartbeat now names the last 32 workers that have died there with results in the last 5 minutes.
+The head passes them on to members that say they cannot reach the node, and their reads fail with the final `OwnerLostError`, within about 4 s. Nothing is guessed, so no live worker's handle fails.
+A `pickle.loads` of such a worker's name still waits: that is `OwnersNodeUnreachable` in the guarantees.
 
 ## Tests
 
-`a_heads_word_for_a_peer_that_never_answers_is_not_believed_for_ever` in `cluster/suspicion.rs`.
+`a_heads_word_for_a_peer_that_never_answers_is_not_believed_for_ever` in `cluster/suspicion.rs`. The simulator's `a_reader_that_cannot_reach_a_live_node…`, which was expected to panic.
 
 ## Cost
 
-A read through such a cut of over 5 minutes must be repeated.
+A read through such a cut of over 5 minutes must be repeated. Protocol: `dead_owners` in `Usage` and in `Ack`.

@@ -1,6 +1,4 @@
-# T13: another job is not told that a worker's task needs its dead driver's value (open)
-
-**Open.**
+# T13: another job was not told that a worker's task needed its dead driver's value
 
 ## How it showed
 
@@ -11,20 +9,18 @@ job's read waited for the driver's verdict, which takes 19 s, and with no head i
 
 A worker's task does not stall while its own driver is silent (`node/presumption.rs`, `runner/doubts.rs`).
 
-## What was tried
+## Fix
 
-Two fixes were worked out, and neither was built.
+The task still does not stall. Its parent would be shown the error, and be void, so a driver that stalled for 9 s would lose all the finished children of a nested job.
 
-- Stall such a task. Its parent would be shown the error, and be void, and so would every ancestor. A driver that stalled for 9 s would then lose all the finished
-  children of a nested job, which is worse and far more common.
-- Answer other jobs with `Suspended`, as after the verdict. The owner does not know which of its tasks wait for the driver, since one may be blocked on another node.
-  It would have to fail the reads of all that are pending, including those about to finish.
-
-## What a user sees, and how to avoid it
-
-`get` of a pending handle that another job's *worker* owns waits for up to 19 s after that job's driver has died, or for as long as there is no head. It then raises
-`OwnerLostError`. Share only handles that a driver owns, or give the `get` a timeout.
+Instead the owner answers other jobs with `Suspended`, as it does after the verdict, which its own job ignores. It does so only for the tasks that need the driver
+(`report_missed` in `owner/suspension.rs`): those that have waited 8 s for one of its values as an input, those whose attempts have given up on it, and those that depend on either.
+A runner now reports such an attempt as `Shelved`, unless the driver itself submitted it.
 
 ## Tests
 
-`another_job_is_told_in_time` in `tests/bugs/test_deadlines.py`, which is expected to fail.
+`another_job_is_told_in_time`, in `tests/bugs/test_deadlines.py` and in the simulator's `cases/silent_drivers.rs`.
+
+## Cost
+
+Such a read now also fails, provisionally, if the driver has only stalled for over 8 s. Meanwhile the job's own readers of those tasks ask again four times a second. Protocol: `Suspended` names the missing value.

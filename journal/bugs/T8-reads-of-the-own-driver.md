@@ -12,8 +12,9 @@ A job's own workers never gave up on their driver during its grace period, so th
 
 That of [T1](T1-provisional-errors.md#fix). The read fails after 8 s with the provisional `OwnerLostError`. The attempt is void, and uses no retry.
 
-A task that polls with timeouts under 8 s only ever times out, since no one read has waited so long. The simulator's
-`a_task_that_polls_its_dead_drivers_handle_is_told_in_time` shows that, and is expected to panic. No fix has been tried.
+A task that polled with timeouts under 8 s still only timed out, since no one read had waited so long. A worker's polls of its driver now count from the first that timed out,
+until the driver answers a ping (`Polls` in `node/presumption.rs`). The simulator's `a_task_that_polls_its_dead_drivers_handle_is_told_in_time` fails without that.
+Such a task now runs again after a stall of its driver of 8 s, as one that is blocked does.
 
 ## Tests
 

@@ -481,9 +481,8 @@ def another_job_waits_for_a_dead_drivers_value():
     require(answer == OWNER_LOST, f"the read gave {answer} in {LIMIT_S} s")
 
 
-@pytest.mark.xfail(reason="T13")
 def test_another_job_is_told_in_time_that_a_workers_task_needs_its_dead_drivers_value(sandboxed):
-    """The read waits for the driver's verdict, which takes 19 s, or until there is a head."""
+    """The read used to wait for the driver's verdict, which takes 19 s, or until there was a head."""
     sandboxed(another_job_waits_for_a_dead_drivers_value)
 
 
