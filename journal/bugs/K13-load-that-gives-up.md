@@ -28,7 +28,8 @@ A first version kept everything that a silent driver let go, and needed no messa
 - The loader is a driver that is cut off together with a few nodes, and the owner is with the head and most members. The owner sees nothing amiss. It could keep named results while
   the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was not built. The simulator's
   `a_load_on_the_small_side_of_a_cut_keeps_its_value` shows it, and is expected to panic.
-- By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives.
+- By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives,
+  or one that has not reached a disk after 9 s, since promise 3 wants its memory.
 
 ## Tests
 

@@ -280,3 +280,21 @@ fn a_name_that_is_loaded_behind_a_long_cut_with_no_head_keeps_its_value() {
             });
     }
 }
+
+/// The owner has no head, and lets go of a named result at 6 s.
+#[test]
+fn a_result_that_is_kept_for_its_name_is_not_made_again_and_does_not_outstay_a_full_disk() {
+    let restart_after = Duration::from_secs(50);
+    let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
+    let pending = submit(task_on(1, [sleep(7.0)], value(LARGE, &[])), &[], &[]);
+    let steps = [pending, publish(0), sleep(6.0), release(0), sleep(10.0), Step::Load(0), get(1)];
+    Script::new(1, steps).at(1.0, no_head).check(|report| {
+        saw(report, "get: values", 1..);
+        saw(report, "task: run again", ..1);
+    });
+    // The oracle checks that the value has left memory within 30 s.
+    Script::new(1, [put(LARGE, &[]), publish(0), sleep(6.0), release(0), sleep(60.0)])
+        .at(1.0, no_head)
+        .at(1.0, Fault::FillDisk(0, restart_after))
+        .check(|_| {});
+}

@@ -207,6 +207,7 @@ impl Results {
             let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
             let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
             if !services.store.park(copy, &mut services.cx) {
+                self.on_not_parked(seq, services.cx.now);
                 self.parking.push(services.cx.now + PARK_AFTER, seq);
             }
         }

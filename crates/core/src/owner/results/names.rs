@@ -4,19 +4,25 @@
 //! let go of the original. No load gives up while a head vouches for the owner. So a named result that loses its last
 //! hold when no head does is retained, on disk, until those holds have had time to arrive.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use super::Results;
 use crate::owner::seq_map::SeqSet;
 use crate::owner::timers::Timers;
-use crate::timing::LONGEST_CUT;
+use crate::timing::{LONGEST_CUT, PARK_AFTER};
 use crate::{Seq, Time};
+
+/// A value that has not reached the disk by then is let go. The disk is probably full.
+const PARK_WITHIN: Duration = PARK_AFTER.saturating_mul(3);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Names {
     is_awaiting_holds: bool,
     /// The results that have a name, until they are swept.
     named: SeqSet,
-    /// Those that were swept while holds were awaited. Each is retained once.
-    kept: SeqSet,
+    /// Those that were swept while holds were awaited. Each is retained once, since the time given.
+    kept: BTreeMap<Seq, Time>,
     expiry: Timers<Seq>,
 }
 
@@ -30,7 +36,7 @@ impl Results {
     /// If so, a node may be listed for it though nothing holds it.
     pub fn awaits_late_hold(&self, seq: Seq) -> bool {
         let Names { is_awaiting_holds, named, kept, .. } = &self.names;
-        kept.contains(seq) || (*is_awaiting_holds && named.contains(seq))
+        kept.contains_key(&seq) || (*is_awaiting_holds && named.contains(seq))
     }
 
     pub fn await_late_holds(&mut self, is_awaiting: bool) {
@@ -42,7 +48,18 @@ impl Results {
 
     pub fn expire_names(&mut self, now: Time) {
         while let Some(seq) = self.names.expiry.pop_due(now) {
-            self.names.kept.remove(seq);
+            self.stop_keeping(seq, LONGEST_CUT, now);
+        }
+    }
+
+    /// An unheld value is still in shared memory. Promise 3 allows one that is kept only for its name a few tries.
+    pub(super) fn on_not_parked(&mut self, seq: Seq, now: Time) {
+        self.stop_keeping(seq, PARK_WITHIN, now);
+    }
+
+    fn stop_keeping(&mut self, seq: Seq, after: Duration, now: Time) {
+        if self.names.kept.get(&seq).is_some_and(|&since| now - since >= after) {
+            self.names.kept.remove(&seq);
             self.on_named(seq);
             self.unretain(seq);
         }
@@ -50,15 +67,14 @@ impl Results {
 
     /// Nothing holds the result. One with other owners' handles inside is not kept, since those owners would free them.
     pub(super) fn keep_if_named(&mut self, seq: Seq, now: Time) {
-        let was_named = self.names.named.remove(seq);
-        if was_named
-            && self.names.is_awaiting_holds
-            && self.borrowed_within(seq).is_empty()
-            && self.names.kept.insert(seq)
-        {
+        let is_new = self.names.named.remove(seq) && !self.names.kept.contains_key(&seq);
+        if is_new && self.names.is_awaiting_holds && self.borrowed_within(seq).is_empty() {
             self.retain(seq);
+            self.names.kept.insert(seq, now);
             self.names.expiry.push(now + LONGEST_CUT, seq);
-            // A rebuild would repeat its task's side effects.
+        }
+        // A rebuild would repeat its task's side effects. One that was pending comes here again when it has its value.
+        if self.names.kept.contains_key(&seq) {
             self.entry(seq).stored_mut().into_iter().for_each(|stored| stored.is_spared = true);
         }
     }
