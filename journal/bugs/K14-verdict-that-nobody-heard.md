@@ -38,7 +38,7 @@ A head's pause of under 6 s still makes a verdict late by as much.
 - Two in `cluster/attendance.rs`, for old answers and for members that never answer.
 - `does_not_take_what_the_node_has_made_since` in `cases/verdicts.rs`. No random seed under 12,000 withdraws a verdict.
 - In `crates/sim/tests/heads`: `saved_but_never_announced` and `withdraws_it_for_good`. `stands_if_the_node_or_any_member` and `only_one_member_has_heard` show when it must stand.
-  The simulator's `NoRevival` rule now allows a head to undo a verdict that no live member has heard, and checks that none has.
+  The simulator's `NoRevival` rule now allows a head to undo a verdict that no live member has heard, and checks that none has. So does the oracle in `crates/sim/tests/election`.
 
 ## Cost
 
