@@ -29,6 +29,9 @@ up to 3 s. Each `Hello` shows whether its sender has heard the verdict. If every
 The verdict stands if one member has heard it, or does not call in those 3 s and so may have. That member may have freed what the node holds, and no head can undo that.
 The node then loses what it has made since, as before. That takes a second fault, or an announcement that is cut short after its first message.
 
+With etcd, a write of the verdict that was held up can land again after the withdrawal (seed 1080 of the election's storms). The next head then finds it as
+an unannounced verdict, and calls the roll again.
+
 A head's pause of under 6 s still makes a verdict late by as much.
 
 ## Tests

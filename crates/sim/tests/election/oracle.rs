@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tenure_core::election::{Change, DOUBT_LIMIT, Revision};
+use tenure_core::election::{Batch, Change, DOUBT_LIMIT, Revision};
 use tenure_core::*;
 
 use crate::etcd::Etcd;
@@ -21,6 +21,8 @@ pub struct Oracle {
     withdrawing: BTreeMap<Incarnation, Revision>,
     /// The term that last withdrew each verdict. An earlier head may still be speaking, to nodes that have left it.
     withdrawn: BTreeMap<Incarnation, Revision>,
+    /// A write that was sent again may land twice, and the second time after its verdict has been withdrawn.
+    batches: BTreeSet<Batch>,
     horizon: Horizon,
 }
 
@@ -34,7 +36,9 @@ impl Oracle {
         }
         if let Change::Append(batch, records) = change {
             assert_eq!(batch.term, term, "a term that is over gives verdicts");
-            records.iter().for_each(|record| self.on_saved(record, term));
+            if self.batches.insert(*batch) {
+                records.iter().for_each(|record| self.on_saved(record, term));
+            }
         }
         if let Change::Prune(_) = change {
             self.on_pruned(term, machines);
