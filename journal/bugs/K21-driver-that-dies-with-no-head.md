@@ -18,9 +18,12 @@ Those 19 s also follow [K12](K12-workers-of-a-driver-that-died-with-most.md): wi
 
 ## Fix
 
-A node with no head pings the drivers of its workers, and its next `Hello` says for how long each has been silent. The head dials such a driver. The verdict is due once both the head
+A node with no head pings the drivers of its running tasks, and its next `Hello` says for how long each has been silent. The head dials such a driver. The verdict is due once both the head
 and the nodes have missed it for 19 s, and its port has refused a call 2 s or more after the clocks were last restarted (`has_used_its_grace_period` in `cluster/attendance.rs`).
 Any sign of life undoes that. So a live driver behind a firewall still has 19 s from when the nodes lost it.
+
+A driver with no running task may be missed by nobody, so its idle workers can still last 25 s. Pinging for those too was built, and undone: a node's pings stand in for its
+answers to the driver, from which `node/parking.rs` counts.
 
 A driver that lost power refuses nothing. It looks like one that is slow to call after the cut, and keeps its full time: see [K12](K12-workers-of-a-driver-that-died-with-most.md).
 
@@ -31,4 +34,4 @@ A driver that lost power refuses nothing. It looks like one that is slow to call
 
 ## Cost
 
-With no head, each node that has workers pings their drivers every 2 s. There is no new message.
+With no head, each node that runs tasks pings their drivers every 2 s. There is no new message.

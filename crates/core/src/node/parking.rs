@@ -110,8 +110,10 @@ impl Node {
                 silent.insert(node);
             }
         }
-        // A head that comes back is told for how long the drivers of this node's workers have been missed.
-        for (_, job) in self.runner.workers().filter(|_| has_missed_head) {
+        // A head that comes back is told for how long the drivers of this node's running tasks have been missed.
+        let is_busy =
+            |&(process, _): &_| has_missed_head && self.runner.returns_of_running(process).is_some();
+        for (_, job) in self.runner.workers().filter(is_busy) {
             cx.expect(job.driver());
         }
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
