@@ -1,24 +1,40 @@
 """The script's variables that the code in a `put` value mentions, such as a rate that a method reads.
 
-The value has them as they were at the `put`. A function that is given its handle is pickled as if it
-mentioned them too. So they are watched, and the task has them as they are at the call (`_arguments`).
+The value has them as they were at the `put`. Once the script has changed one, a function that is given the
+handle is pickled as if it mentioned that one too, so the task has it as it is at the call (`_arguments`).
+The others still come with the value, since they may share objects with it, such as a sentinel or a key.
 """
 
 import contextvars
+import functools
+import itertools
 import sys
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
-from tenure import _classes, _globals
+from tenure import _classes, _contents, _globals
+from tenure._code import sender
 from tenure._native import ObjectRef
+from tenure._watch import Watch, let_go_soon
 
+
+class Mention(NamedTuple):
+    name: str
+    was_handle: bool
+    version: int
+
+
+Mentions = frozenset[Mention]
 Names = frozenset[tuple[str, bool]]
 """Each with whether its value was a handle."""
 
-by_handle: dict[int, Names] = {}
+by_handle: dict[int, Mentions] = {}
 """By the handle's hash, so that the value can be freed."""
 
-_shared: dict[Names, Names] = {}
+_shared: dict[Mentions, Mentions] = {}
+_watches: dict[str, tuple[int, Watch]] = {}
+"""By name, the version that the latest `put` had, until the script is seen to have changed it."""
+_versions = itertools.count()
 _mentioned = contextvars.ContextVar[set[tuple[str, bool]] | None]("mentioned", default=None)
 
 
@@ -30,7 +46,8 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
     finally:
         _mentioned.reset(token)
     if found and _classes.running is None:
-        by_handle[hash(handle)] = _shared.setdefault(names := frozenset(found), names)
+        mentions = Mentions(Mention(name, is_handle, _watch(name)) for name, is_handle in found)
+        by_handle[hash(handle)] = _shared.setdefault(mentions, mentions)
     return handle
 
 
@@ -40,8 +57,34 @@ def note(values: _globals.Namespace) -> None:
         found.update((name, type(it) is ObjectRef) for name, it in values.items() if not _globals.is_code(it))
 
 
-def among(values: Iterable[object]) -> Names:
-    return Names().union(*(by_handle.get(hash(it), ()) for it in values if type(it) is ObjectRef))
+def _watch(name: str) -> int:
+    """Returns the version of the variable's present value."""
+    if (version := _version_of(name)) is None:
+        watch = Watch()
+        watch.add_variables(vars(sys.modules["__main__"]), [name])
+        watch.start()
+        watch.add_rest(lambda _: True, functools.partial(_contents.checksum_of, kept={}))
+        let_go_soon(watch, lambda: sender.current is not None)
+        _watches[name] = (version := next(_versions)), watch
+    return version
+
+
+def _version_of(name: str) -> int | None:
+    if (known := _watches.get(name)) is not None and not known[1].has_changed():
+        return known[0]
+    _watches.pop(name, None)
+    return None
+
+
+def among(values: Iterable[object]) -> Mentions:
+    return Mentions().union(*(by_handle.get(hash(it), ()) for it in values if type(it) is ObjectRef))
+
+
+def changed(mentions: Mentions, known: Names) -> Names:
+    """Leaves out those that are `known`, since a function's own watch reads them."""
+    others = [it for it in mentions if it[:2] not in known]
+    versions = {name: _version_of(name) for name in {it.name for it in others}}
+    return Names((it.name, it.was_handle) for it in others if it.version != versions[it.name])
 
 
 def function_that_mentions(names: Names) -> object:

@@ -47,7 +47,7 @@ class _Function:
         if home is not None and isinstance(function, FunctionType) and "__spec__" not in function.__globals__:
             function.__globals__[_globals.HOME] = home
         self.given = _put_globals.Names()
-        """The variables that the `put` values among its arguments have mentioned."""
+        """The variables that the script has changed since it `put` a value that mentions them."""
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
         self._pickled: _Pickled | None = None
@@ -96,7 +96,10 @@ class _Function:
         return template, sending
 
     def note_arguments(self, values: tuple[object, ...]) -> None:
-        if not (names := _put_globals.among(values)) <= self.given:
+        own = _put_globals.Mentions() if (sending := self.sending) is None else sending.mentions
+        if (mentions := own | _put_globals.among(values)) and (
+            names := _put_globals.changed(mentions, self.given)
+        ):
             self.given, self.sending = self.given | names, None
 
     def look_for_changes(self) -> None:

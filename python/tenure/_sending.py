@@ -55,6 +55,8 @@ class Sending:
 
     def __init__(self, function: object, given: _put_globals.Names = frozenset()) -> None:
         self.function, self.given = function, given
+        self.mentions = _put_globals.Mentions()
+        """Those of the `put` values whose handles it has among its own variables."""
         self.watch = Watch()
         self.changes: _changes.Changes | None = None
         self.caller: Callable[[], _changes.Caller | None] = lambda: None
@@ -102,8 +104,9 @@ def dump_function(sending: object) -> Pickled:
     if sending.given and sending.has_changes:
         function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
     handles = dump(pickler, function)
-    if sending.has_changes and not (names := _put_globals.among(handles)) <= sending.given:
-        sending.given |= names  # It has such a handle among its own variables.
+    sending.mentions = _put_globals.among(handles if sending.has_changes else ())
+    if names := _put_globals.changed(sending.mentions, sending.given):
+        sending.given |= names
         return dump_function(sending)
     sending.watch.add_value(sending.function)
     sending.watch.start()
