@@ -792,6 +792,22 @@ PROGRAMS = {
         fault()
         see([it[0] for it in get(results)])
     """,
+    "a put value still shares objects with the variables that the script has left alone": """
+        RATE, MISSING, CURVE = 0, object(), {"shift": 0}
+        class Desk:
+            def __init__(self): self.cap, self.curve = MISSING, CURVE
+            def read(self): return [RATE, self.cap is MISSING, self.curve is CURVE, LIMITS.get(self, 0)]
+        LIMITS = {(desk := Desk()): 5}
+        handle, read = put(desk), remote(lambda desk: desk.read())
+        for RATE in (0, 1):
+            see(get(read.remote(handle)))
+    """,
+    "a string that only looks like a query or a formula sends nothing": """
+        import threading, types
+        desk = log = threading.Lock()
+        db = types.SimpleNamespace(query=len)
+        see(call(lambda: [db.query("risk@desk.com"), db.query("select 1 where a = @desk"), "y ~ log(x)"]))
+    """,
     "a small array is given another shape in place": """
         import numpy as np
         GRID = np.arange(6)

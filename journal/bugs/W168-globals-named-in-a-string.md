@@ -24,5 +24,10 @@ An Executor sends all the globals of a function that uses `globals()` or `eval`.
 
 ## Cost
 
-By reasoning: pickling a script's function goes through its constants. A string that only looks like a formula can make a function carry a global that it does not need,
+By reasoning: pickling a script's function goes through its constants. A string that only looks like a query or a formula can still make a function carry a global that it does not need,
 and fail if that cannot be pickled. The names are added to cloudpickle's own cache, so its other users in the process send them too.
+
+## Review
+
+Programs that had been right were refused, because a string named a lock, a file or a connection by chance: an e-mail address, a parameter of SQL, and `log(x)` in a label.
+Addresses and strings that look like SQL no longer count, and a formula brings only functions, classes and modules. The test is "a string that only looks like". A formula of patsy's was right.
