@@ -234,7 +234,14 @@ def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, o
         own = _classes.own_attributes(member := cls[name])
         if content is member._value_ or content == member._value_:
             del own["_value_"]
-        yield from ((member, *attribute) for attribute in own.items())
+        yield from ((member, key, it) for key, it in own.items() if _can_be_pickled(it))
+
+
+def _can_be_pickled(value: object) -> bool:
+    """A member may have a lock that no call uses. Unlike `_can_be_sent`, this does not go into classes."""
+    with contextlib.suppress(Exception):
+        return type(value) in _ATOMS or bool(fingerprint(value))
+    return False
 
 
 def _globals_of(function: FunctionType) -> list[str]:
