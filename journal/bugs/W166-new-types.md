@@ -18,4 +18,8 @@ The reader makes it again (`_wrappers.py`).
 
 ## Cost
 
-Each pickle has its own copy, so two copies of one are not the same object.
+A process takes two of the same name and base type for one.
+
+## Review
+
+Each pickle made its own copy, so `field.type is Price` was false in a task, with no error. A process now has one of each, and the driver gets its own back. The test checks that.

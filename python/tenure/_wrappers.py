@@ -1,6 +1,7 @@
 """The decorators of `functools` that cloudpickle cannot send by value. The reader applies each again."""
 
 import functools
+import sys
 import typing
 from collections.abc import Callable
 from types import FunctionType
@@ -12,6 +13,8 @@ Cached = functools._lru_cache_wrapper
 
 _DISPATCHER: Any = functools.singledispatch(abs)
 _MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs))}
+
+_new_types: dict[str, Any] = {}
 
 
 def is_wrapper(obj: object) -> bool:
@@ -42,8 +45,19 @@ def reduce(obj: Any) -> Any:
     if type(obj) is functools.singledispatchmethod and "_method_cache" in vars(obj):  # Python 3.13.0 has it.
         return object.__new__, (type(obj),), vars(obj) | {"_method_cache": None}
     if type(obj) is typing.NewType and obj.__module__ == "__main__":  # Its own pickle is only its name.
-        return typing.NewType, (obj.__name__, obj.__supertype__), {"__module__": obj.__module__}
+        return _new_type, (obj.__name__, obj.__supertype__)
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
+
+
+def _new_type(name: str, supertype: object) -> object:
+    """A process has one of each, since programs compare them by identity, as in `field.type is Price`."""
+    for known in (getattr(sys.modules["__main__"], name, None), _new_types.get(name)):
+        if type(known) is typing.NewType and known.__supertype__ == supertype:
+            return known
+    make: Any = typing.NewType
+    made = _new_types[name] = make(name, supertype)
+    made.__module__ = "__main__"
+    return made
 
 
 def _cache(function: Callable[..., object], parameters: dict[str, Any]) -> object:
