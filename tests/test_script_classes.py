@@ -69,6 +69,47 @@ def test_a_method_finds_its_instance_among_the_keys_of_a_global(script, kind):
     succeed(script, KEYS[kind], program)
 
 
+BANK = """
+    @dataclasses.dataclass(unsafe_hash=True)
+    class Bank:
+        number: int {}
+        def owed(self): return [(it.loans.get(self), self in it.peers, (it, self) in it.ties) for it in BANKS]
+    BANKS = [Bank(number) for number in range(4)]
+    for bank in BANKS:
+        bank.peers = set(BANKS) - {{bank}}
+        bank.loans, bank.ties = {{it: it.number for it in bank.peers}}, {{(bank, it) for it in bank.peers}}
+    """
+
+
+@pytest.mark.parametrize("default", ["", "= 0"])
+def test_keys_may_refer_to_each_other_if_a_method_leads_to_them(script, default):
+    program = "assert tenure.get(tenure.remote(lambda: Bank(1).owed()).remote()) == Bank(1).owed()"
+    succeed(script, BANK.format(default), program)
+
+
+@pytest.mark.xfail(reason="W174", strict=True)
+def test_keys_may_refer_to_each_other_if_the_function_mentions_them(script):
+    succeed(script, BANK.format("= 0"), "check(lambda: [len(it.peers) for it in BANKS])")
+
+
+def test_a_hash_may_need_a_method_that_it_does_not_mention(script):
+    program = """
+        def key(it): return it.label()
+        class Currency:
+            def __init__(self, code): self.code = code
+            def label(self): return self.code.upper()
+            def __hash__(self): return hash(key(self))
+            def __eq__(self, other): return key(self) == key(other)
+            def rate(self): return RATES.get(self, 1.0)
+        @dataclasses.dataclass(frozen=True)
+        class Cash:
+            def is_liquid(self): return self in LIQUID
+        RATES, LIQUID = {Currency("a"): 2.0}, frozenset([Cash()])
+        check(lambda currency, cash: (currency.rate(), cash.is_liquid()), Currency("A"), Cash())
+        """
+    succeed(script, program)
+
+
 def test_so_does_one_of_a_class_that_a_task_made(script):
     program = """
         def make():
@@ -105,7 +146,37 @@ def test_an_enums_members_have_their_attributes_in_a_pool(script):
     succeed(script, program)
 
 
+def test_a_pool_can_use_an_enum_whose_members_have_locks(script):
+    program = """
+        import threading
+        class Venue(enum.Enum):
+            LONDON = 1
+            def __init__(self, number): self.lock, self.fee = threading.Lock(), 2 * number
+        with tenure.Executor(1) as pool:
+            assert pool.submit(lambda it: it.fee, Venue.LONDON).result() == 2
+        """
+    succeed(script, program)
+
+
 REGISTRIES = {
+    "a metaclass that adds slots": """
+        class Compact(type):
+            def __new__(meta, name, bases, body):
+                return super().__new__(meta, name, bases, body | {"__slots__": ("loss",)})
+        class Result(metaclass=Compact):
+            def __init__(self, loss): self.loss = loss
+            def __eq__(self, other): return self.loss == other.loss
+        check(lambda: Result(2))
+        """,
+    "nor one of a library beside the script's": """
+        import numbers
+        KINDS = {}
+        def enrol(cls): numbers.Number.register(cls)
+        class Amount:
+            def __init_subclass__(cls): KINDS[cls.__name__] = enrol(cls)
+        class Euros(Amount): pass
+        assert tenure.get(tenure.remote(lambda it: isinstance(it, numbers.Number)).remote(Euros()))
+        """,
     "a list": """
         PRODUCTS = []
         class Product:
@@ -198,6 +269,7 @@ def test_a_new_type_of_the_script_can_be_sent(script):
             bid: Price
         def quote(bid: Price) -> Quote: return Quote(Price(2 * bid))
         check(quote, Price(1.5))
+        check(lambda it: (dataclasses.fields(it)[0].type is Price, Price), Quote(Price(1.5)))
         """
     succeed(script, program)
 

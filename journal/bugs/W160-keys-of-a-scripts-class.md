@@ -23,5 +23,13 @@ It does not help if `__hash__` itself leads to the dict, as through a helper tha
 
 ## Cost
 
-Such a class's pickle is a little longer. Objects that refer to each other in a circle through a set, and that are hashed by an attribute, now raise
-`AttributeError` if a method leads to them. They always did for a module's class. Before, they loaded into a set that could not find them.
+Such a class's pickle is a little longer. Loading raises `TypeError` if a method leads to a frozenset whose members cannot be hashed yet, as in a circle.
+Before, that frozenset could be iterated, but found none of them.
+
+## Review
+
+Two kinds of program that had been right now raised `AttributeError`: objects in a circle through a set, and a hash that reaches another method through a
+function. Such a key is now hashed by its identity at first, and its sets and dicts are filed again once the class is whole (`_keys.py`). Lookups in them are right too.
+The tests are `refer_to_each_other_if_a_method` and `a_method_that_it_does_not_mention`. Nobody else has reviewed that part.
+
+Keys of attrs and pydantic were right. A circle that is loaded after its class is [W174](W174-keys-in-a-circle.md).

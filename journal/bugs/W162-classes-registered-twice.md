@@ -20,5 +20,14 @@ code of libraries still runs, since it may register the class with one. So does 
 
 ## Cost
 
-By reasoning: a hook that both uses the script's variables and registers the class with a library no longer does the latter in a worker. Another thread that
-defines a subclass in that instant misses the hook. One that mentions a library, and appends to an attribute of `cls`, still does so twice.
+By reasoning: a hook that uses the script's variables no longer has its effect on a library in a task's worker, unless it is recognised as below. Another thread that
+defines a subclass in that instant misses the hook. A hook that runs again still appends twice, whether to a global or to an attribute of `cls`.
+
+## Review
+
+Tasks that had been right silently lost a hook's `numbers.Number.register`, `yaml.add_representer` or `register` with a module's abstract class, if it also used a helper
+or a variable of the script. A hook now runs again if it, or a helper, calls a library or such a class by a name that has `register` in it or starts with `add_`, or uses `copyreg`.
+That is a guess by name. An Executor's workers lack these registrations, as they did before.
+
+A result could not be loaded if its metaclass added `__slots__`. The copy now gets them. Both cases are in `test_a_class_is_not_registered_again`.
+Classes of pydantic and marshmallow, and generic abstract classes, were right. A script's models of SQLAlchemy and msgspec fail with or without this fix. Threads were not tried.

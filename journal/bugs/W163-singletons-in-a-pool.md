@@ -21,3 +21,7 @@ are loaded as a process pool loads them.
 ## Cost
 
 None was measured.
+
+## Review
+
+A metaclass's singleton, interned instances and a `__new__` that fills slots were right. Nothing was changed.

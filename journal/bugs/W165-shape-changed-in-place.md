@@ -19,3 +19,7 @@ Its shape and type are compared too (`_watch.py`).
 ## Cost
 
 By reasoning: about a microsecond in each call, for each small array among the function's variables.
+
+## Review
+
+The change was read, and no fault was found.

@@ -20,3 +20,7 @@ A program's own `pickle` or `copy` still has the bug.
 ## Cost
 
 None.
+
+## Review
+
+Arrays of parameters, a shifted distribution and the standard one were right. Nothing was changed.

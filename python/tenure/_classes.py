@@ -8,11 +8,14 @@ changes no class, and a task sees nothing that another left in one.
 
 import abc
 import contextlib
+import dis
 import enum
 import functools
 import importlib
+import inspect
 import itertools
 import math
+import re
 import sys
 import threading
 import uuid
@@ -23,7 +26,7 @@ from weakref import WeakSet
 
 from cloudpickle import cloudpickle
 
-from tenure import _native
+from tenure import _keys, _native
 from tenure._code import local
 
 Attributes = dict[str, Any]
@@ -37,6 +40,8 @@ _OF_A_MODULE = "of-a-module:"
 _METHOD_WRAPPERS = classmethod, functools.cached_property, property, staticmethod
 _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__str__", "tuple": "__iter__"}
 """What a function needs of the class, as in `hash(str(self))`."""
+
+_REGISTERING = re.compile("register|^add_|^copyreg$")
 
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
@@ -98,7 +103,8 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if reduced is NotImplemented or len(reduced) == 2:
         return reduced
     make, arguments, (body, _), *_ = reduced
-    if type(cls) in (type, abc.ABCMeta) and body.get("__slots__") and "__dict__" not in vars(cls):
+    is_plain = all(it.__module__ in ("__main__", "abc", "builtins") for it in inspect.getmro(type(cls)))
+    if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
         arguments[3]["__slots__"] = body["__slots__"]
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
@@ -268,22 +274,47 @@ def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
     hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
     with _making, contextlib.ExitStack() as stack:
         for holder, name in dict.fromkeys(hooks):
-            if holder in _copies and name in vars(holder) and not _uses_only_libraries(vars(holder)[name]):
+            if holder in _copies and name in vars(holder) and not _must_run_again(vars(holder)[name]):
                 stack.callback(type.__setattr__, holder, name, vars(holder)[name])
                 type.__delattr__(holder, name)
         _copies.add(cls := make(*arguments))
     return cls
 
 
-def _uses_only_libraries(hook: object) -> bool:
-    """It may register the class with one, which does not travel."""
+def _must_run_again(hook: object) -> bool:
+    """It may register the class with a library or an abstract class, and that does not travel."""
     if type(function := getattr(hook, "__func__", hook)) is not FunctionType:
         return False
     names = function.__globals__.keys() & cloudpickle._extract_code_globals(function.__code__)
     values = [function.__globals__[name] for name in names]
-    homes = (it.__name__ if type(it) is ModuleType else getattr(it, "__module__", None) for it in values)
-    is_code = all(type(it) in (FunctionType, ModuleType) or isinstance(it, type) for it in values)
-    return bool(values) and is_code and not any(it == "__main__" or is_of_the_job(str(it)) for it in homes)
+    return (bool(values) and all(map(_is_library_code, values))) or _registers(function, set())
+
+
+def _is_library_code(value: object) -> bool:
+    if type(value) not in (FunctionType, ModuleType) and not isinstance(value, type):
+        return False
+    home = str(value.__name__ if type(value) is ModuleType else value.__module__)
+    return home != "__main__" and not is_of_the_job(home)
+
+
+def _registers(function: FunctionType, seen: set[object]) -> bool:
+    """As in `numbers.Number.register(cls)` or `yaml.add_representer(cls, write)`, also in a helper."""
+    seen.add(function)
+    value, is_foreign, has_import = None, False, False
+    for step in dis.get_instructions(function):
+        has_import = has_import or step.opname == "IMPORT_NAME"
+        if step.opname == "LOAD_GLOBAL":
+            is_foreign = _is_library_code(value := function.__globals__.get(step.argval))
+        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            is_foreign = is_foreign or (isinstance(value, abc.ABCMeta) and value not in _copies)
+            value = vars(value).get(step.argval) if type(value) is ModuleType else None
+        else:
+            value, is_foreign = None, has_import and step.opname.startswith("LOAD_FAST")
+        if is_foreign and _REGISTERING.search(str(step.argval)):
+            return True
+        if type(value) is FunctionType and not is_foreign and value not in seen and _registers(value, seen):
+            return True
+    return False
 
 
 def _find_in_module(tracking_id: str) -> type | None:
@@ -300,6 +331,9 @@ def _find_in_module(tracking_id: str) -> type | None:
 
 def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
     if cls in _empty:
+        if type(real := attributes.get("__hash__")) is FunctionType:
+            is_set = type(early := vars(cls).get("__hash__")) is _keys.EarlyHash
+            attributes = attributes | {"__hash__": early if is_set else _keys.EarlyHash(real)}
         _set_attributes(cls, attributes, members)
 
 
@@ -310,7 +344,10 @@ def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> No
         if task is None or not _may_replace(task, cls, time):
             return
         _delete_all_but(cls, body)
+    early = vars(cls).get("__hash__")
     _set_attributes(cls, body, extras.get("members", {}))
+    if type(early) is _keys.EarlyHash:
+        early.file_again(body)
     _empty.discard(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
