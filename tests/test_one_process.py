@@ -808,6 +808,17 @@ PROGRAMS = {
         db = types.SimpleNamespace(query=len)
         see(call(lambda: [db.query("risk@desk.com"), db.query("select 1 where a = @desk"), "y ~ log(x)"]))
     """,
+    "a dict's own __setitem__ does not run again": """
+        class Percentages(dict):
+            def __setitem__(self, key, value): super().__setitem__(key, value / 100)
+        CURVE = Percentages()
+        CURVE["year"], CURVE.name = 5, "base"
+        see(call(lambda given: [CURVE["year"], given["year"], given.name], CURVE))
+        result = remote(lambda: large(CURVE)).remote()
+        see(call(lambda pair: pair[0]["year"], result))
+        fault()
+        see(get(result)[0]["year"])
+    """,
     "a small array is given another shape in place": """
         import numpy as np
         GRID = np.arange(6)
@@ -1115,13 +1126,6 @@ NOT_SENT_WITH_A_CALL = {
         class Money: pass
         numbers.Number.register(Money)
         see(call(lambda: isinstance(Money(), numbers.Number)))
-    """,
-    "W171-setitem": """
-        class Percentages(dict):
-            def __setitem__(self, key, value): super().__setitem__(key, value / 100)
-        CURVE = Percentages()
-        CURVE["year"] = 5
-        see(call(lambda: CURVE["year"]))
     """,
     "W171-slice": """
         import numpy as np
