@@ -135,7 +135,7 @@ Each was made once, by somebody who wrote none of the fixes. Neither gave a wron
 | Commit | Seed | Broken |
 |---|---|---|
 | 906b4f6f | 27061 | B10 and D1 in `partitions`: [K23](bugs/K23-drivers-cut-off-together.md). All 40 fault scenarios passed on this seed. |
-| 0cbed218 | 27071 | D29 in `partitions`: [K24](bugs/K24-read-in-a-background-thread.md). D4 in `everything`, 63 times: tasks waited about 9 s beside an idle node that had been sick until 7 s before, and that their job had excluded. That fits `NodeFailedTasks`, but only two of the cases were read. The judge is unchanged, and there is no test. |
+| 0cbed218 | 27071 | D29 in `partitions`: [K24](bugs/K24-read-in-a-background-thread.md). D4 in `everything`, 63 times: tasks waited about 9 s beside an idle node that had been sick until 7 s before, and that their job had excluded. Only two of the cases were read. That is [S20](bugs/S20-excluded-node-that-had-recovered.md). The judge is unchanged. |
 
 ## With etcd and failing disks
 

@@ -98,6 +98,11 @@ impl Drawbacks {
         }
     }
 
+    /// Whether nothing speaks against the node, unless it is that the job has excluded it.
+    pub fn allow_trial(self) -> bool {
+        Self { fails_the_job: false, ..self } == Self::default()
+    }
+
     pub fn is_excluded_for_job(self) -> bool {
         self.fails_the_job || self.is_failing
     }

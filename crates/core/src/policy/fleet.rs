@@ -14,10 +14,10 @@ use std::sync::Arc;
 use rustc_hash::FxBuildHasher;
 
 use super::constraints::{Constraints, Drawbacks};
-use super::health::{Health, Reason, State};
+use super::health::{Health, Reason, State, Trial};
 use super::pools::Pools;
 use super::seat::{Request, Seat, Standing, Totals};
-use crate::{ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Time, UNIT};
+use crate::{ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -245,8 +245,40 @@ impl Fleet {
             self.update(node, |seat| seat.is_stuck = false);
         }
         if awaits_success {
-            self.change_health(node, |health| health.on_success(job));
+            self.change_health(node, |health| health.on_success(job, now));
         }
+    }
+
+    /// If a trial was due there, the job's new lane is it.
+    pub fn on_sent(&mut self, node: NodeId, job: JobId, now: Time) {
+        if self.with_findings.contains(&node) {
+            self.update(node, |seat| seat.health.on_sent(job, now));
+        }
+    }
+
+    /// An excluded node that may be tried with this task now. A failure there is refunded only while the job has a sound node.
+    pub fn for_trial(&self, template: &Template, request: Request) -> Option<NodeId> {
+        let may_try = |seat: &&Seat| {
+            let has_cpu = match seat.health.trial(template) {
+                Some(Trial::Due) => !seat.has_lanes() || seat.has_cpu_for(request),
+                Some(Trial::Passed) => seat.has_cpu_for(request),
+                Some(Trial::TooSoon | Trial::Sent) | None => false,
+            };
+            has_cpu && seat.has_room(request) && Drawbacks::of(seat, request).allow_trial()
+        };
+        let node = self.with_findings().find(may_try)?.node;
+        let is_sound = |seat: &Seat| seat.fits(request) && !seat.health.has_failed(template.job.id);
+        self.can_run(request.needs, is_sound).then_some(node)
+    }
+
+    /// The most CPU that trials could be given now.
+    pub fn cpu_for_trials(&self) -> u64 {
+        let cpu = |seat: &Seat| match seat.health.trials().max() {
+            Some(Trial::Due) => UNIT,
+            Some(Trial::Passed) => seat.free_cpu(),
+            Some(Trial::TooSoon | Trial::Sent) | None => 0,
+        };
+        self.with_findings().map(cpu).sum()
     }
 
     /// Records a finding against a node, or renews it.

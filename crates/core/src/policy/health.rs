@@ -3,16 +3,22 @@
 //! Every finding expires by the same rule. It is in force for a time that depends on its reason. If tasks have failed,
 //! the node is then *on probation* until one of the job's succeeds there, and a recurrence may double the time.
 //!
+//! A node may recover long before its exclusion ends. So a task that finds no free CPU elsewhere is sent there now and
+//! then, as a *trial*.
+//!
 //! Invariant: no finding keeps a task from the last node that fits it. See [`Drawbacks`](super::constraints::Drawbacks).
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::{Exclusion, JobId, Time};
+use crate::{Exclusion, JobId, Symptom, Template, Time};
 
 /// A node that is degraded or excluded gets little work with which to show that it has recovered.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(20);
 const REMEMBERED_FOR: Duration = Duration::from_secs(1200);
+
+/// No task may wait 5 s beside a healthy node that is idle.
+const TRIAL_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum State {
@@ -57,6 +63,9 @@ struct Finding {
     observed: Time,
     lasts: Duration,
     stage: Stage,
+    trial: Trial,
+    /// When the next trial is due, unless it is already.
+    next_trial: Time,
     /// What users are told, if anything.
     exclusion: Option<Box<Exclusion>>,
 }
@@ -67,6 +76,17 @@ enum Stage {
     OnProbation,
     /// It is remembered only for the back-off.
     Recovered,
+}
+
+/// What has happened on an excluded node since the job's last failure there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Trial {
+    TooSoon,
+    Sent,
+    /// It may be sent one task, even if other jobs were using its CPUs when it last reported.
+    Due,
+    /// It may be sent a task for each CPU that is free.
+    Passed,
 }
 
 impl Reason {
@@ -155,6 +175,27 @@ impl Health {
         self.in_force().filter(|it| it.reason.job() == Some(job)).map(|it| it.observed).max()
     }
 
+    /// `None` unless the node is excluded for the job's failures, and may be tried with such a task.
+    pub fn trial(&self, template: &Template) -> Option<Trial> {
+        let findings = || self.open_to_trial().filter(|it| it.reason.job() == Some(template.job.id));
+        // Another function may have no `retry_exceptions`, and its exception would then be final.
+        let is_at_risk = |it: &Exclusion| it.symptom == Symptom::Raised && it.task != template.name;
+        let is_safe = !findings().any(|it| it.exclusion.as_deref().is_some_and(is_at_risk));
+        findings().map(|it| it.trial).min().filter(|_| is_safe)
+    }
+
+    /// How far the trials of each job that has excluded the node have got.
+    pub fn trials(&self) -> impl Iterator<Item = Trial> {
+        self.open_to_trial().map(|it| it.trial)
+    }
+
+    /// One of the job's tasks has been sent there.
+    pub fn on_sent(&mut self, job: JobId, now: Time) {
+        for finding in self.0.iter_mut().filter(|it| it.reason.job() == Some(job) && it.trial == Trial::Due) {
+            (finding.trial, finding.next_trial) = (Trial::Sent, now + TRIAL_EVERY);
+        }
+    }
+
     /// Each with the time that it has left.
     pub fn exclusions(&self, now: Time) -> impl Iterator<Item = (&Exclusion, Duration)> {
         self.0.iter().filter_map(move |it| match it.stage {
@@ -175,13 +216,16 @@ impl Health {
                 if std::mem::replace(&mut finding.stage, Stage::InForce) != Stage::InForce {
                     finding.lasts = most.min(2 * finding.lasts);
                 }
-                finding.observed = now;
+                (finding.observed, finding.trial, finding.next_trial) =
+                    (now, Trial::TooSoon, now + TRIAL_EVERY);
             }
             None => self.0.push(Finding {
                 reason,
                 observed: now,
                 lasts: first,
                 stage: Stage::InForce,
+                trial: Trial::TooSoon,
+                next_trial: now + TRIAL_EVERY,
                 exclusion: None,
             }),
         }
@@ -200,11 +244,16 @@ impl Health {
     }
 
     /// An exclusion runs its time, since the node may fail only some of the job's functions.
-    pub fn on_success(&mut self, job: JobId) {
+    pub fn on_success(&mut self, job: JobId, now: Time) {
         self.clear(Reason::Failing(job));
         self.clear(Reason::NoWorkers(job));
         let is_over = |it: &&mut Finding| it.reason.job() == Some(job) && it.stage == Stage::OnProbation;
         self.0.iter_mut().filter(is_over).for_each(|it| it.stage = Stage::Recovered);
+        for finding in
+            self.0.iter_mut().filter(|it| it.reason.job() == Some(job) && it.trial != Trial::TooSoon)
+        {
+            (finding.trial, finding.next_trial) = (Trial::Passed, now + TRIAL_EVERY);
+        }
     }
 
     pub fn clear(&mut self, reason: Reason) {
@@ -213,11 +262,14 @@ impl Health {
 
     /// Whether [`Self::expire`] would change anything.
     pub fn is_due(&self, now: Time) -> bool {
-        self.0.iter().any(|it| it.due() <= now)
+        self.0.iter().any(|it| it.due() <= now || it.has_rested(now))
     }
 
     pub fn expire(&mut self, now: Time) {
         self.0.retain_mut(|it| {
+            if it.has_rested(now) {
+                it.trial = Trial::Due;
+            }
             if it.due() <= now && it.stage == Stage::InForce && it.reason.has_probation() {
                 it.stage = Stage::OnProbation;
             }
@@ -233,6 +285,10 @@ impl Health {
         self.0.iter().filter(|it| it.stage == Stage::InForce)
     }
 
+    fn open_to_trial(&self) -> impl Iterator<Item = &Finding> {
+        self.in_force().filter(|it| it.reason.has_probation())
+    }
+
     fn worst(&self, counts: impl Fn(Reason) -> bool) -> State {
         let states = self.in_force().filter(|it| counts(it.reason)).map(|it| it.reason.state());
         states.max().unwrap_or(State::Healthy)
@@ -240,6 +296,10 @@ impl Health {
 }
 
 impl Finding {
+    fn has_rested(&self, now: Time) -> bool {
+        self.reason.has_probation() && self.trial != Trial::Due && self.next_trial <= now
+    }
+
     fn due(&self) -> Time {
         self.observed + if self.stage == Stage::InForce { self.lasts } else { REMEMBERED_FOR }
     }
@@ -256,7 +316,7 @@ mod tests {
         let [mine, other] = [1, 2].map(|node| JobId::of_driver(NodeId(node)));
         let mut health = Health::default();
         health.observe(Reason::NoWorkers(mine), at_ms(0));
-        health.on_success(other);
+        health.on_success(other, at_ms(0));
         assert_eq!([health.state_for(mine), health.state_for(other)], [State::Excluded, State::Healthy]);
     }
 

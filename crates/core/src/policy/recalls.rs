@@ -55,7 +55,8 @@ impl Recalls {
         can_move: impl Fn(&Fleet, NodeId) -> bool,
         now: Time,
     ) -> RecallPlan {
-        let (mut plan, has_free_cpu) = (RecallPlan::default(), fleet.free_cpu(1) > 0);
+        let for_trials = fleet.cpu_for_trials();
+        let (mut plan, has_free_cpu) = (RecallPlan::default(), for_trials + fleet.free_cpu(1) > 0);
         if outstanding.is_empty()
             || (!has_free_cpu && fleet.leaving().iter().all(|&node| fleet.excess(node) == 0))
         {
@@ -70,7 +71,7 @@ impl Recalls {
         } else {
             fleet.leaving().iter().copied().collect()
         };
-        let mut free = fleet.free_cpu(nodes.iter().map(|&node| fleet.excess(node)).sum());
+        let mut free = for_trials + fleet.free_cpu(nodes.iter().map(|&node| fleet.excess(node)).sum());
         for node in nodes {
             let (excess, is_leaving) = (fleet.excess(node), fleet.leaving().contains(&node));
             if excess == 0 {

@@ -325,3 +325,21 @@ fn a_task_outlasts_a_short_time_in_which_no_worker_can_start_and_runs_after_a_lo
         script.check(|report| saw(report, "error", errors..=errors));
     }
 }
+
+/// Node 2 stays full. Node 1 is sick until 5 s, or for long enough to be excluded for a minute.
+#[test]
+fn an_excluded_node_that_has_recovered_soon_takes_the_tasks_that_wait() {
+    for (sickness, seconds) in SICKNESSES.into_iter().flat_map(|it| [(it, 5), (it, 45)]) {
+        for count in [1, 6] {
+            let pinned = many(task_on(2, [sleep(100.0)], value(SMALL, &[])), 2);
+            let late = many(task([], 1, SMALL), count);
+            let read = Step::Peek((62..62 + count).map(Pick::At).collect(), Duration::from_secs(5));
+            let early = many(task([sleep(seconds as f32 / 30.0)], 1, SMALL), 60);
+            let steps = [vec![sleep(1.0)], early, get_all(0..60), pinned, vec![sleep(0.1)], late, vec![read]];
+            Script::new(2, steps.concat()).at(0.5, sicken(1, sickness, seconds)).check(|report| {
+                nothing_failed(report);
+                saw(report, "get: expired", ..1);
+            });
+        }
+    }
+}

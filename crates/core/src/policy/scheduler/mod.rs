@@ -118,6 +118,7 @@ impl Scheduler {
         }
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
         self.fleet.add_lane(node, &template.needs, now);
+        self.fleet.on_sent(node, template.job.id, now);
         demand
     }
 
@@ -668,10 +669,9 @@ impl Scheduler {
             outstanding[&node].iter().take(LANES_SAMPLED).any(|Lane { template, constraints, .. }| {
                 let claim = claim_of(template, fleet);
                 let constraints = constraints.as_deref().unwrap_or(Constraints::NONE);
-                fleet.has_free_cpu_for(
-                    Request { constraints, ..unqueued(template, &claim, &self.failures) },
-                    node,
-                )
+                let request = Request { constraints, ..unqueued(template, &claim, &self.failures) };
+                fleet.has_free_cpu_for(request, node)
+                    || fleet.for_trial(template, request).is_some_and(|other| other != node)
             })
         };
         self.recalls.plan(outstanding, &mut self.fleet, can_move, now)

@@ -274,12 +274,16 @@ impl Scheduler {
         // If the larger stores have gone for good, the task must run again to fail with the right error.
         let constraints @ &Constraints { store_bytes, .. } = task.constraints();
         let has_store = store_bytes > 0 && self.has_store_for(template, store_bytes);
-        let best = self.fleet.best(Request {
+        let claim = self.claim_of(template);
+        let request = Request {
             constraints,
             store_bytes: if has_store { store_bytes } else { 0 },
             inherits_resources: ticket.rank.inherits_resources,
-            ..self.request(template, &self.claim_of(template))
-        });
+            ..self.request(template, &claim)
+        };
+        let best = self.fleet.best(request);
+        let would_wait = || best.and_then(|it| self.fleet.seat(it)).is_none_or(|it| !it.has_cpu_for(request));
+        let best = self.fleet.for_trial(template, request).filter(|_| would_wait()).or(best);
         // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
         best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))
     }
