@@ -28,6 +28,11 @@ const START_ALLOWANCE: Duration = Duration::from_secs(10);
 /// a long task would never finish on nodes that keep falling silent for a moment.
 const DOUBTS_LIMIT: u8 = 3;
 
+/// A node that has been silent this long is probably dead, and its verdict may be far off. So outputs are given up for it
+/// even past [`DOUBTS_LIMIT`], up to the second limit.
+const LONG_SILENCE: Duration = Duration::from_secs(4);
+const LONG_DOUBTS_LIMIT: u8 = 8;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Repeats {
     held: BTreeMap<TaskSeq, Held>,
@@ -85,18 +90,21 @@ pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, service
     if awaited().next().is_none() || (is_overdue && !is_any_silent) {
         return false;
     }
+    let silence = awaited().map(|&(node, _)| services.cx.suspicion.silence(node, services.cx.now)).max();
     held.are_kept = Some(are_kept);
     run.phase = held.phase();
     // With no head, there may never be a verdict.
-    if is_any_silent && (is_overdue || take_doubt(run)) {
+    if is_any_silent && (is_overdue || take_doubt(run, silence.unwrap_or_default())) {
         run_again(books, seq, services);
     }
     true
 }
 
-fn take_doubt(run: &mut Run) -> bool {
-    run.times_doubted = run.times_doubted.saturating_add(1);
-    run.times_doubted <= DOUBTS_LIMIT
+fn take_doubt(run: &mut Run, silence: Duration) -> bool {
+    let limit = if silence >= LONG_SILENCE { LONG_DOUBTS_LIMIT } else { DOUBTS_LIMIT };
+    let is_taken = run.times_doubted < limit;
+    run.times_doubted += u8::from(is_taken);
+    is_taken
 }
 
 /// Gives up the outputs that are held back. That uses up no retry.
@@ -144,7 +152,7 @@ fn is_in_doubt(books: &mut Books, ended: Ended, cx: &Context) -> bool {
     }
     let run = books.tasks.run(seq);
     run.attempts.iter().any(|&(node, attempt)| attempt > ended.id && cx.suspicion.is_suspect(node))
-        && take_doubt(run)
+        && take_doubt(run, Duration::ZERO)
 }
 
 /// The verdict on a node comes long after its tasks have started again, so a lost attempt spoils only earlier ones, and

@@ -92,10 +92,9 @@ fn a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once() {
     }
 }
 
-/// Open: S13. Two nodes pause in turn, so that the outputs are given up three times. The fourth outputs then wait for an
-/// attempt on a dead node, and there is no head to give a verdict.
+/// Two nodes pause in turn, so that the outputs are given up three times. Then the node with the latest attempt dies, and
+/// there is no head to give a verdict.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_task_that_was_doubted_three_times_does_not_wait_for_a_dead_node_with_no_verdict() {
     let task = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
     let pause = |slot| Fault::Pause(Place::Node(slot), seconds(2.0));
