@@ -109,7 +109,7 @@ impl Node {
                     services.placement.task_of(from, attempt).filter(|_| node != services.cx.me.node)
                     && let Some(owner) = self.owners.get_mut(task.owner)
                 {
-                    let loss = Failure { node, ..Failure::of(missed, Cause::OwnerLost) };
+                    let loss = Failure { node, is_shelved: true, ..Failure::of(missed, Cause::OwnerLost) };
                     owner.on_shelved(task.seq, (from, attempt), loss.provisional().into(), services);
                 }
             }

@@ -314,5 +314,6 @@ pub(super) fn failure(books: &mut Books, seq: TaskSeq, node: NodeId, cause: Caus
         node,
         cause,
         is_provisional,
+        is_shelved: false,
     })
 }

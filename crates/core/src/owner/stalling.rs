@@ -85,7 +85,8 @@ fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services:
     let is_forgotten = services.cx.roster.get(failure.node).is_none();
     let has_had_verdict =
         failure.cause == Cause::OwnerLost && (is_forgotten || is_away(failure.node, &services.cx));
-    if has_had_verdict && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
+    // A shelved attempt may yet make the input though the driver never returns, and nothing would then wake the task.
+    if has_had_verdict && !failure.is_shelved && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
         suspension::put_to_sleep(books, seq, services);
         // Its own inputs may be let go now, and would then not wake it.
         look_later(books, seq, services.cx.now);

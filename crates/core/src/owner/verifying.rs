@@ -112,5 +112,5 @@ pub(super) fn failure(
     let (result, task) = (books.results.owner.result(result), Some(task.template.name.clone()));
     // If its own tasks had to use another kind, it may match once theirs is back.
     let is_provisional = matches!(cause, Cause::UnlikePlatform { .. }) || reach == Reach::OtherPlatforms;
-    Arc::new(Failure { result, task, node: runner, cause, is_provisional })
+    Arc::new(Failure { result, task, node: runner, cause, is_provisional, is_shelved: false })
 }

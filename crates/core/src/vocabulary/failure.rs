@@ -19,6 +19,8 @@ pub struct Failure {
     pub cause: Cause,
     /// Its cause may pass, so a later read may succeed, and no task that needs the value fails for good yet.
     pub is_provisional: bool,
+    /// An attempt that gave up on an owner shows it, and will have an outcome once its runner has that owner's verdict.
+    pub is_shelved: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -219,7 +221,7 @@ impl Warning {
 impl Failure {
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
-        Self { result, task: None, node: result.owner.node, cause, is_provisional: false }
+        Self { result, task: None, node: result.owner.node, cause, is_provisional: false, is_shelved: false }
     }
 
     pub fn provisional(self) -> Self {

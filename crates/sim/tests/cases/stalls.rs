@@ -147,9 +147,8 @@ fn a_task_that_is_dropped_after_its_lenders_verdict_is_forgotten_sleeps() {
     }
 }
 
-/// Open: S13. The driver in slot 3 has the sleeping task, whose entries are left at the end.
+/// The driver in slot 3 has the stalled task. If that slept until the dead driver was back, its entries would be left at the end.
 #[test]
-#[should_panic(expected = "NoLeftovers")]
 fn a_task_sleeps_whose_input_waits_for_a_dead_driver_in_a_read() {
     let reader = submit(task_on(1, [get(0)], value(SMALL, &[])), &[], &[0]);
     let steps =
