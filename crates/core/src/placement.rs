@@ -307,10 +307,13 @@ impl Placement {
         self.policy.awaited(&self.outstanding, now).chain(self.supervised.isolating(now))
     }
 
-    /// If attempts wait on a silent node and no verdict is to be had, finds out which other nodes answer. Call it on
-    /// every tick, and when a scope has grown.
+    /// If attempts wait on several silent nodes, or on one and no verdict is to be had, finds out which other nodes answer.
+    /// Call it on every tick, and when a scope has grown.
     pub fn call_roll(&mut self, membership: &Membership, cx: &mut Context) {
-        if membership.expects_verdicts(cx.now) || cx.suspicion.are_peers_slow(cx.now) {
+        let mut silent = self.outstanding.keys().filter(|&&node| cx.suspicion.is_late(node, cx.now));
+        if (membership.expects_verdicts(cx.now) && silent.nth(1).is_none())
+            || cx.suspicion.are_peers_slow(cx.now)
+        {
             return;
         }
         for node in self.policy.call_roll(&self.outstanding, &cx.suspicion, cx.now) {

@@ -79,9 +79,8 @@ fn a_short_cut_repeats_nothing_though_another_node_is_silent() {
     }
 }
 
-/// Open: S13. The task goes from one dead node to the next, and suspicion is slower once four peers are silent.
+/// The task must not go from one dead node to the next, since suspicion is slower once four peers are silent.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_task_soon_reaches_a_live_node_when_most_nodes_lose_power_at_once() {
     let task = |seconds| submit(Task::new([sleep(seconds)], vec![value(SMALL, &[])]), &[], &[]);
     let dies = |slot| Fault::CrashNode { slot, manner: Silent, restart_after: seconds(30.0) };
