@@ -42,6 +42,8 @@ pub(super) struct Books {
     pub retries: Timers<TaskSeq>,
     /// Tasks that are keeping away from their ancestors' nodes, and until when.
     pub apart: Timers<TaskSeq>,
+    /// Those of them that have only inherited a strike, and when each may stop sooner.
+    pub apart_on_hearsay: Timers<TaskSeq>,
     /// While its job's driver is away: when to stop waiting for it.
     pub suspended_until: Option<Time>,
     pub has_used_other_platforms: bool,
@@ -78,6 +80,7 @@ impl Books {
             stalled: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),
+            apart_on_hearsay: Timers::default(),
             suspended_until: None,
             has_used_other_platforms: false,
             unread: Unread::default(),

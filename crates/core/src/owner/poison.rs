@@ -18,9 +18,14 @@ use crate::{Ancestry, AttemptId, Cause, NodeId, Outcome, OwnerId, ProcessId, Sup
 /// How long a task waits for a node that runs none of its ancestors. The others may be busy for hours.
 const KEEP_APART_FOR: Duration = Duration::from_secs(10);
 
+/// A task that has only inherited a strike waits this long if the node in question turns out to answer. Its ancestor was sent
+/// again before anybody could know that a connection had only been reset.
+const KEEP_APART_ON_HEARSAY_FOR: Duration = Duration::from_secs(4);
+
 pub(super) fn inherit(books: &mut Books, seq: TaskSeq, ancestry: &Ancestry, services: &mut Services) {
     let strikes = Strikes::inherit(&ancestry.lost_nodes, &mut services.placement.outages, services.cx.now);
     books.tasks.run(seq).strikes = strikes.map(Box::new);
+    ancestry.lost_nodes.iter().for_each(|&node| services.cx.expect(node));
 }
 
 /// What the run's next attempt is to pass on.
@@ -107,6 +112,9 @@ fn ancestors(run: &Run, owner: OwnerId) -> BTreeSet<NodeId> {
 pub(super) fn on_ready(books: &mut Books, seq: TaskSeq, now: Time) {
     let run = books.tasks.run(seq);
     if let Some(strikes) = run.strikes.as_mut().filter(|strikes| strikes.apart_until.is_none()) {
+        if strikes.only_inherited().is_some() {
+            books.apart_on_hearsay.push(now + KEEP_APART_ON_HEARSAY_FOR, seq);
+        }
         books.apart.push(*strikes.apart_until.insert(now + KEEP_APART_FOR), seq);
     }
 }
@@ -114,12 +122,18 @@ pub(super) fn on_ready(books: &mut Books, seq: TaskSeq, now: Time) {
 /// Lets the tasks that have waited long enough use their ancestors' nodes.
 pub(super) fn tick(books: &mut Books, services: &mut Services) {
     let now = services.cx.now;
-    while let Some(seq) = books.apart.pop_due(now) {
+    while let Some(seq) = books.apart.pop_due(now).or_else(|| books.apart_on_hearsay.pop_due(now)) {
         if books.tasks.get(seq).and_then(|task| task.constraints()).is_none_or(|it| it.ancestors.is_empty()) {
             continue;
         }
-        let until = books.tasks.run(seq).strikes.as_ref().and_then(|strikes| strikes.apart_until);
-        let Some(until) = until.filter(|&until| until <= now) else { continue };
+        let Some(strikes) = &mut books.tasks.run(seq).strikes else { continue };
+        let cx = &services.cx;
+        let is_answering =
+            |&node: &NodeId| cx.roster.peer(node).is_some() && !cx.suspicion.is_late(node, now);
+        if strikes.only_inherited().is_some_and(|nodes| nodes.iter().all(is_answering)) {
+            strikes.apart_until = Some(now);
+        }
+        let Some(until) = strikes.apart_until.filter(|&until| until <= now) else { continue };
         if now - until < EXPECTED_BACK_FOR && has_another_node(books, seq, services) {
             books.apart.push(now + PING_AFTER, seq);
         } else {

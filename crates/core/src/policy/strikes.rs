@@ -158,6 +158,11 @@ impl Strikes {
         self.all.last().is_some_and(|last| last.attempt.is_some())
     }
 
+    /// The nodes that failed under its ancestors, unless it has a strike of its own.
+    pub fn only_inherited(&self) -> Option<&[NodeId]> {
+        (!self.has_own()).then_some(&self.inherited)
+    }
+
     /// The nodes that the tasks which it submits should inherit. If it is struck again and again, there is no room to keep
     /// those tasks apart from it. They then inherit nothing, or their outages would be its excuse for ever.
     pub fn to_pass_on(&self) -> Vec<NodeId> {

@@ -400,9 +400,8 @@ fn a_task_outlasts_a_machine_that_crashes_four_times_just_after_it_has_booted() 
     script.check(|report| saw(report, "error", 0..=0));
 }
 
-/// Open: S13. The parent is sent again before its node has answered, and so passes on a strike that is then withdrawn.
+/// The parent is sent again before its node has answered, and so passes on a strike that is then withdrawn.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn children_use_their_parents_node_after_its_submitters_connections_were_only_reset() {
     for (count, nodes) in [(2, 2), (3, 2), (4, 2), (4, 3)] {
         let children = vec![submit(innocent(12.0), &[], &[]); count];
