@@ -2,7 +2,7 @@
 //!
 //! A node has at most one connection. One that ends loses whatever was still on its way to the node.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
-    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead,
+    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead, Verdict,
 };
 
 use super::Machines;
@@ -46,6 +46,8 @@ pub struct HeadServer {
     backups: Vec<Vec<RosterRecord>>,
     /// Every verdict since the folder was last lost, including those that the head has forgotten.
     buried: FxHashSet<Incarnation>,
+    /// Each incarnation that any head has saved as alive, even in a folder that has since been lost.
+    admitted: BTreeMap<Incarnation, Member>,
     /// As the running head sees them.
     connections: FxHashMap<ConnectionId, Connection>,
     /// As the nodes see them. After a silent crash, they lead nowhere.
@@ -201,11 +203,20 @@ impl HeadServer {
                     members.iter().try_for_each(|member| oracle.history.review(member, machines, env))?;
                     let dead = members.iter().filter(|member| member.verdict.is_some());
                     self.buried.extend(dead.map(|member| member.peer.incarnation));
+                    for member in members.iter().filter(|member| member.verdict.is_none()) {
+                        let known =
+                            self.admitted.get(&member.peer.incarnation).and_then(|it| it.profile.clone());
+                        let line = Member { profile: member.profile.clone().or(known), ..member.clone() };
+                        self.admitted.insert(member.peer.incarnation, line);
+                    }
                     self.folder.extend(members.into_iter().map(RosterRecord::Line));
                 }
                 HeadEffect::Replace(records) => {
                     env.coverage.count("head: raised its horizon");
                     self.backups.push(std::mem::replace(&mut self.folder, records));
+                    for member in self.condemned_by_horizon(machines) {
+                        oracle.history.review(&member, machines, env)?;
+                    }
                 }
                 HeadEffect::Send(id, message) => {
                     self.check_none_is_revived(&message)?;
@@ -269,6 +280,20 @@ impl HeadServer {
             (env.troubles.end_of(delays_it) > since).then(|| peer.address.ip())
         };
         self.folder.iter().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
+    }
+
+    /// A horizon is a verdict on each running member below it that has no line. That is judged like a saved one.
+    fn condemned_by_horizon(&self, machines: &Machines) -> Vec<Member> {
+        let Some(RosterRecord::Horizon(horizon)) = self.folder.last() else { return Vec::new() };
+        let has_line = |it: Incarnation| {
+            self.folder
+                .iter()
+                .any(|record| matches!(record, RosterRecord::Line(line) if line.peer.incarnation == it))
+        };
+        let running = machines.running().map(|it| it.core.incarnation());
+        let condemned = running.filter(|&it| horizon.covers(it) && !has_line(it));
+        let lines = condemned.filter_map(|it| self.admitted.get(&it));
+        lines.map(|line| Member { verdict: Some(Verdict::Silent), ..line.clone() }).collect()
     }
 
     /// Those that the folder has alive.

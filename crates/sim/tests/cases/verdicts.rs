@@ -174,9 +174,8 @@ fn a_drivers_grace_period_is_spent_on_disk_if_it_follows_a_holders_slack() {
         .check(|report| saw(report, "disk: spilled", 1..));
 }
 
-/// Open: S13. The old folder may lack the driver. Its verdict is then only in the horizon, which the oracle does not read.
+/// The old folder may lack the driver. Its verdict is then only in the horizon.
 #[test]
-#[should_panic(expected = "is killed for no reason")]
 fn a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon() {
     let no_head =
         Fault::CrashHead { manner: Manner::Plain, restart_after: seconds(3.0), folder: Folder::Old };
