@@ -267,7 +267,7 @@ impl<'plan> World<'plan> {
     pub fn stop_node(&mut self, node: NodeId, manner: Manner) -> Checked {
         let env = &mut self.env;
         self.machines.stop(node, manner, env, &mut self.oracle)?;
-        self.oracle.history.stopped.insert(node);
+        self.oracle.history.stopped.insert(node, env.now());
         self.network.close(node, None, env);
         if manner == Manner::Plain {
             self.network.reset(node, env);

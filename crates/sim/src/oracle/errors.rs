@@ -82,7 +82,7 @@ impl Oracle {
 
     /// A guess that an owner is lost must not be shown long after that owner, and all who pass the guess on, are back in touch.
     fn check_withdrawn(&self, reader: OwnerId, read: &Read, guess: &Failure, env: &Env) -> Checked {
-        if self.history.is_dead(guess.result.owner) || self.history.stopped.contains(&guess.node) {
+        if self.history.is_dead(guess.result.owner) || self.history.stopped.contains_key(&guess.node) {
             return Ok(());
         }
         let lineage = read.results.iter().flat_map(|&result| self.lineage(result));
@@ -92,7 +92,7 @@ impl Oracle {
             nodes.extend(call.runners.borrow().iter());
         }
         let sites: Vec<_> = nodes.iter().map(|&node| Site::Node(node)).chain([Site::Head]).collect();
-        let seemed_dead = nodes.iter().filter(|node| !self.history.stopped.contains(node));
+        let seemed_dead = nodes.iter().filter(|node| !self.history.stopped.contains_key(node));
         let seemed_dead = seemed_dead.filter_map(|&node| self.history.seemed_dead_until(node));
         let in_touch = seemed_dead.fold(env.troubles.hindered_until(&sites), Time::max);
         let (is_recent, age) = (in_touch > env.ago(GUESS_OUTLASTS_CAUSE), env.now() - in_touch);

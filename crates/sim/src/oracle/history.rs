@@ -85,8 +85,8 @@ pub struct History {
     reported_silent: FxHashMap<NodeId, Time>,
     /// The nodes that have a driver and no CPUs.
     pub only_drivers: FxHashSet<NodeId>,
-    /// The nodes whose processes have ended.
-    pub stopped: FxHashSet<NodeId>,
+    /// The nodes whose processes have ended, and when.
+    pub stopped: FxHashMap<NodeId, Time>,
     /// The nodes that have crashed with no connection closed.
     pub died_in_silence: FxHashSet<NodeId>,
     /// When each node was first welcomed.

@@ -33,7 +33,7 @@ use tenure_core::{
 
 use self::attempts::{Attempts, Run, Sent};
 pub use self::exemptions::{Exemption, Exemptions};
-use self::history::History;
+pub use self::history::History;
 use self::holds::Holds;
 use self::packs::Packs;
 use self::reclaim::Garbage;

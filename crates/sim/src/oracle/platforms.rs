@@ -60,7 +60,7 @@ impl Oracle {
         let asked = attempts.sent.last().map(|sent| sent.at).min(attempts.runs.last().map(|run| run.began));
         let back =
             self.history.outlawed_until(node).filter(|&back| Some(back) >= self.history.declared_at(node));
-        !self.history.stopped.contains(&node)
+        !self.history.stopped.contains_key(&node)
             && back
                 .is_some_and(|back| Some(back.max(env.troubles.hindered_until(&sites)) + NEWS_TAKES) < asked)
     }

@@ -17,7 +17,7 @@ use super::Machines;
 use super::inbox::Inbox;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
-use crate::oracle::Oracle;
+use crate::oracle::{History, Oracle};
 use crate::plan::{Folder, Manner};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure, violation};
@@ -237,14 +237,14 @@ impl HeadServer {
             }
         }
         if withholds_verdicts {
-            self.check_has_cause_to_withhold(machines, env)?;
+            self.check_has_cause_to_withhold(machines, &oracle.history, env)?;
             env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
         }
         Ok(())
     }
 
     /// Other checks are lenient while the head withholds its verdicts, so it must have cause all the while.
-    fn check_has_cause_to_withhold(&mut self, machines: &Machines, env: &Env) -> Checked {
+    fn check_has_cause_to_withhold(&mut self, machines: &Machines, history: &History, env: &Env) -> Checked {
         let is_missing = |peer: &Peer| {
             let sites = [Site::Head, Site::Node(peer.incarnation.node)];
             !machines.is_running(peer.incarnation.node)
@@ -253,7 +253,7 @@ impl HeadServer {
         let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
         let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
         let is_overloaded =
-            self.core.as_ref().is_some_and(Head::is_fleet_overloaded) && self.were_many_late(env);
+            self.core.as_ref().is_some_and(Head::is_fleet_overloaded) && self.were_many_late(history, env);
         if missing.len() > heard.len() || is_isolated || is_overloaded {
             self.last_in_minority = Some(env.now());
         }
@@ -266,10 +266,9 @@ impl HeadServer {
 
     /// Whether members on four machines, alive or since dead, could have been late enough to look like an overload. That
     /// lasts 6 s after the last of four late answers within 6 s. One that was cut off takes a moment to call again.
-    fn were_many_late(&self, env: &Env) -> bool {
+    fn were_many_late(&self, history: &History, env: &Env) -> bool {
         let since = env.ago(2 * VERDICT_AFTER + HEAD_SILENCE);
-        let machine_if_late = |record: &RosterRecord| {
-            let RosterRecord::Line(Member { peer, .. }) = record else { return None };
+        let machine_if_late = |Member { peer, .. }: &Member| {
             let site = Site::Node(peer.incarnation.node);
             // The head's own pause, outage or arrears make nobody late.
             let delays_it = |trouble| match trouble {
@@ -277,9 +276,11 @@ impl HeadServer {
                 Trouble::Behind(behind, _) => behind == site,
                 _ => trouble.parts(Site::Head, site),
             };
-            (env.troubles.end_of(delays_it) > since).then(|| peer.address.ip())
+            // Nothing that happens after its death makes it late.
+            let lived_until = history.stopped.get(&peer.incarnation.node).copied().unwrap_or(env.now());
+            (!env.troubles.total(since, lived_until, delays_it).is_zero()).then(|| peer.address.ip())
         };
-        self.folder.iter().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
+        self.admitted.values().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
     }
 
     /// A horizon is a verdict on each running member below it that has no line. That is judged like a saved one.

@@ -188,9 +188,8 @@ fn a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon() {
         .check(|_| {});
 }
 
-/// Open: S13. With odd seeds the first of the late members is forgotten by the time that the fourth answers.
+/// With odd seeds the first of the late members is forgotten by the time that the fourth answers.
 #[test]
-#[should_panic(expected = "the head withholds verdicts")]
 fn a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload() {
     let pause = |slot| Fault::Pause(Place::Node(slot), seconds(2.0));
     for start in [2.0, 2.5, 3.0, 3.5] {
