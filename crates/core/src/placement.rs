@@ -307,13 +307,12 @@ impl Placement {
         self.policy.awaited(&self.outstanding, now).chain(self.supervised.isolating(now))
     }
 
-    /// If attempts wait on several silent nodes, or on one and no verdict is to be had, finds out which other nodes answer.
+    /// If attempts wait on many silent nodes, or on one and no verdict is to be had, finds out which other nodes answer.
     /// Call it on every tick, and when a scope has grown.
     pub fn call_roll(&mut self, membership: &Membership, cx: &mut Context) {
-        let mut silent = self.outstanding.keys().filter(|&&node| cx.suspicion.is_late(node, cx.now));
-        if (membership.expects_verdicts(cx.now) && silent.nth(1).is_none())
-            || cx.suspicion.are_peers_slow(cx.now)
-        {
+        let silent = || self.outstanding.keys().filter(|&&node| cx.suspicion.is_late(node, cx.now)).count();
+        let are_few_silent = || silent() <= self.outstanding.len().div_ceil(8);
+        if (membership.expects_verdicts(cx.now) && are_few_silent()) || cx.suspicion.are_peers_slow(cx.now) {
             return;
         }
         for node in self.policy.call_roll(&self.outstanding, &cx.suspicion, cx.now) {

@@ -120,9 +120,10 @@ impl Suspicion {
         self.watches.get(&node).is_some_and(|watch| watch.stage != Stage::Waiting)
     }
 
-    /// Whether the node has not been heard lately, and is no suspect, and has no ping to answer.
-    pub fn is_unknown(&self, node: NodeId, now: Time) -> bool {
-        !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= KNOWN_FOR)
+    /// Whether the node has not been heard lately or within `span`, and is no suspect, and has no ping to answer.
+    pub fn is_unknown(&self, node: NodeId, span: Duration, now: Time) -> bool {
+        let span = span.clamp(PING_AFTER, KNOWN_FOR);
+        !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= span)
     }
 
     pub fn has_heard(&self, node: NodeId) -> bool {

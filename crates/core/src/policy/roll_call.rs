@@ -1,4 +1,4 @@
-//! Finds the nodes that still answer, when some have fallen silent and no head will say which are dead.
+//! Finds the nodes that still answer, when many have fallen silent, or some have and no head will say which are dead.
 //!
 //! Otherwise each dead node would be found only by a task that waits on it until it is suspected. So other nodes are
 //! pinged, and each gets no task until it has answered. Every node that stays silent has several more pinged. The
@@ -7,6 +7,7 @@
 use super::fleet::Fleet;
 use crate::cluster::Suspicion;
 use crate::lanes::Outstanding;
+use crate::timing::PING_AFTER;
 use crate::{NodeId, Resources, Set, Time};
 
 const CALLS_PER_SILENT_NODE: usize = 8;
@@ -43,15 +44,22 @@ impl RollCall {
             return Vec::new();
         }
         let absent = self.unanswered.iter().filter(|&&node| suspicion.is_late(node, now));
-        let reach = (CALLS_PER_SILENT_NODE * (silent.count() + absent.count()))
+        let reach = (CALLS_PER_SILENT_NODE * (silent.clone().count() + absent.count()))
             .min(CALLS_PER_SUSPECT * (1 + suspicion.suspects().count()));
         let mut nodes = fleet.next_in_line(&stranded, reach);
+        // A node that was last heard before the latest silence began may have died in the same fault.
+        let latest_silence =
+            silent.clone().map(|(&node, _)| suspicion.silence(node, now)).min().unwrap_or_default();
         nodes.retain(|&node| {
             !outstanding.contains_key(&node)
-                && suspicion.is_unknown(node, now)
+                && suspicion.is_unknown(node, latest_silence.saturating_sub(PING_AFTER), now)
                 && self.unanswered.insert(node)
         });
-        nodes.iter().for_each(|&node| fleet.update(node, |seat| seat.is_suspect = true));
+        // The silent nodes have been pinged already, but some may have yet to be suspected.
+        let late = silent
+            .map(|(&node, _)| node)
+            .filter(|&node| !suspicion.is_suspect(node) && self.unanswered.insert(node));
+        late.chain(nodes.iter().copied()).for_each(|node| fleet.update(node, |seat| seat.is_suspect = true));
         nodes
     }
 
