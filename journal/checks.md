@@ -204,7 +204,7 @@ At 0b10be32, with a load of 14 to 74, 7 runs of 12 passed. No read gave a wrong 
 | `audit.py` | Failed: K13 again, once. Also, a worker whose node had been muted for 8 s got a provisional error for another driver's handle. C30 allows that, but the judge excuses it only in a driver. The judge is unchanged. |
 | `audit_jobs.py` with `everything` | Failed: six reads raised `OwnerLostError`, and 15 finished tasks ran again. Those that were traced are [K14](bugs/K14-verdict-that-nobody-heard.md). A hung task was started again after 33 s, against a limit of 30. |
 | `audit_jobs.py` with `churn` | Failed: a task began on a node whose cut had just healed, 4 s after it had returned elsewhere. Its worker had been started as the cut began, so it is probably [W70](bugs/W70-running-attempt-behind-a-cut.md). That was not confirmed. A hung task was started again after 31 s. |
-| `audit_jobs.py` with `sickness` | Failed: a hung task was started again after 34 s, and its job finished nothing for 10 s. These three late restarts, at a load of 20 to 35, are a cost of [W1](bugs/W1-racing-backups.md), and have no test. |
+| `audit_jobs.py` with `sickness` | Failed: a hung task was started again after 34 s, and its job finished nothing for 10 s. These three late restarts, at a load of 20 to 35, are [S21](bugs/S21-late-restart-of-a-hung-task.md). |
 
 ## `acceptance/audit_all.py --seed 2703100 --at-once 2`
 

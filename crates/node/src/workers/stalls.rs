@@ -13,11 +13,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use tenure_core::timing::STALL_CHECK_EVERY;
+use tenure_core::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
 use tenure_core::{Event, ProcessId};
 use tokio::sync::oneshot;
 
 use super::usage;
+
+/// A stall is reported at one check, and its worker is killed at the next. This leaves time for the submitter's answer.
+const CONFIRM_AFTER: Duration = Duration::from_millis(500);
+
+/// A longer gap between two checks may have been a pause of the whole machine, so it counts for only this much.
+const LONGEST_GAP: Duration = STALL_CHECK_EVERY.saturating_mul(2);
 
 type Readings = FxHashMap<ProcessId, Reading>;
 
@@ -32,10 +38,11 @@ pub struct StallWatch {
 struct Reading {
     pid: u32,
     own: u64,
-    /// Finding the subprocesses is dear, so they are read only while the worker itself is still.
+    /// Finding the subprocesses is dear, so they are not read while the worker is plainly computing.
     subprocesses: Option<u64>,
-    /// It is counted in checks, so a pause of the whole machine adds nothing.
     still_for: Duration,
+    /// The time up to which `still_for` has been counted.
+    counted_to: Instant,
 }
 
 impl StallWatch {
@@ -63,7 +70,7 @@ impl StallWatch {
                 // If no thread can be started, this check is skipped and the count starts again.
                 let _ = thread::Builder::new()
                     .name("tenure-stalls".into())
-                    .spawn(move || done.send(read(&watched, &before)));
+                    .spawn(move || done.send(read(&watched, &before, Instant::now)));
                 self.reading = Some(reading);
             }
         }
@@ -71,29 +78,49 @@ impl StallWatch {
             return;
         };
         (self.reading, self.readings) = (None, readings.unwrap_or_default());
+        let pauses = self.readings.values().filter_map(Reading::next_check_after);
+        self.next_check = pauses.map(|pause| now + pause).fold(self.next_check, Instant::min);
         let stalled = self.readings.iter().filter(|(_, reading)| !reading.still_for.is_zero());
         events.extend(stalled.map(|(&process, reading)| Event::Stalled(process, reading.still_for)));
     }
 }
 
-fn read(watched: &[(ProcessId, u32)], before: &Readings) -> Readings {
-    let first =
-        |pid| Some(Reading { pid, own: fingerprint([pid])?, subprocesses: None, still_for: Duration::ZERO });
+impl Reading {
+    /// Around the limit, the checks come sooner than usual.
+    fn next_check_after(&self) -> Option<Duration> {
+        let is_needed = self.still_for < STALL_PATIENCE + STALL_CHECK_EVERY;
+        is_needed.then(|| STALL_PATIENCE.saturating_sub(self.still_for).max(CONFIRM_AFTER))
+    }
+}
+
+/// Reading takes time on a loaded machine. So a stall counts from the end of its first reading to the start of its last.
+fn read(watched: &[(ProcessId, u32)], before: &Readings, clock: impl Fn() -> Instant) -> Readings {
+    let began = clock();
+    let first = |pid| {
+        let own = fingerprint([pid])?;
+        Some(Reading { pid, own, subprocesses: None, still_for: Duration::ZERO, counted_to: began })
+    };
     let mut readings: Readings =
         watched.iter().filter_map(|&(process, pid)| Some((process, first(pid)?))).collect();
-    let is_still =
-        |(process, now): &(&ProcessId, &mut Reading)| before.get(process).is_some_and(|it| it.own == now.own);
-    let still: Vec<_> = readings.iter_mut().filter(is_still).collect();
+    let same_as_before =
+        |process: &ProcessId, now: &Reading| before.get(process).filter(|it| it.own == now.own);
+    let may_be_still = |(process, now): &(&ProcessId, &mut Reading)| {
+        same_as_before(process, now).is_some() || !is_in(now.pid, 'R')
+    };
+    let still: Vec<_> = readings.iter_mut().filter(may_be_still).collect();
     let pids: Vec<_> = still.iter().map(|(_, reading)| reading.pid).collect();
     let families = if pids.is_empty() { FxHashMap::default() } else { usage::subprocesses(&pids) };
     for (process, reading) in still {
-        let (family, before) = (&families[&reading.pid], before[process]);
+        let family = &families[&reading.pid];
         if family.iter().any(|it| it.group() != reading.pid) {
             continue;
         }
         reading.subprocesses = fingerprint(family.iter().map(usage::Process::pid));
-        if reading.subprocesses.is_some() && reading.subprocesses == before.subprocesses {
-            reading.still_for = before.still_for + STALL_CHECK_EVERY;
+        let is_same =
+            |it: &&Reading| reading.subprocesses.is_some() && reading.subprocesses == it.subprocesses;
+        match same_as_before(process, reading).filter(is_same) {
+            Some(before) => reading.still_for = before.still_for + LONGEST_GAP.min(began - before.counted_to),
+            None => reading.counted_to = clock(),
         }
     }
     readings
@@ -117,5 +144,95 @@ pub fn fingerprint(pids: impl IntoIterator<Item = u32>) -> Option<u64> {
 
 /// Whether a process is waiting of its own accord, rather than being stopped or held in the kernel.
 pub fn is_asleep(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("\nState:\tS"))
+    is_in(pid, 'S')
+}
+
+fn is_in(pid: u32, state: char) -> bool {
+    let line = format!("\nState:\t{state}");
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains(&line))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::process::{Child, Command, Stdio};
+
+    use super::*;
+
+    const WORKER: ProcessId = ProcessId(1);
+
+    /// A process that runs only when it is given a byte, and the readings of it on a clock that the test sets.
+    struct Watched {
+        cat: Child,
+        readings: Readings,
+        now: Instant,
+    }
+
+    impl Watched {
+        fn new() -> Self {
+            let cat = Command::new("cat").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            let mut watched = Self { cat, readings: Readings::default(), now: Instant::now() };
+            watched.make_progress();
+            watched
+        }
+
+        fn make_progress(&mut self) {
+            self.cat.stdin.as_mut().unwrap().write_all(b"x").unwrap();
+            self.cat.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            // The kernel names what a thread waits for only once it has left its CPU.
+            let wchan = format!("/proc/{}/wchan", self.cat.id());
+            let give_up = Instant::now() + Duration::from_secs(1);
+            while !is_asleep(self.cat.id())
+                || (fs::read(&wchan).is_ok_and(|it| it == b"0") && Instant::now() < give_up)
+            {
+                thread::yield_now();
+            }
+        }
+
+        fn read_after(&mut self, gap: Duration) -> Reading {
+            self.now += gap;
+            self.readings = read(&[(WORKER, self.cat.id())], &self.readings, || self.now);
+            self.readings[&WORKER]
+        }
+    }
+
+    impl Drop for Watched {
+        fn drop(&mut self) {
+            drop(self.cat.stdin.take());
+            self.cat.wait().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_stall_is_confirmed_soon_after_its_limit_though_every_check_is_late() {
+        for lateness in [0, 100, 700].map(Duration::from_millis) {
+            let mut watched = Watched::new();
+            let (mut reading, began) = (watched.read_after(Duration::ZERO), watched.now);
+            let mut reports = 0;
+            while reports < 2 {
+                let pause = reading.next_check_after().unwrap_or(Duration::MAX).min(STALL_CHECK_EVERY);
+                reading = watched.read_after(pause + lateness);
+                assert!(reading.still_for <= watched.now - began);
+                reports += u32::from(reading.still_for >= STALL_PATIENCE);
+            }
+            let took = watched.now - began;
+            assert!(took <= STALL_PATIENCE + 2 * (CONFIRM_AFTER + lateness), "{took:?}");
+        }
+    }
+
+    #[test]
+    fn any_progress_ends_a_stall() {
+        let mut watched = Watched::new();
+        watched.read_after(Duration::ZERO);
+        assert_eq!(watched.read_after(STALL_CHECK_EVERY).still_for, STALL_CHECK_EVERY);
+        watched.make_progress();
+        assert_eq!(watched.read_after(STALL_CHECK_EVERY).still_for, Duration::ZERO);
+    }
+
+    #[test]
+    fn a_pause_of_the_whole_machine_is_no_stall() {
+        let mut watched = Watched::new();
+        watched.read_after(Duration::ZERO);
+        assert_eq!(watched.read_after(10 * STALL_PATIENCE).still_for, LONGEST_GAP);
+    }
 }
