@@ -40,11 +40,18 @@ pub(super) struct Run {
     pub ended: Option<Time>,
     /// It raised, crashed or timed out.
     pub has_failed: bool,
+    /// One of its reads failed for a reason that may pass.
+    pub met_passing_failure: bool,
 }
 
 impl Attempts {
     pub fn last_run_on(&mut self, worker: OwnerId) -> Option<&mut Run> {
         self.runs.iter_mut().rfind(|run| run.worker == worker)
+    }
+
+    /// Such an exception need not wait for the retries to be used up, since the task stalls instead.
+    pub fn has_failed_after_passing_failure(&self) -> bool {
+        self.runs.iter().any(|run| run.has_failed && run.met_passing_failure)
     }
 
     pub fn last_failure(&self) -> Option<Time> {

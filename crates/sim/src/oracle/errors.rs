@@ -121,7 +121,7 @@ impl Oracle {
                     result,
                     "its input's owner lives"
                 );
-                grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin))
+                grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin, env))
             }
             Cause::Freed if origin == result && self.may_be_stale(origin, reader.node, env.now()) => true,
             Cause::Freed if origin != result && self.may_need_a_stale_name(result, origin) => true,
@@ -140,7 +140,9 @@ impl Oracle {
                 );
                 call.is_some_and(|call| {
                     self.raises(call) > 0
-                        && (!call.task.retry_exceptions || self.is_spent(call) || fate.has_ever_met_one)
+                        && (!call.task.retry_exceptions
+                            || self.is_spent(call)
+                            || call.attempts.borrow().has_failed_after_passing_failure())
                         || keeps_changing_files(call)
                 })
             }
@@ -195,7 +197,7 @@ impl Oracle {
         let has_used_retries = call.task.max_retries != Some(0)
             && self.is_spent(call)
             && (call.task.retry_exceptions || self.raises(call) == 0)
-            && !call.fate.get().has_ever_met_one
+            && !call.attempts.borrow().has_failed_after_passing_failure()
             && !keeps_changing_files(call);
         let is_repeat = runs.iter().all(|run| run.has_failed && run.worker.node == last);
         let is_untried = |node: &NodeId| {
@@ -263,7 +265,7 @@ impl Oracle {
 
     /// Whether the task of this output may fail for want of the owner of this ancestor. Only another job is
     /// ever told that a living driver is dead.
-    fn may_be_lost_to(&self, output: ResultId, ancestor: ResultId) -> bool {
+    fn may_be_lost_to(&self, output: ResultId, ancestor: ResultId, env: &Env) -> bool {
         let (owner, made) = (ancestor.owner, self.results[&ancestor].announced.unwrap_or_default());
         let is_foreign = |result: ResultId| self.history.life(result.owner).job.driver() != owner.node;
         let may_be_told = || !is_driver(owner) || self.lineage(output).into_iter().any(is_foreign);
@@ -271,8 +273,16 @@ impl Oracle {
             self.history.seemed_dead_until(owner.node).is_some_and(|end| end + AFTERMATH > made);
         let is_of_another_job =
             |result: ResultId| self.history.life(result.owner).job != self.history.life(owner).job;
-        let was_suspended =
-            self.was_suspended(owner) && self.lineage(output).into_iter().any(is_of_another_job);
+        // A task that is submitted once the table's node can have heard of its driver's return has no such excuse.
+        let driver = self.history.life(owner).job.driver();
+        let was_away_for = |result: ResultId| {
+            let deaf_until = env.troubles.hindered_until(&[Site::Head, Site::Node(owner.node)]);
+            let back = self.history.outlawed_until(driver).unwrap_or_default().max(deaf_until);
+            self.history.is_dead(driver_of(driver))
+                || self.call(result).is_some_and(|it| it.submitted < back + AFTERMATH)
+        };
+        let was_suspended = self.was_suspended(owner)
+            && self.lineage(output).into_iter().any(|it| is_of_another_job(it) && was_away_for(it));
         self.history.is_dead(owner)
             || self.is_disowned(ancestor)
             || was_suspended
@@ -412,7 +422,7 @@ impl Oracle {
             let exemption = self
                 .lineage(call.id.first_output())
                 .into_iter()
-                .find_map(|result| self.why_never_ran(call, result));
+                .find_map(|result| self.why_never_ran(call, result, env));
             ensure!(
                 env.exemptions.grant(exemption, call.id),
                 RunsWithOneValue,
@@ -424,7 +434,7 @@ impl Oracle {
     }
 
     /// How this result, which is the task's own or an ancestor of it, may have kept the task from running.
-    fn why_never_ran(&self, task: &Call, result: ResultId) -> Option<Exemption> {
+    fn why_never_ran(&self, task: &Call, result: ResultId, env: &Env) -> Option<Exemption> {
         let (entry, owner) = (&self.results[&result], task.id.owner);
         let is_lost = if result.owner == owner && !is_driver(owner) {
             self.history.is_lost(owner)
@@ -433,7 +443,7 @@ impl Oracle {
         } else {
             // A driver that was only reported as silent costs no task.
             let has_had_verdict = self.history.declared_at(result.owner.node).is_some();
-            self.may_be_lost_to(task.id.first_output(), result)
+            self.may_be_lost_to(task.id.first_output(), result, env)
                 && (has_had_verdict || self.history.is_dead(result.owner))
         };
         // These nodes may have had to store it, to run a task or to keep a value, with no message to show for
@@ -443,7 +453,8 @@ impl Oracle {
             |host: &OwnerId| entry.values.iter().any(|it| it.size > self.history.store_bytes[&host.node]);
         let is_maker = |condition: &dyn Fn(&Call) -> bool| entry.call.as_deref().is_some_and(condition);
         let has_failed = |call: &Call| {
-            self.raises(call) > 0 && (!call.task.retry_exceptions || call.fate.get().has_ever_met_one)
+            self.raises(call) > 0
+                && (!call.task.retry_exceptions || call.attempts.borrow().has_failed_after_passing_failure())
                 || self.is_spent(call)
                 || self.has_differed(call)
                 || is_poison(call.fate.get())

@@ -100,7 +100,6 @@ struct Fate {
     found_no_room: bool,
     /// Whether a read of its latest run had a failure that may pass.
     met_passing_failure: bool,
-    has_ever_met_one: bool,
     /// The size of the largest value for which it has found no room, which may have been a `put`.
     largest_refused: u64,
     /// How many of its runs were void because files changed.
@@ -294,7 +293,8 @@ impl Oracle {
     pub fn started(&mut self, task: TaskId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
-        let run = Run { worker, began: env.now(), ended: None, has_failed: false };
+        let run =
+            Run { worker, began: env.now(), ended: None, has_failed: false, met_passing_failure: false };
         call.attempts.borrow_mut().runs.push(run);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
         self.update(task, |fate| {
@@ -477,9 +477,9 @@ impl Oracle {
                 let may_pass =
                     failure.is_provisional || (failure.cause == Cause::OwnerLost && crate::is_driver(owner));
                 if let Some(&task) = self.running.get(&reader).filter(|_| may_pass) {
-                    self.update(task, |fate| {
-                        (fate.met_passing_failure, fate.has_ever_met_one) = (true, true)
-                    });
+                    self.update(task, |fate| fate.met_passing_failure = true);
+                    let mut attempts = self.call_of(task).expect("it is running").attempts.borrow_mut();
+                    attempts.last_run_on(reader).expect("it is running").met_passing_failure = true;
                 }
                 if failure.cause == Cause::OwnerLost && failure.is_provisional {
                     let unheard = &self.history.life(reader).claimed[self.history.life(reader).ends_heard..];

@@ -185,7 +185,9 @@ impl Oracle {
         let is_its = |it: ResultId| is_silent(it.owner);
         let needs_it =
             |call: &&Rc<Call>| call.inputs.iter().flat_map(|&input| self.lineage(input)).any(is_its);
-        let asleep = self.calls.iter().filter(needs_it).flat_map(|call| call.handles().chain(call.outputs()));
+        let unread =
+            self.calls.iter().filter(|call| call.outputs().all(|it| self.results[&it].handed_out.is_none()));
+        let asleep = unread.filter(needs_it).flat_map(|call| call.handles().chain(call.outputs()));
         let had = had.chain(loaded).chain(asleep);
         silent.contains(&node) || self.with_all_inside(had, |_| true).iter().any(|it| it.owner.node == node)
     }

@@ -5,6 +5,7 @@
 //! for it if its store can take the task's values, and the tasks that are really running there have left
 //! enough free, and some CPU, for the whole 5 s. Nothing here looks at a submitter's or a runner's queue.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ const BROKEN_FOR: Duration = Duration::from_secs(30);
 /// A node on which so many of a job's tasks have failed may be excluded, and then be on probation.
 const FAILURES_TO_EXCLUDE: u32 = 5;
 const LONGEST_EXCLUSION: Duration = Duration::from_secs(60);
+const TRIAL_EVERY: Duration = Duration::from_secs(4);
 const PROBATION: Duration = Duration::from_secs(1200);
 
 /// A retry keeps away from a node on which its job's tasks have failed for no longer than this.
@@ -44,8 +46,8 @@ const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 /// A task that may be what brings its nodes down is held back for this long, from when the last was missed.
 const HELD_BACK_FOR: Duration = Duration::from_secs(60).saturating_add(VERDICT_AFTER);
 
-/// A stalled task looks again at least this often.
-const LONGEST_STALL_PAUSE: Duration = Duration::from_secs(30);
+/// A stalled task looks again after a quarter of the time that it has stalled, within these bounds.
+const STALL_PAUSE: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_secs(30);
 
 /// Up to this many bytes may be rebuilt ahead of their turn, in however many tasks, if the stores are large enough.
 const SMALL_OUTPUTS_BYTES: u64 = 16 << 20;
@@ -327,6 +329,8 @@ impl Oracle {
                 || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_STAND_IN)
                 || call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result)
         };
+        // Its owner's node stores only its outputs, and copies of what it has borrowed.
+        let may_need_room = call.runs.get() > 0 || call.handles().any(|it| it.owner != call.id.owner);
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         Exemption::first_of([
@@ -337,7 +341,8 @@ impl Oracle {
             (Exemption::TaskAwaitsInput, transfers.has_moved(is_its_value, since, machines)),
             (
                 Exemption::TaskAwaitsDisk,
-                hosts.any(|it| it.disk.busy_at(env.now()) > since) || self.may_have_had_no_room(owner, since),
+                hosts.any(|it| it.disk.busy_at(env.now()) > since)
+                    || (may_need_room && self.may_have_had_no_room(owner, since)),
             ),
             (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
             (
@@ -486,11 +491,24 @@ impl Oracle {
         let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
         // An attempt that stays on its owner's node is not seen on any link.
         let may_have_been_refused = call.fate.get().found_no_room || node == call.id.owner.node;
-        let has_cause = has_failed(FAILURES_TO_EXCLUDE, LONGEST_EXCLUSION)
-            || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
-            || (is_retry && has_failed_lately)
-            || (may_have_been_refused && self.may_have_had_no_room(node, call.submitted))
-            || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
+        let is_sound = |it: &Machine| {
+            self.history.plan_of(it.id).resources.can_run(&call.task.needs)
+                && self.history.has_joined(it.id)
+                && it.restart_after.is_none()
+                && !self.history.failures.contains_key(&(call.job, it.id))
+                && self.history.false_starts(call.job, Time::default()).all(|other| other != it.id)
+        };
+        // A failure that is heard late puts off the next trial.
+        let sites = [call.id.owner.node, node].map(Site::Node);
+        let is_trial = call.runs.get() == 0
+            && machines.running().any(is_sound)
+            && env.troubles.hindered_until(&sites) <= env.ago(TRIAL_EVERY + WAIT_LIMIT);
+        let has_cause =
+            has_failed(FAILURES_TO_EXCLUDE, if is_trial { TRIAL_EVERY } else { LONGEST_EXCLUSION })
+                || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
+                || (is_retry && has_failed_lately)
+                || (may_have_been_refused && self.may_have_had_no_room(node, call.submitted))
+                || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
         has_cause && self.history.plans.iter().any(is_alternative)
     }
 
@@ -573,8 +591,10 @@ impl Oracle {
 
 /// A task that has raised for want of a value that it read for itself is not ready, until it next looks for that.
 fn has_just_missed_a_value(call: &Call, env: &Env) -> bool {
-    call.fate.get().met_passing_failure
-        && call.attempts.borrow().last_failure() > Some(env.ago(LONGEST_STALL_PAUSE))
+    let attempts = call.attempts.borrow();
+    let (Some(first), Some(last)) = (attempts.runs.first(), attempts.last_failure()) else { return false };
+    let pause = ((last - first.began) / 4).clamp(*STALL_PAUSE.start(), *STALL_PAUSE.end());
+    call.fate.get().met_passing_failure && last > env.ago(pause)
 }
 
 fn is_allocated(call: &Call, node: NodeId, machines: &Machines) -> bool {
