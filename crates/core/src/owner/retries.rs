@@ -28,6 +28,10 @@ const LAST_TRY_FACTOR: u32 = 3;
 /// A task's error is delayed by no more than this.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
+/// A silent node whose machine seems to have restarted is waited for only this long, verdict or not. It may be another
+/// node of that machine, which has only paused.
+const RESTARTED_AWAITED_FOR: Duration = Duration::from_secs(60);
+
 /// What a run knows of its failures, once it has had one.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Setbacks {
@@ -110,7 +114,9 @@ pub(super) fn keep_last_try(books: &mut Books, seq: TaskSeq, services: &mut Serv
     let (template, run) = (&task.template, task.run.as_mut().expect("it has a run"));
     let Some(setbacks) = &mut run.setbacks else { return false };
     let constraints = run.constraints.as_deref().unwrap_or(Constraints::NONE);
-    let was_tried = |node| setbacks.by_node.contains_key(&node);
+    let has_waited = setbacks.away_since.is_some_and(|since| cx.now - since >= RESTARTED_AWAITED_FOR);
+    let was_tried =
+        |node| setbacks.by_node.contains_key(&node) || (has_waited && placement.policy.seems_restarted(node));
     let prospect =
         setbacks.is_last_try.then(|| placement.policy.untried_prospect(template, constraints, was_tried));
     setbacks.away_since.take_if(|_| prospect == Some(Prospect::Live));

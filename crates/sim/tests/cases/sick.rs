@@ -343,3 +343,15 @@ fn an_excluded_node_that_has_recovered_soon_takes_the_tasks_that_wait() {
         }
     }
 }
+
+/// So many of the members have died that the head gives no verdicts.
+#[test]
+fn a_bug_does_not_wait_long_for_silent_nodes_whose_machine_has_restarted() {
+    let restart =
+        Fault::CrashNode { slot: 2, manner: Manner::Silent, restart_after: Duration::from_millis(100) };
+    let steps = [vec![sleep(5.0)], many(task([Step::Crash { runs: u32::MAX }], 3, SMALL), 1), get_all(0..1)];
+    let script = [1.0, 1.5, 2.0, 2.5, 3.0]
+        .into_iter()
+        .fold(Script::new(2, steps.concat()), |it, at| it.at(at, restart));
+    script.check(|report| assert!(report.took.as_secs() < 100, "{:?}", report.took));
+}

@@ -335,6 +335,13 @@ impl Scheduler {
         }
     }
 
+    /// Whether the node is silent, and one that answers may be its machine's next process.
+    pub fn seems_restarted(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).filter(|seat| seat.is_suspect).is_some_and(|silent| {
+            self.fleet.seats().any(|seat| !seat.is_suspect && seat.profile.may_succeed(&silent.profile))
+        })
+    }
+
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
     pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
         // Nobody restarts a driver.
