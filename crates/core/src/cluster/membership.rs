@@ -21,11 +21,16 @@ const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 /// each waits longer than the last, up to this many times [`HEAD_SILENCE`].
 const MOST_PATIENCE: u32 = 4;
 
+/// A peer may hear of a new node a moment before that node is welcomed. After this long, the welcome has been lost.
+const WELCOME_IS_LOST_AFTER: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Membership {
     address: std::net::SocketAddr,
     profile: Arc<Profile>,
     standing: Standing,
+    /// When a peer first addressed this incarnation, if it is new and has had no welcome.
+    addressed_at: Option<Time>,
     connection: Option<Connection>,
     /// The calls that have timed out since the last update.
     timeouts: u32,
@@ -61,6 +66,7 @@ impl Membership {
             address,
             profile: Arc::new(profile),
             standing: Standing::New,
+            addressed_at: None,
             connection: None,
             timeouts: 0,
             version: None,
@@ -117,6 +123,7 @@ impl Membership {
     }
 
     pub fn on_reborn(&mut self, cx: &mut Context) {
+        self.addressed_at = None;
         if self.is_admitted() {
             self.standing = Standing::Rejoining;
         }
@@ -201,6 +208,24 @@ impl Membership {
         if let Some(connection) = &mut self.connection {
             connection.is_welcomed = true;
         }
+        self.join(cx);
+    }
+
+    /// A peer has sent this incarnation a message, so some head has admitted it. A driver needs the roster all the same.
+    pub fn on_addressed(&mut self, cx: &Context) {
+        if self.standing == Standing::New && cx.me.has_term() && !self.profile.has_driver {
+            self.addressed_at.get_or_insert(cx.now);
+        }
+    }
+
+    /// A node that stayed mute until a head was back would keep its peers' attempts, and what those hold, for as long.
+    pub fn join_if_welcome_is_lost(&mut self, cx: &mut Context) {
+        if self.addressed_at.take_if(|at| cx.now - *at >= WELCOME_IS_LOST_AFTER).is_some() {
+            self.join(cx);
+        }
+    }
+
+    fn join(&mut self, cx: &mut Context) {
         if std::mem::replace(&mut self.standing, Standing::Admitted) != Standing::Admitted {
             self.verdicts_expected_until = cx.now + HEAD_SILENCE;
             cx.effects.push(Effect::Joined(cx.me));

@@ -15,6 +15,7 @@ impl Node {
         if to != self.services.cx.me || !self.recognise(from) {
             return;
         }
+        self.membership.on_addressed(&self.services.cx);
         self.on_heard(node);
         self.services.cx.messages_total += messages.len() as u64;
         for message in messages {

@@ -193,6 +193,7 @@ impl Node {
     /// (`now`, if a large job was split and is not finished).
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.services.cx.now = now;
+        self.membership.join_if_welcome_is_lost(&mut self.services.cx);
         let wake = if self.has_left { now + HEARTBEAT } else { self.work() };
         let next_batch = self.membership.is_admitted().then(|| self.services.cx.flush()).flatten();
         effects.append(&mut self.services.cx.effects);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_core::timing::REMEMBRANCE;
 use tenure_sim::plan::Manner::{Plain, Silent};
-use tenure_sim::plan::{Fault, Folder, Pick, Place, Step};
+use tenure_sim::plan::{Fault, Folder, Pick, Place, Step, Task};
 
 use crate::script::*;
 
@@ -152,5 +152,19 @@ fn the_readers_of_a_task_that_needs_a_silent_owners_value_are_told_in_time() {
         let steps = [lender(), get(0), sleep(3.0), task, follower, peek(3), peek(2), sleep(80.0)];
         let no_head = Fault::CrashHead { manner: Silent, restart_after: OUTAGE, folder: Folder::Current };
         is_told_in_time(Script::new(2, steps).at(1.0, no_head), fate);
+    }
+}
+
+/// In some timings the head has told the driver of node 2, but has yet to tell node 2 that it is admitted.
+#[test]
+fn a_node_whose_welcome_was_lost_with_the_head_answers_its_peers() {
+    let carrier = submit(Task::new([sleep(1.0)], vec![value(SMALL, &[])]), &[], &[0]);
+    let steps = [vec![sleep(3.0), put(SMALL, &[])], vec![carrier; 6], vec![release(0), sleep(45.0)]].concat();
+    let restart_after = Duration::from_secs(50);
+    for tenths_of_ms in (0..40_u8).step_by(2) {
+        let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
+        let mut script = Script::new(2, steps.clone()).at(2.0 + f32::from(tenths_of_ms) / 1e4, no_head);
+        script.0.nodes[2].starts_after = Duration::from_secs(2);
+        script.check(|_| {});
     }
 }
