@@ -53,9 +53,8 @@ to one run later. `shutdown` may wait as long. With no fault it costs one exchan
 A second fault during an overlap costs one more run, even if the lost attempt had not begun. A task that cannot be repeated, such as one that
 opens its file with `"x"`, may raise where its first result would have stood.
 
-Once a task's outputs have been given up three times, they wait for an attempt on a dead node, though other nodes are idle. The verdict ends that wait. If the head is down or
-withholds verdicts, it lasts until 10 s plus three times the function's longest run after the outputs came back. Either way the task then runs once more. In the simulator, with no head,
-a task of 10 s was held back for 40 s, and returned 10 s after that. This is open, under [S13](S13-more-seeds-that-fail.md#review), and `doubted_three_times` in the simulator's `cases` is expected to fail.
+Once a task's outputs have been given up three times, they wait for an attempt on a suspected node until that has been silent for 4 s. After eight times they wait for
+its verdict, or for 10 s plus three times the function's longest run. See [S13](S13-more-seeds-that-fail.md).
 
 ## Review
 
