@@ -38,6 +38,8 @@ All are in the simulator's `cases`. These were expected to fail, and now pass un
 
 `a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died` is still expected to fail.
 
+Of seeds 0 to 29,999, only 29606 failed after these fixes. It has no case of its own. Later seeds were not run on the final code.
+
 ## Cost
 
 These are reasoned, and not measured. A failure has one more field, so the protocol has changed. A task that would have slept keeps its inputs in memory until its input's attempt has an outcome.

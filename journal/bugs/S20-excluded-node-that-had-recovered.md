@@ -31,6 +31,7 @@ A node on which a task has hung still gets nothing for 60 s, since each trial th
 ## Tests
 
 `an_excluded_node_that_has_recovered_soon_takes_the_tasks_that_wait`, in the simulator's `cases`, fails without the fix.
+With it, D4 held in one run of the check's `everything` and `sick` on seed 27071. The check had been extended since.
 
 ## Cost
 

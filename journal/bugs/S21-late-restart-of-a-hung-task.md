@@ -26,6 +26,8 @@ Any CPU time in any thread or subprocess is still progress, and the limit is sti
 `a_stall_is_confirmed_soon_after_its_limit_though_every_check_is_late` reads a real process, on a clock that the test sets. The two tests beside it show that one byte of progress
 ends a stall, and that a pause is none.
 
+`audit_jobs.py --theme sickness --seed 2702108` then ran twice, on 5 cores of a heavily loaded machine, with no finding. The slowest of its eight restarts came after 24.2 s.
+
 ## Cost
 
 A task that sleeps for 21 to 25 s in one call used to be spared by the slack, and may now be stopped once, as one that sleeps for longer always was.
