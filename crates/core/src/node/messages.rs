@@ -15,6 +15,7 @@ impl Node {
         if to != self.services.cx.me || !self.recognise(from) {
             return;
         }
+        self.membership.on_addressed(&self.services.cx);
         self.on_heard(node);
         self.services.cx.messages_total += messages.len() as u64;
         for message in messages {
@@ -114,7 +115,7 @@ impl Node {
                     services.placement.task_of(from, attempt).filter(|_| node != services.cx.me.node)
                     && let Some(owner) = self.owners.get_mut(task.owner)
                 {
-                    let loss = Failure { node, ..Failure::of(missed, Cause::OwnerLost) };
+                    let loss = Failure { node, is_shelved: true, ..Failure::of(missed, Cause::OwnerLost) };
                     owner.on_shelved(task.seq, (from, attempt), loss.provisional().into(), services);
                 }
             }

@@ -42,6 +42,8 @@ pub(super) struct Books {
     pub retries: Timers<TaskSeq>,
     /// Tasks that are keeping away from their ancestors' nodes, and until when.
     pub apart: Timers<TaskSeq>,
+    /// Those of them that have only inherited a strike, and when each may stop sooner.
+    pub apart_on_hearsay: Timers<TaskSeq>,
     /// While its job's driver is away: when to stop waiting for it.
     pub suspended_until: Option<Time>,
     /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
@@ -80,6 +82,7 @@ impl Books {
             stalled: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),
+            apart_on_hearsay: Timers::default(),
             suspended_until: None,
             shelved_for_driver: BTreeMap::new(),
             has_used_other_platforms: false,

@@ -118,6 +118,7 @@ impl Scheduler {
         }
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
         self.fleet.add_lane(node, &template.needs, now);
+        self.fleet.on_sent(node, template.job.id, now);
         demand
     }
 
@@ -332,6 +333,13 @@ impl Scheduler {
         } else {
             Prospect::None
         }
+    }
+
+    /// Whether the node is silent, and one that answers may be its machine's next process.
+    pub fn seems_restarted(&self, node: NodeId) -> bool {
+        self.fleet.seat(node).filter(|seat| seat.is_suspect).is_some_and(|silent| {
+            self.fleet.seats().any(|seat| !seat.is_suspect && seat.profile.may_succeed(&silent.profile))
+        })
     }
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
@@ -668,10 +676,9 @@ impl Scheduler {
             outstanding[&node].iter().take(LANES_SAMPLED).any(|Lane { template, constraints, .. }| {
                 let claim = claim_of(template, fleet);
                 let constraints = constraints.as_deref().unwrap_or(Constraints::NONE);
-                fleet.has_free_cpu_for(
-                    Request { constraints, ..unqueued(template, &claim, &self.failures) },
-                    node,
-                )
+                let request = Request { constraints, ..unqueued(template, &claim, &self.failures) };
+                fleet.has_free_cpu_for(request, node)
+                    || fleet.for_trial(template, request).is_some_and(|other| other != node)
             })
         };
         self.recalls.plan(outstanding, &mut self.fleet, can_move, now)
