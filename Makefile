@@ -50,7 +50,8 @@ test-sim: ## The core in the simulator, for SEEDS seeds
 	cargo run --locked --release --package tenure-sim -- run --seeds $(SEEDS)
 
 test-python: install $(VENV)/.tools ## The contract, against real processes
-	$(BIN)/pytest --ignore=tests/bugs --numprocesses=$$(nproc) --maxprocesses=16
+	$(BIN)/pytest --ignore=tests/bugs -m "not alone and not saturation" --numprocesses=$$(nproc) --maxprocesses=16
+	$(BIN)/pytest --ignore=tests/bugs -m alone
 
 test-bugs: install $(VENV)/.tools ## The reproduced bugs, fixed and open. They are heavy, so few run at once (needs root)
 	$(BIN)/pytest tests/bugs -m "not alone" --numprocesses=$(JOBS)

@@ -77,3 +77,12 @@ finds a module that records its process id, draws a random name, or reads the cu
   for each job would make its limit 67.5 s. Jobs came to 297 pairs of job and node, because the head does not know what a move costs.
 - A job's demand still assumes that a worker starts in 10 ms, so a job that is about to end spreads to nodes that come free.
   In one run 67 of the 160 imports came after 56 s.
+
+## A test that failed under load
+
+`does_not_pay_for_a_slow_import_twice` failed in 5 runs of 12 with six copies on three cores. The neighbour's window holds one 5 ms task beyond the one that runs.
+If its refill is later than that, the node sees no other job that wants the CPU, and starts a second worker, as [the documents](../docs/sharing.md#slow-imports) say.
+Pausing the neighbour's driver for 40 ms gave the second import in 6 runs of 6. Raising the priority of the driver and the node did not prevent it under load.
+
+So the test depends on a round trip of 5 ms. It is unchanged, but now runs alone, where it passed 14 runs of 14. The node still pays for that import after
+such a delay. Making it wait would leave CPUs idle beside a job that only sends a task now and then.

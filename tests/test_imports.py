@@ -285,7 +285,9 @@ tenure.get(backlog)
 """
 
 
+@pytest.mark.alone
 def test_a_short_job_on_a_busy_node_does_not_pay_for_a_slow_import_twice(cluster, library, script):
+    """The node is busy only while the neighbour refills its window within one task's 5 ms."""
     library.write("import time; time.sleep(3)")
     library.add_node("", cpus=2)
     script(NEIGHBOUR, TENURE_ADDRESS=cluster.address).wait_for_output("busy")
