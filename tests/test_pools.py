@@ -398,6 +398,21 @@ PROGRAMS = {
         with Pool(2) as pool:
             print(pool.submit(read, 1).result(), read(0), pool.submit(read, 0).result())
         """,
+    "the script keeps results in an object in which the calls keep a cache": """
+        import dataclasses
+        @dataclasses.dataclass
+        class Engine:
+            cache: dict
+            results: dict
+            def price(self, day): return self.cache.setdefault(day, day * day)
+            def total(self): return sum(self.results.values())
+        ENGINE = Engine({}, {})
+        def price(day): return ENGINE.price(**{"day": day})
+        start()
+        with Pool(2) as pool:
+            for day in range(4): ENGINE.results[day] = pool.submit(price, day).result()
+        print(ENGINE.total())
+        """,
     "a slice that comes before its array in one value is a view of it": """
         BOOK = dict(corner=None, grid=np.zeros(3))
         BOOK["corner"] = BOOK["grid"][:2]

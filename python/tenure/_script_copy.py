@@ -11,6 +11,7 @@ import contextlib
 import functools
 import importlib
 import io
+import itertools
 import pickle
 import sys
 import zlib
@@ -223,22 +224,26 @@ class Copy:
             load = self._loader_of(number)
         except RuntimeError:  # Both have changed another variable that is inside it, and that one decides.
             return last
-        names = functools.cache(lambda: _script_settings.names_in(self._codes()))
+        names = functools.cache(lambda: _script_settings.names_in(itertools.chain(*self._codes())))
         both = _script_settings.Comparison(name, own.value, load(), (last.merged or own.reload)(), _is_same)
         if not (settings := list(both.settings(names))):
             return last
         if not both.has_only_counted(names()):
-            raise _conflict(f"the script's {name!r}")
+            used = _script_settings.names_in(_script_settings.reachable(*self._codes()))
+            if any(both.settings(lambda: names()._replace(read=used.read, unpacked=used.unpacked))):
+                raise _conflict(f"the script's {name!r}")
+            return last
         for part in settings:
             part.take()
         return last._replace(merged=load)
 
-    def _codes(self) -> Iterator[CodeType]:
+    def _codes(self) -> list[list[CodeType]]:
         """Of the script's functions that are here or on their way, and of those of the program's modules."""
         for key in self._state.holders:
             self.holder(key)
         values = (it for name in list(_modules.records) for _, it in _modules.variables_of(name))
-        return (it.__code__ for it in (*self._holders.values(), *values) if type(it) is FunctionType)
+        groups = self._holders.values(), values
+        return [[it.__code__ for it in group if type(it) is FunctionType] for group in groups]
 
     def _loader_of(self, number: int) -> Callable[[], Any]:
         parcel = self._state.pieces[number]

@@ -12,12 +12,14 @@ from itertools import pairwise
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _inheritance, _reach
+from tenure import _import_reads, _inheritance, _reach
 
 _MISSING: Any = object()
 _MOST_ENTRIES = 1000
 """A larger dict is a table, which would be slow to compare."""
 _ADDING = ("add", "append", "extend")
+_OF_ALL_PARTS = {"__eq__", "__ge__", "__getstate__", "__gt__", "__hash__", "__le__", "__lt__", "__reduce__"}
+"""These read every attribute, as a dataclass's do."""
 
 
 class Names(NamedTuple):
@@ -31,7 +33,7 @@ class Names(NamedTuple):
     counted: set[object]
     """As in `+= 1` or `.append(row)`."""
     unpacked: set[str]
-    """The variables in functions that have a call such as `simulate(**SETTINGS)`."""
+    """The variables that a call passes whole, as in `simulate(**SETTINGS)`."""
 
 
 class Part(NamedTuple):
@@ -44,6 +46,19 @@ class Part(NamedTuple):
             self.own[self.key] = self.callers[self.key]
         else:
             del self.own[self.key]
+
+
+def reachable(of_the_script: list[CodeType], of_modules: list[CodeType]) -> list[CodeType]:
+    """The script's functions, and what they name. A class brings methods that only the caller uses."""
+    found, by_name = [], dict[str, list[CodeType]]()
+    for codes in (of_the_script, of_modules):
+        for code in (it for it in codes if it.co_name not in _OF_ALL_PARTS):
+            is_method = "." in code.co_qualname.rpartition("<locals>.")[2]
+            is_called = code.co_name[:2] == "__" or (codes is of_the_script and not is_method)
+            (found if is_called else by_name.setdefault(code.co_name, [])).append(code)
+    for code in found:
+        found += [it for name in _import_reads._names_in(code) for it in by_name.pop(name, ())]
+    return found
 
 
 def names_in(codes: Iterable[CodeType]) -> Names:
@@ -71,10 +86,10 @@ def _names_in(code: CodeType) -> Names:
         else:
             continue
         (counted if start in counts else written if start in writes else read).add(step.argval)
-    is_unpacking = any(it.opname == "DICT_MERGE" for it in steps)
+    unpacked = {step.argval for step, after in pairwise(steps) if after.opname == "DICT_MERGE"}
     written = set() if code.co_name == "__init__" else written
     filled = written | ({code.co_name} if "." in code.co_qualname else set())
-    own = Names(read, read & written, filled, counted, set(code.co_names if is_unpacking else ()))
+    own = Names(read, read & written, filled, counted, unpacked)
     inner = names_in(it for it in code.co_consts if type(it) is CodeType)
     return Names(*(one | other for one, other in zip(own, inner, strict=True)))  # type: ignore[operator]
 
