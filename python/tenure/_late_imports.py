@@ -193,7 +193,10 @@ class _LateImports(_modules.Finder):
             self._save_parts(name, small)
             for path, value in variables.items():
                 is_wanted = not all(map(_is_imported, self._imported.tables.get((name, path), ())))
-                if is_wanted and id(value) in kept and summaries[id(value)].size <= _LARGEST_TABLE_BYTES:
+                is_wanted = (
+                    is_wanted and id(value) in kept and summaries[id(value)].size <= _LARGEST_TABLE_BYTES
+                )
+                if is_wanted and _has_few_containers(value):
                     self._save_parts(name, [value], is_table=True)
         if not self._unsaved:
             self._saved = {}
@@ -205,9 +208,9 @@ class _LateImports(_modules.Finder):
             if issubclass(type(value), tuple) and id(value) not in tuples:
                 tuples.add(id(value))
                 waiting += tuple.__iter__(value)
-            elif (holder := _container_of(value, is_table)) is not None and id(
-                holder
-            ) not in self._containers:
+                continue
+            holder = _container_of(value, is_table)
+            if holder is not None and id(holder) not in self._containers:
                 self._containers.add(id(holder))
                 self._tables |= {id(holder)} if is_table else set()
                 self._saved[module].append(saved := (_Entries if _has_keys(holder) else _Sequence)(holder))
@@ -232,6 +235,17 @@ def _being_iterated(holders: list[Any]) -> set[int]:
     return {
         id(it) for each in referrers if "iterator" in type(each).__name__ for it in gc.get_referents(each)
     }
+
+
+def _has_few_containers(table: object) -> bool:
+    """Each is saved apart, which would take seconds in every worker for a table of rows."""
+    found = [table]
+    for value in found:
+        parts = gc.get_referents(value if type(value) is tuple else _container_of(value, True))
+        found += (it for it in parts if type(it) is tuple or _container_of(it, True) is not None)
+        if len(found) > _MOST_ENTRIES:
+            return False
+    return True
 
 
 def _is_large(holder: Any) -> bool:
