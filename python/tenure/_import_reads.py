@@ -1,5 +1,6 @@
 """What an import may read, judged by the names in its statements and in the functions that they call."""
 
+import ast
 import contextlib
 import dis
 import functools
@@ -11,27 +12,78 @@ from types import CodeType, FunctionType
 from tenure import _modules, _reach
 
 _MOST_DECORATORS = 8
+_HARMLESS = {
+    *("Counter", "OrderedDict", "defaultdict", "deque", "dict", "float", "frozenset", "int", "list", "set"),
+    *("TypeVar", "auto", "dataclass", "field", "getLogger", "getenv", "lru_cache", "namedtuple", "object"),
+    *("Decimal", "Path", "arange", "array", "date", "get", "len", "ones", "range", "tuple", "zeros"),
+}
 
 
 def names_read_by(module: str, start: set[str] | None = None) -> set[str]:
     """It works before the import has run. `start` has the names of one statement, instead of all."""
     with contextlib.suppress(SyntaxError, ValueError):
         code = compile(_modules.records[module].source(), "<import>", "exec", dont_inherit=True)
-        leads_to: dict[str, set[str]] = {}
-        for name, inner in _definitions_in(code):
-            leads_to.setdefault(name, set()).update(_names_in(inner))
-        for step, after in pairwise(dis.get_instructions(code)):
-            if (step.opname, after.opname) == ("IMPORT_FROM", "STORE_NAME"):
-                leads_to.setdefault(after.argval, set()).add(step.argval)
-        found = list(_reach._names_loaded_at_once(code) if start is None else start)
-        used = [(it, _modules.records[it]) for it in _modules._all_used_by(module)]
-        tables = [leads_to, *(_definitions_of(name, it, it.marks is None) for name, it in used)]
-        seen = set(found)
-        for name in found:
-            found += (new := set().union(*(it[name] for it in tables if name in it)) - seen)
-            seen |= new
-        return seen
+        return _follow(
+            _reach._names_loaded_at_once(code) if start is None else start, _links_of(module, code)
+        )
     return set()
+
+
+def statements_of(module: str) -> Iterator[tuple[set[str], set[str]]]:
+    """For each of the module's own, the names that it may read, and those that it assigns to."""
+    with contextlib.suppress(SyntaxError, ValueError):
+        tree = ast.parse(_modules.records[module].source())
+        links = _links_of(module, compile(tree, "<import>", "exec", dont_inherit=True))
+        for statement in tree.body:
+            nodes = list(_run_at_once(statement))
+            stored = {it.id for it in nodes if type(it) is ast.Name and type(it.ctx) is ast.Store}
+            names = {it.id for it in nodes if type(it) is ast.Name} - stored
+            loops = (it.target for it in nodes if isinstance(it, ast.For | ast.comprehension))
+            stored -= {it.id for target in loops for it in ast.walk(target) if type(it) is ast.Name}
+            names |= {it.attr for it in nodes if type(it) is ast.Attribute}
+            if type(statement) is ast.ImportFrom:
+                yield from (({it.name}, {it.asname or it.name}) for it in statement.names)
+            else:
+                yield _follow(names, links), stored
+
+
+@functools.lru_cache(maxsize=4096)
+def only_defines(record: _modules.Record) -> bool:
+    """Whether its own statements call nothing that could have an effect outside the process."""
+    with contextlib.suppress(SyntaxError, ValueError):
+        called = (it.func for it in _run_at_once(ast.parse(record.source())) if type(it) is ast.Call)
+        return all((getattr(it, "attr", None) or getattr(it, "id", "")) in _HARMLESS for it in called)
+    return False
+
+
+def _run_at_once(node: ast.AST) -> Iterator[ast.AST]:
+    """It leaves out the bodies of functions, and what only a script runs."""
+    yield node
+    is_for_a_script = type(node) is ast.If and ast.unparse(node.test) == "__name__ == '__main__'"
+    is_function = type(node) in (ast.FunctionDef, ast.AsyncFunctionDef)
+    left_out = set(map(id, getattr(node, "body", ()))) if is_for_a_script or is_function else set()
+    for child in (it for it in ast.iter_child_nodes(node) if id(it) not in left_out):
+        yield from _run_at_once(child)
+
+
+def _links_of(module: str, code: CodeType) -> list[dict[str, set[str]]]:
+    """The names to which each name leads, in it and in the modules that it uses."""
+    own: dict[str, set[str]] = {}
+    for name, inner in _definitions_in(code):
+        own.setdefault(name, set()).update(_names_in(inner))
+    for step, after in pairwise(dis.get_instructions(code)):
+        if (step.opname, after.opname) == ("IMPORT_FROM", "STORE_NAME"):
+            own.setdefault(after.argval, set()).add(step.argval)
+    used = [(it, _modules.records[it]) for it in _modules._all_used_by(module)]
+    return [own, *(_definitions_of(name, it, it.marks is None) for name, it in used)]
+
+
+def _follow(start: set[str], links: list[dict[str, set[str]]]) -> set[str]:
+    found, seen = list(start), set(start)
+    for name in found:
+        found += (new := set().union(*(it[name] for it in links if name in it)) - seen)
+        seen |= new
+    return seen
 
 
 def _definitions_in(code: CodeType) -> Iterator[tuple[str, CodeType]]:

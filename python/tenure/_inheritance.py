@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _import_context, _loaders, _modules, _native, _pickling, _reach, _replay
+from tenure import _import_context, _import_reads, _loaders, _modules, _native, _pickling, _reach, _replay
 from tenure._modules import Record, Variable
 from tenure._summaries import registry_of
 from tenure._writable import Reducer
@@ -118,14 +118,30 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
     ]
     # A late import would take it back, and with it the connection that the initializer has made in its place.
     last = [it for it in last if not (made.get(it.variable) and _is_left_to_the_worker(it.value))]
-    last += packer.corrections(_with_dependents(_readers_of_lost_values(records), records))
+    last += packer.corrections(_made_of_lost_values(records))
     steps.append(_Subclasses([pack(it, None) for it in subclasses if it.__module__ == "__main__"]))
     return steps + sorted(last, key=lambda step: not step.is_in_place)
 
 
-def _readers_of_lost_values(records: dict[str, Record]) -> set[str]:
-    """Their imports read a value that was too large to copy, and that the program has changed again since."""
-    found = set()
+def _made_of_lost_values(records: dict[str, Record]) -> dict[str, set[str]]:
+    """By module, the names that its import may have worked out from one. The others stay the worker's own."""
+    readers = _readers_of_lost_values(records)
+    modules, found = _with_dependents(set(readers), records), dict[str, set[str]]()
+    made = set[str]().union(*readers.values())
+    for name in (
+        it for it in sys.modules.copy() if it in modules
+    ):  # An import ends after those that it uses.
+        data = {path[-1] for path, it in _modules.variables_of(name) if not issubclass(type(it), _CODE)}
+        for read, stored in _import_reads.statements_of(name):
+            if not made.isdisjoint(read):  # It may also have filled what it reads.
+                made |= stored | (read & data)
+        found[name] = made & data
+    return found
+
+
+def _readers_of_lost_values(records: dict[str, Record]) -> dict[str, set[str]]:
+    """Their imports read values that were too large to copy, and that the program has changed again since."""
+    found = {}
     for name, record in records.items():
         lost = {
             (module, path)
@@ -137,7 +153,8 @@ def _readers_of_lost_values(records: dict[str, Record]) -> set[str]:
         with contextlib.suppress(Exception):  # Its source has been edited.
             read = _reach.variables_read_by_import(record.source(), vars(sys.modules[name])) if lost else ()
             is_imported = any(f"{module}.{path[0]}" in record.imported_names() for module, path in lost)
-            found |= {name} if is_imported or not lost.isdisjoint(read) else set()
+            if is_imported or not lost.isdisjoint(read):
+                found[name] = {path[-1] for _, path in lost}
     return found
 
 
@@ -223,14 +240,15 @@ class _Packer:
             self.packed[id(value)] = self._pack(value, variable[0], ())
         return self.packed[id(value)]
 
-    def corrections(self, modules: set[str]) -> Iterator[_Assignment]:
-        """The plain data that these modules' own imports have made."""
+    def corrections(self, modules: dict[str, set[str]]) -> Iterator[_Assignment]:
+        """The plain data that these modules' own imports have made under these names."""
         of_others = {id(it) for (name, _), it in self._values.items() if name not in modules}
         packed: dict[int, object] = {}
         ends = {name: number for number, name in enumerate(sys.modules.copy())}
         for (name, path), value in sorted(self._values.items(), key=lambda it: ends.get(it[0][0], 0)):
             record = self._records[name]
-            mark = (record.marks or {}).get(path) if name in modules and not record.is_program else None
+            is_wanted = path[-1] in modules.get(name, ()) and not record.is_program
+            mark = (record.marks or {}).get(path) if is_wanted else None
             if mark is None or path in record.changes or not self._is_plain(value, mark):
                 continue
             is_shared = id(value) in of_others and _reach.has_identity(value)
