@@ -82,8 +82,6 @@ class Record:
         """Whether its import may have read what the program had changed in another."""
         self.compared: Container[str] = ()
         """The modules that were looked at before its import. It may have found any change in the others."""
-        self.has_emptied_a_file = False
-        """Whether its import has, with the imports inside it."""
         self.names_read: set[str] | None = None
         """By its import. They are worked out only if it uses a module that has a large value."""
         self.plugs_into: set[str] = set()
@@ -212,7 +210,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
     used, old, large_before = _importing.used, records.get(name), len(_large)
-    read, files_before = _importing.large, len(_open_files.written_by_imports)
+    read, files_before = _importing.large, _open_files.written_by_imports.copy()
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
@@ -220,7 +218,8 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         with contextlib.suppress(Exception):
             _note_end(name, old)
             records[name].snapshots.append(_import_context.snapshot())
-            records[name].has_emptied_a_file = len(_open_files.written_by_imports) > files_before
+            if _open_files.written_by_imports != files_before and _may_write_natively(name):
+                _open_files.written_by_imports &= files_before
     finally:
         if is_outermost:
             _importing.stack.close()
@@ -233,6 +232,12 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
 _execute.__code__ = _execute.__code__.replace(co_filename=HIDDEN_FILE)
+
+
+def _may_write_natively(name: str) -> bool:
+    from tenure._import_reads import names_read_by  # That module needs this one.
+
+    return not _open_files.NATIVE_WRITERS.isdisjoint(names_read_by(name))
 
 
 def _add_record(spec: ModuleSpec) -> Record:

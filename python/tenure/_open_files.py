@@ -23,6 +23,17 @@ Files = dict[File, int]
 """Each with a time when it was modified. An older file with the same inode is another machine's own."""
 
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
+NATIVE_WRITERS = {
+    "Popen",
+    "check_call",
+    "duckdb",
+    "executescript",
+    "popen",
+    "sqlite3",
+    "subprocess",
+    "system",
+}
+"""With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
@@ -105,7 +116,10 @@ class _Opened:
             path = os.path.realpath(os.fsdecode(file))
         except (OSError, TypeError, ValueError):  # It is a descriptor, or `open` has a better error.
             return real(file, mode, *args, **options)
-        if "w" in mode and not {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`.
+        if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
+            if path in self._scratch_files:
+                self._scratch_files.pop(path).close()
+        elif "w" in mode:
             self._emptied.add(path)
             if path not in self._scratch_files and self._time_of(path) is not None:
                 self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115

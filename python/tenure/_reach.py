@@ -8,6 +8,7 @@ import enum
 import functools
 import gc
 import inspect
+import io
 import keyword
 import re
 import sys
@@ -29,6 +30,8 @@ _EVALUATORS = {"eval", "query"}
 _IMPORTERS = {"__import__", "importlib", "lazy_loader", "modules", "pkgutil", "pydoc", "runpy"}
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
 _PICKLERS = {"_pickle", "cloudpickle", "dill", "joblib", "pickle", "torch"}
+_COMMON_ATTRIBUTES = {name for kind in (dict, list, set, str, io.BufferedReader) for name in dir(kind)}
+"""Nearly all code mentions some of these, so they tell nothing about its pickles."""
 _UNPICKLING = {"Unpickler", "load", "loads"}
 _READS_PICKLES = "read_pickle"
 """Among the names, it says that some code does. It is also that of pandas' function."""
@@ -213,10 +216,16 @@ class Reach:
                     for it in _attribute_of(cls, "__mro__")
                     if _is_users(_modules._namespace(it).get("__module__"))
                 )
-                is_used = any(key in self.names for base in bases for key, _ in _modules._entries(base))
-                # A worker would import the module to change it, and might empty a report for nothing.
-                if is_used and not _modules.records[module].has_emptied_a_file:
+                own = {key for base in bases for key, _ in _modules._entries(base)} - _COMMON_ATTRIBUTES
+                if not own.isdisjoint(self.names) and self._is_harmless_to_import(module):
                     self.names.update((module, name))
+
+    def _is_harmless_to_import(self, module: str) -> bool:
+        """A worker imports it to change it, perhaps for nothing, which must not clear a folder."""
+        from tenure._import_reads import only_defines  # That module needs this one.
+
+        new = (it for it in (module, *_modules._all_used_by(module)) if not self.is_reached(it))
+        return all(only_defines(_modules.records[it]) for it in new)
 
     def _find_code(self, value: object, visited: dict[int, object], is_needed: bool = True) -> None:
         waiting, room = deque[Any]([value]), _MOST_PARTS
