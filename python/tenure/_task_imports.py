@@ -3,11 +3,14 @@
 A library may still import that module, from a string. While it does, the changed variables are put back as
 the caller's own import of it found them, so that `from config import RATE` gets the rate that it got there.
 
-Any import that drew from a global generator, which the caller had seeded, draws the same numbers in a worker.
+Any import that drew from a global generator, which the caller had seeded, draws the same numbers in a worker,
+unless they look like a seed or a name.
 """
 
 import contextlib
 import functools
+import numbers
+import os
 import pickle
 import re
 import sys
@@ -16,7 +19,16 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_context, _import_reads, _inheritance, _late_imports, _modules, _reach, _replay
+from tenure import (
+    _import_context,
+    _import_reads,
+    _inheritance,
+    _late_imports,
+    _modules,
+    _pickling,
+    _reach,
+    _replay,
+)
 from tenure._reach import Variable
 from tenure._watch import slots_of
 
@@ -25,7 +37,9 @@ Parts = dict[object, "Parts"]
 
 _MISSING: Any = object()
 _SEEDING = {"seed", "set_state", "setstate"}
-_NEW_GENERATORS = {"Random", "RandomState", "SeedSequence", "default_rng"}
+_NEW_GENERATORS = {"Generator", "Random", "RandomState", "SeedSequence", "default_rng"}
+_DRAWING = {"choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "sample"}
+_USES_UP = rb"\.pop(left)?\(0?\)|\bnext\(|\bglobal (\w+)\b[\s\S]*\b\2 *\+="
 
 
 class _Earlier(NamedTuple):
@@ -54,11 +68,18 @@ def found_by(modules: Iterable[str], changed: Collection[Variable]) -> dict[str,
     for name in modules:
         marks = records[name].changes_found
         current = [it for it in changed if it in marks and marks[it] == mark_now(*it)]
-        current += (it for it in changed if it not in marks and it.module not in records[name].compared)
+        current += (it for it in changed if it not in marks and not _was_compared(it, records[name]))
         earlier = {it: _earlier(it, marks[it]) for it in changed if it in marks and it not in current}
         if len(current) < len(changed):
             result[name] = Found(current, earlier)
     return result
+
+
+def _was_compared(variable: Variable, importer: _modules.Record) -> bool:
+    """A large value is compared before an import only if that names it, but a property may read it too."""
+    mark = (_modules.records[variable.module].marks or {}).get(variable.path)
+    is_seen = mark is None or mark.summary.is_small or variable.path[-1] in (importer.names_read or ())
+    return is_seen and variable.module in importer.compared
 
 
 def _earlier(variable: Variable, mark: _modules.Mark | None) -> _Earlier:
@@ -86,8 +107,20 @@ def _states_for(name: str, record: _modules.Record) -> dict[str, object]:
         return {}
     if seeding & {name, *_modules._all_used_by(name)} or _NEW_GENERATORS & _import_reads.names_read_by(name):
         return {}
+    if _draws_for_one_process(name, record):
+        return {}
     imports = [it.snapshots for it in records.values() if len(it.snapshots) == 2]
     return _import_context.states_drawn_from(record.snapshots, imports)
+
+
+def _draws_for_one_process(name: str, record: _modules.Record) -> bool:
+    """A seed, a file's name, or numbers that calls use up. With the same ones, workers repeat each other."""
+    values = vars(sys.modules[name]) if name in sys.modules else {}
+    kinds = numbers.Integral, str, os.PathLike
+    drawn = (stored for read, stored in _import_reads.statements_of(name) if not _DRAWING.isdisjoint(read))
+    has_name = any(issubclass(type(values.get(it)), kinds) for it in set().union(*drawn))
+    has_generator = any(map(_pickling.is_generator, list(values.values())))
+    return has_name or has_generator or bool(re.search(_USES_UP, record.source()))
 
 
 # The worker's side
