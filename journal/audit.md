@@ -752,6 +752,10 @@ These were read by somebody who did not make them.
 | `was_running_when_its_node_was_cut_off`, `writes_its_file_in_parts` | The same faults, limits and checks, with `creat` for `open`. Python's `open` is tested under both faults by `a_silent_nodes_attempt`, which is stricter: the file may never be short. |
 | `comes_back_after_its_task_has_returned` | The same, with `creat`. Its nested form had lost its test with Python's `open`, so `opens_its_file_in_python` was added. |
 | `a_repeat_that_dies` | Stricter: four more endings, and the same check. A third run is the only way to pass. The simulator's oracle did not change. |
+| `what_travels_is_gone[W104]`, `[W105-variable]`, `[W105-draws]` | The new tests check more, but had dropped these programs, and none replaced a large value after the import. All three are back word for word, in `makes_what_the_callers_did_of`, and must pass. |
+| `a_known_difference_from_the_standard_pool_is_gone[W5-slice]` | Stricter: the same array and slice, and the error must be the one about slices. |
+| `…[W91]`, `[W96]`, `[W4d]` again, `W101-pickle`, `W101-string`, the case `W82`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. |
+| The fixture of `agrees_with_one_process` | As strict. It had turned `RATE = 0` into an assignment of a tuple for every case. That line is back, with `TABLE` on its own. |
 
 ### The oracle's change for K11
 

@@ -353,6 +353,42 @@ PROJECTS = {
             print(in_a_pool(report.read), report.at("state").read_text(), type(open))
             """,
     },
+    "an import makes files that it shares in memory, or fills in native code": {
+        "shared": """
+            import mmap, os
+            with open(PATH := os.environ["FOLDER"] + "/shared", "wb") as file: file.write(b"00")
+            with open(PATH, "r+b") as file: MEMORY = mmap.mmap(file.fileno(), 2)
+            MEMORY[:1] = b"1"
+            FIRST = open(PATH).read()
+            def write(): MEMORY[1:] = b"2"; return FIRST
+            """,
+        "trades": """
+            import os, sqlite3
+            open(PATH := os.environ["FOLDER"] + "/trades", "w").close()
+            sqlite3.connect(PATH).executescript("create table if not exists t(x); insert into t values (5)")
+            def total(): return sqlite3.connect(PATH).execute("select sum(x) from t").fetchall()
+            """,
+        "main": """
+            import tenure, shared, trades
+            print(in_a_pool(shared.write), shared.MEMORY[:], in_a_pool(trades.total))
+            """,
+    },
+    "an import that read a large value between two changes keeps its other objects": {
+        "data": "PRICES = [0] * 100_000",
+        "book": """
+            import data, time
+            FIRST = data.PRICES[0]
+            BOOK = dict(made=time.time())
+            def read(book=BOOK): return FIRST, book is BOOK
+            """,
+        "main": """
+            import tenure, data
+            data.PRICES[0] = 1
+            import book
+            data.PRICES[0] = 2
+            print(in_a_pool(book.read))
+            """,
+    },
     "a late import leaves a dict in the order that the initializer gave it": {
         "config": "WEIGHTS = dict(a=1, b=2)",
         "late": "import config\nFIRST = list(config.WEIGHTS)\ndef read(): return FIRST, config.WEIGHTS",
@@ -630,6 +666,17 @@ def test_a_table_that_many_globals_lead_to_is_not_read_for_each(run):
         assert not tenure._inheritance.steps_to_repeat(lambda value, _: value)
         """
     run(main=main, book=book)
+
+
+def test_a_worker_does_not_copy_each_row_of_a_large_table_for_a_late_import(run):
+    main = """
+        import gc, tenure, data, reader
+        def copies():
+            import data
+            return sum(type(it).__name__ == "_Sequence" for it in gc.get_objects())
+        assert in_a_pool(copies) < 100
+        """
+    run(main=main, data="ROWS = [[it] for it in range(20_000)]", reader="import data\nCOUNT = len(data.ROWS)")
 
 
 def test_importing_many_modules_looks_at_each_a_few_times(run):

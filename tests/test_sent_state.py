@@ -221,6 +221,46 @@ def test_a_tasks_import_draws_what_the_drivers_did_and_leaves_the_tasks_seed(sit
     assert tasks == own, driver.output()
 
 
+def test_workers_do_not_share_a_seed_a_name_or_a_stream_that_an_import_draws(site):
+    sources = {
+        "seed": "SEED = random.getrandbits(32)\ndef draw(): return SEED",
+        "name": "NAME = f'scratch-{random.random()}'\ndef draw(): return NAME",
+        "dice": "DICE = np.random.Generator(np.random.PCG64(random.getrandbits(32)))\ndraw = DICE.random",
+        "stack": "LEFT = [random.random()]\ndef draw(): return LEFT.pop()",
+        "cursor": "ALL, AT = [random.random()], -1\ndef draw():\n global AT\n AT += 1\n return ALL[AT]",
+    }
+    program = """
+        import random
+        random.seed(3)
+        import seed, name, dice, stack, cursor
+        def read(): return [seed.draw(), name.draw(), dice.draw(), stack.draw(), cursor.draw()]
+        report([tasks == own for tasks, own in zip(run(read), read())])
+        """
+    driver = start(
+        site, program, **{name: "import numpy as np, random\n" + it for name, it in sources.items()}
+    )
+    assert driver.read() == [False] * 5, driver.output()
+
+
+def test_a_task_that_loads_a_pickle_needs_no_module_that_only_shares_a_name_with_it(site, tmp_path):
+    output = f"""
+        import os, shutil
+        shutil.rmtree(FOLDER := "{tmp_path}/results", ignore_errors=True), os.mkdir(FOLDER)
+        class Row: real = 0
+        """
+    program = """
+        import os, output, pickle, progress
+        output.Row.real, progress.Bar.get, SAVED = 1, 1, pickle.dumps({"a": 1})
+        open(output.FOLDER + "/losses", "x").close()
+        def read(): return [pickle.loads(SAVED).get("a").real, os.getpid()]
+        first = run(read)
+        progress.Bar.get = 2
+        report([first[0], run(read) == first, os.listdir(output.FOLDER)])
+        """
+    driver = start(site, program, output=output, progress="class Bar: get = 0")
+    assert driver.read() == [1, True, ["losses"]], driver.output()
+
+
 def with_ignored_files(site, source: str, names: list[str]):
     site.write("home/job/.gitignore", "*.out")
     for name in names:
@@ -290,6 +330,25 @@ STILL_DIFFERENT = {
         "def check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",
     ),
+    "W131": (
+        "import random\nclass Stream: numbers, used = [random.random() for _ in range(9)], 0\n"
+        "def draw(): Stream.used += 1; return Stream.numbers[Stream.used]",
+        "import random; random.seed(3); import case, data; first = run(lambda: [case.draw(), data.PRICES])\n"
+        "data.PRICES = 1; report(run(lambda: [case.draw(), data.PRICES])[0] != first[0])",
+    ),
+    "W132": (
+        "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
+        "def check(book=BOOK): return book is BOOK",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "W133": (
+        "",
+        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
+        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
+        "report(RUN.values == [1] * 4)",
+    ),
 }
 
 
@@ -298,6 +357,31 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
+    driver = start(site, program, case=case, data="PRICES = None")
+    assert driver.read() is True, driver.output()
+
+
+ONCE_DIFFERENT = {
+    "a large value that is replaced": (
+        "import data\nTOTAL = data.PRICES.sum()\ndef check(): return bool(TOTAL)",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES = numpy.zeros(1)"
+        + IN_A_POOL,
+    ),
+    "a variable that it adds to": (
+        "import os\nos.environ['FLAGS'] = os.getenv('FLAGS', '') + '-v'\n"
+        "def check(): return os.environ['FLAGS'] == '-v'",
+        "import case" + IN_A_POOL,
+    ),
+    "a seeded generator": (
+        "import random\nSHOCK = random.random()\ndef check(): return SHOCK == random.Random(3).random()",
+        "import random; random.seed(3); import case; report(run(case.check))",
+    ),
+}
+
+
+@pytest.mark.parametrize("what", ONCE_DIFFERENT)
+def test_a_workers_import_makes_what_the_callers_did_of(site, what):
+    case, program = ONCE_DIFFERENT[what]
     driver = start(site, program, case=case, data="PRICES = None")
     assert driver.read() is True, driver.output()
 
@@ -504,6 +588,12 @@ AS_IN_ONE_PROCESS = {
         + BY_A_LIBRARY
         + "def read(): return load('case').SEEN * (load('case').TABLE == config.TABLE == [1, 2])",
     ),
+    "or from a large table, through a property": (
+        "import package.config\nSEEN = package.config.BOOK.first",
+        "import package.config as config\nconfig.LARGE[0] = 1\nimport case\n"
+        + BY_A_LIBRARY
+        + "def read(): return load('case').SEEN * config.LARGE[0]",
+    ),
     "or before the task's own change": (
         "from package.config import RATE as SEEN",
         CHANGED + BY_A_LIBRARY + "def read():\n package.config.RATE += 1\n"
@@ -533,7 +623,10 @@ AS_IN_ONE_PROCESS = {
 )
 def test_a_task_agrees_with_one_process_about(site, what):
     case, program = AS_IN_ONE_PROCESS[what]
-    modules = {"package/__init__": "", "package/config": "RATE, TABLE = 0, []", "later": "import case"}
+    modules = {"package/__init__": "", "package/config": "RATE = 0\nTABLE = []", "later": "import case"}
+    if "LARGE" in program:
+        modules["package/config"] = "LARGE = [0] * 100_000\nclass Book: first = property(lambda _: LARGE[0])"
+        modules["package/config"] += "\nBOOK = Book()"
     modules["package/early"] = "from .config import RATE"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()

@@ -43,7 +43,7 @@ and in a task it had the new one. The fix above caused that. And if only a pickl
 - While a worker imports such a module, it puts the changed variables back as the driver's import found them (`_task_imports.py`). It cannot if it has
   other threads, or if the earlier value was too large to copy. The import then raises `RuntimeError`, if it has read such a variable.
 - If the tasks' code loads pickles, a class of the job's counts as named when the code mentions one of its attributes, as in `pickle.load(file).price()`.
-  A module whose import has opened a file for writing is left out, since the worker might import it for nothing.
+  A module whose import does more than define things is left out, since the worker might import it for nothing.
 
 The tests are the cases of `agrees_with_one_process` from "the class of such an object" on, "in its own pickle", and `a_librarys_import_beside_a_thread`.
 
@@ -52,8 +52,20 @@ More variables travel with a task that loads pickles, so a driver that keeps cha
 
 ## Still open
 
-The task uses its pickle's object without naming an attribute, as in `model(x)`, or only a library uses it. Counting every class as named would send
+The class's module is left out as above, or the task uses its pickle's object without naming an attribute, as in `model(x)`, or only a library uses it. Counting every class as named would send
 the state of every class that only the driver uses. The case `W101` is expected to fail.
 
 A library's import also still sees a later change if the driver imported that module before tenure. So it does if the driver imported it between two changes,
 and no string in the code has its name.
+
+## Review of the later fix
+
+An independent attack ran 21 programs. These had been right, and are again:
+- A library's import got the first state of a large array or frame that it read through a property or a table of functions. The driver had not compared
+  that value, and took it for unchanged. Such a value is no longer put back. The test is "through a property".
+- A task that loaded a pickled dict and called `get` made its worker import a module whose class has a `get`. That import cleared the driver's folder of results.
+  Now the module, and those that it uses, must call nothing as they are imported but a few plain constructors. Attributes of the built-in types do not count.
+  The test is `only_shares_a_name_with_it`. A pickled class of any other module misses the driver's changes, as before.
+
+Two costs stay. Beside a thread, the import raises even if what it read made no difference. And a driver that keeps changing a class's state needs new
+workers each time, if a task that loads pickles mentions the name of one of its attributes. Set-ups that workers repeat held beside these imports.

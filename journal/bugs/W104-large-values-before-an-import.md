@@ -14,7 +14,7 @@ Around an import, only small values were compared, and only they are copied.
 A large value is compared too, if the new module's statements name it, or the functions that they may call do (`_import_reads.py`). That holds for an import inside another as well.
 
 The script may change the value again after the import. A worker cannot be given the earlier state, which would need a copy of every large value at every import
-([W50](W50-watching-modules.md)). So a pool sends the data that this import made, and that of the modules which use it. A worker takes what differs from its own (`_inheritance.py`).
+([W50](W50-watching-modules.md)). So a pool sends the data that this import made of it, and what the modules which use that one made in turn. A worker takes what differs from its own (`_inheritance.py`).
 Tasks did so already.
 
 ## Still open
@@ -35,3 +35,9 @@ After a second change, a pool's start carries those modules' data.
 An independent attack tried large registries, views and arrays that imports change, in tasks and in a pool. What one import did to an array was
 taken for the script's change, so a pool's worker did it twice. A value that an import names is now compared after it too, which doubles the cost
 above. The test is `does_not_repeat_what_one_import_did`.
+
+## Review of the later fix
+
+An independent attack found that a pool replaced every object of such a module that differed from the caller's, if only by a time or a process id.
+A default argument then held another object than the variable, and rows that were added to it were lost. Now only the variables of statements that may
+have read the large value, or something made of it, are sent. The test is "keeps its other objects". What is left is [W132](W132-corrected-objects.md).

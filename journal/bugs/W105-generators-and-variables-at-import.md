@@ -24,7 +24,7 @@ value is put back. Any other result stays, since it may be a path on that machin
 
 ## Still open
 
-A task's import still draws other numbers if it also makes a generator. That may be seeded from the global one, and all workers would then draw alike.
+A task's import still draws other numbers if it also makes a generator, keeps a drawn integer or string, or has code that uses values up. All workers might otherwise draw alike.
 The same goes if it uses a module that seeds, and the script has seeded again in between. An import that counts in an environment variable counts twice.
 
 ## Tests
@@ -35,9 +35,17 @@ The same goes if it uses a module that seeds, and the script has seeded again in
 ## Cost
 
 A Dask run carries up to 7 KiB for each module whose import draws or seeds, and a task's function for each that draws.
-In a program that seeds, a name that an import makes from such draws is now the same in every worker.
 
 ## Review
 
 An independent attack tried Dask tasks whose modules seed and draw at import. What an import draws is right. One thing has changed: a module's
 `seed(0)` no longer seeds what a Dask task draws later. Those numbers now differ from run to run, where every worker used to draw the same ones.
+
+## Review of the later fix
+
+An independent attack found eight seeded programs that had been right and were now wrong, with no error. Their workers all got the same seed, the same
+buffer of draws or the same name for a scratch file, so that six draws gave three numbers. A module now draws afresh in each worker, as before the fix, if it
+keeps an integer, a string or a path that it has drawn, has a generator, or has code that uses values up (`pop()`, `next`, or a global that it counts in).
+The test is `do_not_share_a_seed`. What is left is [W131](W131-draws-that-calls-use-up.md).
+
+The change to environment variables held. With or without it, a late import undoes the initializer's value of a variable if, in the caller, it assigned the value that was there already.

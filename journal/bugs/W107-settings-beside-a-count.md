@@ -35,3 +35,11 @@ There a setting looks like an entry of a cache, and raising would fail the progr
 
 A worker that has changed such an object loads two versions of it whenever the caller has changed it too. A program that gave the standard pool's answer, as long as no
 worker started late, now gives the newer setting or raises.
+
+## Review
+
+An independent attack found four sound programs that now raised. In each, the script kept results or a status in an object in which calls keep a cache.
+A method that only the script calls counted as the calls' code, and any `**` in a function made every key a setting.
+Now only functions that the calls' code names can cause the error, and `**` must be on the variable itself. The test is "keeps results in an object".
+So a worker with a cache keeps its old setting, as before the fix, if only a table of functions or `getattr` leads to the code that reads it.
+One of the four is left: [W133](W133-results-taken-for-a-setting.md). Ten calls, each after a new setting in an object of 64 MB, took 13 s where they took 5.

@@ -48,3 +48,7 @@ Programs were compared with `ProcessPoolExecutor` and with the code before the f
 The error can come with no fault. On three idle nodes 335 calls stayed on one worker. Once other tasks filled the cluster, a call moved, and the pool broke where it would have lost a hash's contents.
 It also comes in two programs that would have been right: one leaves rows in a temporary table uncommitted, and one's initializer leaves a query half read in a database that calls change.
 Calls that change a database of 12 MB in memory take 27 ms where they took 2.
+
+## Review of the later fix
+
+A compressor and a decompressor of `zlib` that a call has finished were tried, and held.

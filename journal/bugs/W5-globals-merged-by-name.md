@@ -53,3 +53,8 @@ An independent search. Caches, counters, generators, `np.vectorize`, `singledisp
 Slices in dicts, lists and a frame, with negative and transposed strides, gave what they did before slices were kept as views. So did a slice that calls change while the
 caller changes the rest of its array, with a worker killed. On Python 3.13.0, a script's `singledispatchmethod` could not be pickled, because of a cache that it has there.
 It is now sent without that cache, and "the decorators of functools work" passes on that version.
+
+## Review of the later slices
+
+Slices of a large array were tried as globals, in a frame, in a dict that calls count in, and beside their array in one object, also after they were reassigned or deleted.
+All gave what they gave before. By the code, the new error also comes if the later call reads only another part of the array.

@@ -35,3 +35,7 @@ A task raises if its node preloads such a module, since that import came before 
 
 An independent attack tried imports after a counter, a cache and a second change. Classes, enums and sentinels held, but see
 [W101](W101-modules-named-by-chance.md) and [W102](W102-more-values-of-one-process.md).
+
+## Review of the later fix
+
+The rule for a helper's process id or host name was read, and no program was run against it but its test. It needs both the driver's own value and code that can reach `getpid` or `gethostname`.

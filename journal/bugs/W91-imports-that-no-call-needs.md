@@ -26,7 +26,7 @@ and reads that if it opens the path again, so a module can still write a file an
 ## Still open
 
 An import still empties a file that it opens in native code, in a subprocess, or with `"wb+"`, which processes may share through `mmap`. The same goes for a closed file
-of a module that was imported before tenure. Dask's workers do so for any file unless they have an initializer, as its own processes do.
+of a module that was imported before tenure, or whose import uses a database or a subprocess. Dask's workers do so for any file unless they have an initializer, as its own processes do.
 
 Forked processes share their position in the file, and ours each have their own. So if the caller and a worker both go on writing, or two workers do, they overwrite each other's lines.
 
@@ -50,3 +50,11 @@ An independent attack tried other orders, cycles in a package, frames and models
 The fix first appended all of a worker's writes. That broke programs that had been right: a call that used `seek` wrote in the wrong place, with no error.
 A worker now only begins at the end, after any heading that the caller has not flushed. "a call writes where it should" tests both.
 Importing pandas, `gzip` and `tarfile` while `open` is wrapped, and keeping the wrapper, did no harm. A log that both sides write lost lines before the fix, and still does.
+
+## Review of the later fix
+
+An independent attack found three programs that had been right. An import made a file and mapped it with `"r+b"`, and got the scratch file, so the calls' results were lost.
+That mode now opens the real file. Or it emptied a file and filled it with SQLite or a subprocess, and the real file had every row twice.
+The closed files of an import that mentions `sqlite3`, `duckdb`, `subprocess` or `os.system` are no longer protected, so a worker empties them as before.
+The test is "makes files that it shares in memory". Other native code that adds to such a file during an import still adds twice.
+pandas, Polars, NumPy, joblib, logging, a lock file and a module that keeps `open` held.

@@ -1,0 +1,18 @@
+# W133: a pool takes the script's results for a setting (open)
+
+## How it showed
+
+The script appends results to `RUN.values`, and calls keep a cache in `RUN.curve`. They also read `.values` of something else, such as a frame.
+A call raises `RuntimeError`, saying that both have changed `RUN`.
+
+## Cause
+
+The fix of [W107](W107-settings-beside-a-count.md) knows which names the calls read, but not of which object.
+
+## Fix
+
+Code that the calls do not reach no longer counts. Nothing was built for a name that they do read. The error was kept, since without it a real setting gives wrong numbers.
+
+## Tests
+
+`what_travels_is_gone[W133]` in `tests/test_sent_state.py` is expected to fail.
