@@ -252,13 +252,13 @@ def test_a_task_that_loads_a_pickle_needs_no_module_that_only_shares_a_name_with
         import os, output, pickle, progress
         output.Row.real, progress.Bar.get, SAVED = 1, 1, pickle.dumps({"a": 1})
         open(output.FOLDER + "/losses", "x").close()
-        def read(): return [pickle.loads(SAVED).get("a").real, os.getpid()]
-        first = run(read)
-        progress.Bar.get = 2
-        report([first[0], run(read) == first, os.listdir(output.FOLDER)])
+        def read(): return [pickle.loads(SAVED).get("a").real, hasattr(os, "HAS_PROGRESS")]
+        report([*run(read), os.listdir(output.FOLDER)])
         """
-    driver = start(site, program, output=output, progress="class Bar: get = 0")
-    assert driver.read() == [1, True, ["losses"]], driver.output()
+    driver = start(
+        site, program, output=output, progress="import os\nos.HAS_PROGRESS = 1\nclass Bar: get = 0"
+    )
+    assert driver.read() == [1, False, ["losses"]], driver.output()
 
 
 def with_ignored_files(site, source: str, names: list[str]):

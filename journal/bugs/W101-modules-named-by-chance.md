@@ -60,7 +60,7 @@ and no string in the code has its name.
 
 ## Review of the later fix
 
-An independent attack ran 21 programs. These had been right, and are again:
+An independent attack ran 22 programs. These had been right, and are again:
 - A library's import got the first state of a large array or frame that it read through a property or a table of functions. The driver had not compared
   that value, and took it for unchanged. Such a value is no longer put back. The test is "through a property".
 - A task that loaded a pickled dict and called `get` made its worker import a module whose class has a `get`. That import cleared the driver's folder of results.

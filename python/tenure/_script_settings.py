@@ -50,7 +50,7 @@ class Part(NamedTuple):
 
 def reachable(of_the_script: list[CodeType], of_modules: list[CodeType]) -> list[CodeType]:
     """The script's functions, and what they name. A class brings methods that only the caller uses."""
-    found, by_name = [], dict[str, list[CodeType]]()
+    found, by_name = list[CodeType](), dict[str, list[CodeType]]()
     for codes in (of_the_script, of_modules):
         for code in (it for it in codes if it.co_name not in _OF_ALL_PARTS):
             is_method = "." in code.co_qualname.rpartition("<locals>.")[2]
