@@ -676,7 +676,9 @@ def test_a_worker_does_not_copy_each_row_of_a_large_table_for_a_late_import(run)
             return sum(type(it).__name__ == "_Sequence" for it in gc.get_objects())
         assert in_a_pool(copies) < 100
         """
-    run(main=main, data="ROWS = [[it] for it in range(20_000)]", reader="import data\nCOUNT = len(data.ROWS)")
+    run(
+        main=main, data="ROWS = [[it] for it in range(110_000)]", reader="import data\nCOUNT = len(data.ROWS)"
+    )
 
 
 def test_importing_many_modules_looks_at_each_a_few_times(run):

@@ -23,7 +23,7 @@ A neighbour is fixed too. If the script had connected before an import that uses
 ## Still open
 
 A late import still sees the worker's changes in these cases:
-- The change is inside a frame, a series, a value of over 64 MiB or one with over 10,000 containers in it, or to a value that is no plain data. Taking the last back would keep dropped files open.
+- The change is inside a frame, a series, a value of over 64 MiB or one with over 100,000 containers in it, or to a value that is no plain data. Taking the last back would keep dropped files open.
 - The changed module has a list, dict or set of over 10,000 entries whose length has changed, and with which no import computes.
 - The program's source removes entries of `sys.modules`, or tests for them. It may be importing a module again so that it sees a change.
 - The worker has other threads, which would see the earlier values meanwhile. Options are then not undone either.
@@ -61,5 +61,5 @@ a new one that is not taken back, such as a connection or an entry of a large ta
 
 ## Review of the later fix
 
-An independent attack found that a table of 200,000 rows of lists cost each worker 9 s and 250 MB, since every row was noted apart. A table with over 10,000
+An independent attack found that a table of 200,000 rows of lists cost each worker 9 s and 250 MB, since every row was noted apart. A table with over 100,000
 containers inside it is now left as it is, as before. The test is `does_not_copy_each_row`.

@@ -27,6 +27,8 @@ _DICTS = (dict, defaultdict, Counter, OrderedDict)
 _LARGEST_ARRAY_BYTES = 64 << 10
 _LARGEST_TABLE_BYTES = 64 << 20
 """A large value is copied only if an import that is still to come computes with it."""
+_MOST_CONTAINERS = 100_000
+"""Saving so many takes about as much memory as the largest table."""
 _MOST_ENTRIES = 10_000
 """A cache that calls have filled beyond this is left as it is, or each import would copy it."""
 _IMPORTS_AFRESH = rb"del sys\.modules|sys\.modules\.pop|in sys\.modules"
@@ -243,7 +245,7 @@ def _has_few_containers(table: object) -> bool:
     for value in found:
         parts = gc.get_referents(value if type(value) is tuple else _container_of(value, True))
         found += (it for it in parts if type(it) is tuple or _container_of(it, True) is not None)
-        if len(found) > _MOST_ENTRIES:
+        if len(found) > _MOST_CONTAINERS:
             return False
     return True
 
