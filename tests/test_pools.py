@@ -424,6 +424,17 @@ PROGRAMS = {
             for day in range(4): ENGINE.results[day] = pool.submit(price, day).result()
         print(ENGINE.total())
         """,
+    "the script and the calls each set the rate of a model that has a cache": """
+        class Model:
+            def __init__(self): self.rate, self.cache = 1, {}
+            def set(self, rate): self.rate = rate
+            def price(self): return self.cache.setdefault(self.rate, self.rate * 2)
+        MODEL = Model()
+        def price(rate): return MODEL.set(rate) or MODEL.price()
+        start()
+        with Pool(2) as pool:
+            print([(pool.submit(price, 1).result(), price(rate)) for rate in range(2, 6)])
+        """,
     "a slice that comes before its array in one value is a view of it": """
         BOOK = dict(corner=None, grid=np.zeros(3))
         BOOK["corner"] = BOOK["grid"][:2]

@@ -233,19 +233,25 @@ def test_workers_do_not_share_a_seed_a_name_or_a_stream_that_an_import_draws(sit
         "name": "NAME = f'scratch-{random.random()}'\ndef draw(): return NAME",
         "dice": "DICE = np.random.Generator(np.random.PCG64(random.getrandbits(32)))\ndraw = DICE.random",
         "stack": "LEFT = [random.random()]\ndef draw(): return LEFT.pop()",
+        "rest": "REST = [random.random()] * 2\ndef draw():\n global REST\n REST = REST[1:]\n return REST",
+        "walk": "AT = np.random.rand(1)\ndef draw():\n AT[:] = 4 * AT * (1 - AT)\n return float(AT[0])",
+        "paths": "PATHS = {'scratch': str(random.random())}\ndef draw(): return PATHS",
+        "lent": "LENT = [random.random()]",
         "cursor": "ALL, AT = [random.random()], -1\ndef draw():\n global AT\n AT += 1\n return ALL[AT]",
     }
     program = """
         import random
         random.seed(3)
-        import seed, name, dice, stack, cursor
-        def read(): return [seed.draw(), name.draw(), dice.draw(), stack.draw(), cursor.draw()]
+        import seed, name, dice, stack, cursor, rest, walk, paths, lent
+        def read():
+            first = [seed.draw(), name.draw(), dice.draw(), stack.draw(), cursor.draw()]
+            return [*first, rest.draw(), walk.draw(), paths.draw(), lent.LENT.pop()]
         report([tasks == own for tasks, own in zip(run(read), read())])
         """
     driver = start(
         site, program, **{name: "import numpy as np, random\n" + it for name, it in sources.items()}
     )
-    assert driver.read() == [False] * 5, driver.output()
+    assert driver.read() == [False] * 9, driver.output()
 
 
 def test_a_task_that_loads_a_pickle_needs_no_module_that_only_shares_a_name_with_it(site, tmp_path):
@@ -265,6 +271,17 @@ def test_a_task_that_loads_a_pickle_needs_no_module_that_only_shares_a_name_with
         site, program, output=output, progress="import os\nos.HAS_PROGRESS = 1\nclass Bar: get = 0"
     )
     assert driver.read() == [1, False, ["losses"]], driver.output()
+
+
+def test_a_task_that_loads_a_pickle_needs_no_module_that_sets_a_variable(site):
+    program = """
+        import os, output, pickle
+        del os.environ["MODE"]
+        output.Row.real, SAVED = 1, pickle.dumps(1)
+        report(run(lambda: [pickle.loads(SAVED).real, os.getenv("MODE")]))
+        """
+    driver = start(site, program, output="import os\nos.environ['MODE'] = 'report'\nclass Row: real = 0")
+    assert driver.read() == [1, None], driver.output()
 
 
 def with_ignored_files(site, source: str, names: list[str]):
@@ -341,6 +358,8 @@ def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
 
 SET_UP = "import case; case.check(); report(run(case.check))"
 IN_A_POOL = "\nwith tenure.Executor(2) as pool: report(pool.submit(case.check).result())"
+A_FILE = "import os, tempfile; FOLDER = tempfile.TemporaryDirectory(); os.environ['OUT'] = FOLDER.name\n"
+WITH_A_FILE = "import os\nPATH = os.environ['OUT'] + '/out'\n"
 
 # Each has the source of `case`, and the program.
 STILL_DIFFERENT = {
@@ -414,15 +433,66 @@ STILL_DIFFERENT = {
         SET_UP,
     ),
     "W131": (
-        "import random\nclass Stream: numbers, used = [random.random() for _ in range(9)], 0\n"
-        "def draw(): Stream.used += 1; return Stream.numbers[Stream.used]",
-        "import random; random.seed(3); import case, data; first = run(lambda: [case.draw(), data.PRICES])\n"
-        "data.PRICES = 1; report(run(lambda: [case.draw(), data.PRICES])[0] != first[0])",
+        "import random\nNUMBERS = [random.random() for _ in range(9)]",
+        "import random; random.seed(3); import case, data\n"
+        "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
+        "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
     ),
     "W132": (
-        "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
-        "def check(book=BOOK): return book is BOOK",
-        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
+        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
+        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
+    ),
+    "W133-harmless": (
+        "",
+        "STATE = dict(verbosity=0, cache={})\n"
+        "def price(): return STATE['verbosity'] > 9 and print() or STATE['cache'].setdefault(0, 1)\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    prices = [outcome(pool.submit(price).result) for STATE['verbosity'] in range(4)]\n"
+        "report(prices == [1] * 4)",
+    ),
+    "W134-append": (
+        WITH_A_FILE + "import pyarrow\nopen(PATH, 'w').close()\n"
+        "with pyarrow.OSFile(PATH, 'ab') as file: file.write(b'row')\n"
+        "def check(): return open(PATH).read() == 'row'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "W134-map": (
+        WITH_A_FILE + "import numpy\nwith open(PATH, 'wb') as file: file.write(b'0')\n"
+        "SEEN = numpy.memmap(PATH, 'S1', 'r')\n"
+        "def check(): numpy.memmap(PATH, 'S1', 'r+')[0] = b'1'; return SEEN[0] == b'1'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "W134-own": (
+        WITH_A_FILE + "with open(PATH, 'w') as file: file.write(OWNER := str(os.getpid()))\n"
+        "def check(): return open(PATH).read() == OWNER",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "W134-moved": (
+        WITH_A_FILE + "with open(PATH, 'w') as file: file.write('old')\nos.replace(PATH, PATH + '.1')\n"
+        "with open(PATH, 'w') as file: file.write('new')\n"
+        "def check(): return open(PATH + '.1').read() == 'old'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "W135": (
+        "import data\nassert data.PRICES != 0",
+        "import concurrent.futures as cf, case, data; from logging.config import _resolve; data.PRICES = 1\n"
+        "def read():\n"
+        "    with cf.ThreadPoolExecutor() as threads: threads.submit(_resolve, 'CASE'.lower()).result()\n"
+        "    return data.PRICES == 1\n"
+        "report(run(read))",
+    ),
+    "W136": (
+        "import os\nos.HAS_PROGRESS = 1\nclass Progress: done = 0",
+        "import case, os, pickle, types; SAVED = pickle.dumps(types.SimpleNamespace(done=True))\n"
+        "def read(): return pickle.loads(SAVED).done and not hasattr(os, 'HAS_PROGRESS')\n"
+        "case.Progress.done = 1; report(run(read))",
+    ),
+    "W82-run": (
+        "import data, os\ndef name(): return data.PRICES and os.getpid()\nRUN = name()\n"
+        "def read(): return RUN",
+        "import data; data.PRICES = 1; import case; data.PRICES = 2; report(run(case.read) == case.RUN)",
     ),
     "W133": (
         "",
@@ -445,6 +515,33 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
 
 
 ONCE_DIFFERENT = {
+    "draws that a class counts through": (
+        "import random\nclass Stream: numbers, used = [random.random() for _ in range(9)], 0\n"
+        "def draw(): Stream.used += 1; return Stream.numbers[Stream.used]",
+        "import random; random.seed(3); import case, data; first = run(lambda: [case.draw(), data.PRICES])\n"
+        "data.PRICES = 1; report(run(lambda: [case.draw(), data.PRICES])[0] != first[0])",
+    ),
+    "an object that is also a default": (
+        "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
+        "def check(book=BOOK): return book is BOOK",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "a large value, where it also draws": (
+        "import data, numpy\nSHOCKS = numpy.random.default_rng().random(len(data.PRICES))",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
+        "def first(): return float(case.SHOCKS[0])\n"
+        "with tenure.Executor(2) as pool: report(pool.submit(first).result() != first())",
+    ),
+    "a file that it removes and writes again": (
+        WITH_A_FILE + "open(PATH, 'w').close(), os.remove(PATH)\n"
+        "with open(PATH, 'w') as file: file.write('head')\ndef check(): return os.path.exists(PATH)",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that it goes on reading": (
+        WITH_A_FILE + "open(PATH, 'w').close()\nREADER = open(PATH)\ndef check():\n"
+        " with open(PATH, 'a') as file: file.write('row')\n return READER.read() == 'row'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
     "a large value that is replaced": (
         "import data\nTOTAL = data.PRICES.sum()\ndef check(): return bool(TOTAL)",
         "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES = numpy.zeros(1)"

@@ -49,9 +49,13 @@ def statements_of(module: str) -> Iterator[tuple[set[str], set[str]]]:
 
 @functools.lru_cache(maxsize=4096)
 def only_defines(record: _modules.Record) -> bool:
-    """Whether its own statements call nothing that could have an effect outside the process."""
+    """Whether its own statements call nothing with an effect, and set no environment variable."""
     with contextlib.suppress(SyntaxError, ValueError):
-        called = (it.func for it in _run_at_once(ast.parse(record.source())) if type(it) is ast.Call)
+        nodes = list(_run_at_once(ast.parse(record.source())))
+        stores = (it.value for it in nodes if type(it) is ast.Subscript and type(it.ctx) is not ast.Load)
+        if any(ast.unparse(it).endswith("environ") for it in stores):
+            return False
+        called = (it.func for it in nodes if type(it) is ast.Call)
         return all((getattr(it, "attr", None) or getattr(it, "id", "")) in _HARMLESS for it in called)
     return False
 

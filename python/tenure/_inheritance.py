@@ -27,6 +27,8 @@ Pack = Callable[[object, Reducer | None], object]
 
 _MISSING: Any = object()
 _CODE = type, BuiltinFunctionType, FunctionType, ModuleType, enum.Enum
+_OF_EACH_WORKER = {"default_rng", "empty", "empty_like", "random"}
+"""What these make differs from the caller's anyway, and workers must not share their draws."""
 
 
 class _Deleted(NamedTuple):
@@ -133,10 +135,17 @@ def _made_of_lost_values(records: dict[str, Record]) -> dict[str, set[str]]:
     ):  # An import ends after those that it uses.
         data = {path[-1] for path, it in _modules.variables_of(name) if not issubclass(type(it), _CODE)}
         for read, stored in _import_reads.statements_of(name):
-            if not made.isdisjoint(read):  # It may also have filled what it reads.
-                made |= stored | (read & data)
-        found[name] = made & data
+            if not made.isdisjoint(read) and _OF_EACH_WORKER.isdisjoint(read):
+                made |= stored | (read & data)  # It may also have filled what it reads.
+        found[name] = made & data - _shared_with_defaults(name)
     return found
+
+
+def _shared_with_defaults(module: str) -> set[str]:
+    """Replacing such a variable would make two objects of one."""
+    variables = [(path[-1], it) for path, it in _modules.variables_of(module)]
+    defaults = {id(each) for _, it in variables if type(it) is FunctionType for each in _reach._defaults(it)}
+    return {name for name, it in variables if id(it) in defaults and _reach.has_identity(it)}
 
 
 def _readers_of_lost_values(records: dict[str, Record]) -> dict[str, set[str]]:

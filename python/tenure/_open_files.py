@@ -96,6 +96,13 @@ def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) ->
         os.dup2(file.fileno(), scratch, inheritable=False)
 
 
+def _read_on_from(path: str, scratch: int) -> None:
+    """A reader that the import keeps must see later writes, and its locks must be on the real file."""
+    with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
+        file.seek(os.lseek(scratch, 0, os.SEEK_CUR))
+        os.dup2(file.fileno(), scratch, inheritable=False)
+
+
 def _path_of(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
 
@@ -116,6 +123,8 @@ class _Opened:
             path = os.path.realpath(os.fsdecode(file))
         except (OSError, TypeError, ValueError):  # It is a descriptor, or `open` has a better error.
             return real(file, mode, *args, **options)
+        if path in self._scratch_files and self._time_of(path) is None:  # The import has removed or moved it.
+            self._scratch_files.pop(path).close()
         if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
             if path in self._scratch_files:
                 self._scratch_files.pop(path).close()
@@ -136,6 +145,8 @@ class _Opened:
                 opened.flush()
                 if opened.writable():
                     _move_to(path, opened.fileno(), opened.readable(), self._time_of(path) == _STILL_OPEN)
+                else:
+                    _read_on_from(path, opened.fileno())
         for scratch in self._scratch_files.values():
             scratch.close()
 

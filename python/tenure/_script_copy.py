@@ -231,7 +231,8 @@ class Copy:
             return last
         if not both.has_only_counted(names()):
             used = _script_settings.names_in(_script_settings.reachable(*self._codes()))
-            if any(both.settings(lambda: names()._replace(read=used.read, unpacked=used.unpacked))):
+            read = used.read - used.filled  # Calls that set a part themselves do not rely on the caller's.
+            if any(both.settings(lambda: names()._replace(read=read, unpacked=used.unpacked))):
                 raise _conflict(f"the script's {name!r}")
             return last
         for part in settings:

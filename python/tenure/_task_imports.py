@@ -16,7 +16,7 @@ import re
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from importlib.machinery import ModuleSpec
-from types import ModuleType
+from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from tenure import (
@@ -39,7 +39,11 @@ _MISSING: Any = object()
 _SEEDING = {"seed", "set_state", "setstate"}
 _NEW_GENERATORS = {"Generator", "Random", "RandomState", "SeedSequence", "default_rng"}
 _DRAWING = {"choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "sample"}
-_USES_UP = rb"\.pop(left)?\(0?\)|\bnext\(|\bglobal (\w+)\b[\s\S]*\b\2 *\+="
+_USES_UP = (
+    rb"\.pop(left)?\(0?\)|\bnext\(|\b(global|nonlocal) \w|\.\w+ *[-+]="
+    rb"|\n\s+[A-Z_][A-Z_\d]*\[.*\] *[-+*]?=[^=]"
+)
+"""Code that takes a value out, moves a position, or writes to a global table."""
 
 
 class _Earlier(NamedTuple):
@@ -116,11 +120,21 @@ def _states_for(name: str, record: _modules.Record) -> dict[str, object]:
 def _draws_for_one_process(name: str, record: _modules.Record) -> bool:
     """A seed, a file's name, or numbers that calls use up. With the same ones, workers repeat each other."""
     values = vars(sys.modules[name]) if name in sys.modules else {}
-    kinds = numbers.Integral, str, os.PathLike
-    drawn = (stored for read, stored in _import_reads.statements_of(name) if not _DRAWING.isdisjoint(read))
-    has_name = any(issubclass(type(values.get(it)), kinds) for it in set().union(*drawn))
-    has_generator = any(map(_pickling.is_generator, list(values.values())))
-    return has_name or has_generator or bool(re.search(_USES_UP, record.source()))
+    statements = _import_reads.statements_of(name)
+    drawn = set[str]().union(*(stored for read, stored in statements if not _DRAWING.isdisjoint(read)))
+    if any(it not in values or _may_be_a_name(values[it]) for it in drawn):  # It may be a class's attribute.
+        return True
+    if any(map(_pickling.is_generator, list(values.values()))) or re.search(_USES_UP, record.source()):
+        return True
+    sources = [it.source() for it in (_inheritance._record_of_main(), *_modules.records.copy().values())]
+    return any(f"{it}.pop".encode() in source for it in drawn for source in sources)
+
+
+def _may_be_a_name(value: object) -> bool:
+    """Or a seed. A dict or an instance of the job's may have one."""
+    is_holder = type(value) in (dict, SimpleNamespace) or type(value).__module__ in _modules.records
+    parts = (_inheritance._entries_of(value) or {}).values() if is_holder else [value]
+    return any(issubclass(type(it), numbers.Integral | str | os.PathLike) for it in parts)
 
 
 # The worker's side
