@@ -771,6 +771,7 @@ These were read by somebody who did not make them.
 | `a_known_difference_from_the_standard_pool_is_gone[W5-slice]` | Stricter: the same array and slice, and the error must be the one about slices. |
 | `…[W91]`, `[W96]`, `[W4d]` again, `W101-pickle`, `W101-string`, the case `W82`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. |
 | The fixture of `agrees_with_one_process` | As strict. It had turned `RATE = 0` into an assignment of a tuple for every case. That line is back, with `TABLE` on its own. |
+| `…does_not_pay_for_a_slow_import_twice`, moved to the `alone` stage (bf230686) | Accepted. Its check, times and workload are the same, it injects no fault, and `make test-python` still runs it. It is **looser** in one way: other tests no longer delay the neighbour's driver. That delay removed the test's premise, a node that another job keeps busy. The move is no fix: after a delay of 40 ms the node [still pays twice](slow-imports.md#a-test-that-failed-under-load), and no test shows that. |
 
 ### The oracle's change for K11
 

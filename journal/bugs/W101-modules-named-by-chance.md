@@ -69,3 +69,6 @@ An independent attack ran 22 programs. These had been right, and are again:
 
 Two costs stay. Beside a thread, the import raises even if what it read made no difference. And a driver that keeps changing a class's state needs new
 workers each time, if a task that loads pickles mentions the name of one of its attributes. Set-ups that workers repeat held beside these imports.
+
+A second attack found no wrong number, but a module that sets an environment variable was imported for a pickle. It no longer is (`no_module_that_sets_a_variable`).
+The two costs are now [W135](W135-harmless-reads-of-an-import.md) and [W136](W136-classes-that-share-an-attribute.md). The fix stays, since an error or a wait is better than a stale rate.

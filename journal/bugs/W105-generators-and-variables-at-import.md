@@ -24,7 +24,7 @@ value is put back. Any other result stays, since it may be a path on that machin
 
 ## Still open
 
-A task's import still draws other numbers if it also makes a generator, keeps a drawn integer or string, or has code that uses values up. All workers might otherwise draw alike.
+A task's import still draws other numbers if it also makes a generator, keeps a drawn integer or string, or has code that may use values up, such as a count or a `global`. All workers might otherwise draw alike.
 The same goes if it uses a module that seeds, and the script has seeded again in between. An import that counts in an environment variable counts twice.
 
 ## Tests
@@ -49,3 +49,7 @@ keeps an integer, a string or a path that it has drawn, has a generator, or has 
 The test is `do_not_share_a_seed`. What is left is [W131](W131-draws-that-calls-use-up.md).
 
 The change to environment variables held. With or without it, a late import undoes the initializer's value of a variable if, in the caller, it assigned the value that was there already.
+
+A second attack found six more seeded programs whose workers repeated each other. A module now also draws afresh if it has `global` or `nonlocal`, counts in an attribute,
+writes to a global table, or draws in a class's body. So it does if it draws into a dict or an instance that has an integer or a string, or if any file pops from what it drew.
+A table of scenarios in such a module ignores the seed, as before the fix. The fix stays: a plain table is the common case, and one process never gave the old numbers.

@@ -43,3 +43,6 @@ A method that only the script calls counted as the calls' code, and any `**` in 
 Now only functions that the calls' code names can cause the error, and `**` must be on the variable itself. The test is "keeps results in an object".
 So a worker with a cache keeps its old setting, as before the fix, if only a table of functions or `getattr` leads to the code that reads it.
 One of the four is left: [W133](W133-results-taken-for-a-setting.md). Ten calls, each after a new setting in an object of 64 MB, took 13 s where they took 5.
+
+A second attack found six sound programs that raise. One is mended: a part that the calls' own code sets is no cause for the error ("each set the rate"). The others are W133.
+The fix stays, since they fail with a remedy, while a changed rate beside a cache gave old and new numbers with no error.

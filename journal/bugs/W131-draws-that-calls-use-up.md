@@ -2,8 +2,8 @@
 
 ## How it showed
 
-The script seeds, and a module draws a buffer of numbers as it is imported. Tasks take one after another through a count in an object or a class.
-Every worker has the same buffer and starts at its beginning, so tasks repeat each other's numbers. The same goes for a seed or a name that is drawn into an object or a container.
+The script seeds, and a module draws a buffer of numbers as it is imported. Tasks take one after another through a position that the script or another module keeps.
+Every worker has the same buffer and starts at its beginning, so tasks repeat each other's numbers. The same goes for a seed or a name that is drawn into a list or a nested object.
 
 ## Cause
 
@@ -11,9 +11,13 @@ The fix of [W105](W105-generators-and-variables-at-import.md) gives each worker'
 
 ## Fix
 
-The forms that can be recognised draw afresh again, as W105's review says. This one looks like a table of scenarios beside a count of calls.
+The forms that can be recognised draw afresh again, as W105's review says. Here the module looks just like a table of scenarios.
 That fix was kept, since such a table is far more common, and without it tasks silently compute with other scenarios than the driver's.
 
 ## Tests
 
 `what_travels_is_gone[W131]` in `tests/test_sent_state.py` is expected to fail.
+
+## Review
+
+A second attack found six forms of this. They draw afresh again, as W105's page says. The first test's program, with a count in a class, must now pass in `makes_what_the_callers_did_of`.

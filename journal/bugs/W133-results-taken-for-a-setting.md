@@ -15,4 +15,9 @@ Code that the calls do not reach no longer counts. Nothing was built for a name 
 
 ## Tests
 
-`what_travels_is_gone[W133]` in `tests/test_sent_state.py` is expected to fail.
+`what_travels_is_gone[W133]` and `[W133-harmless]` in `tests/test_sent_state.py` are expected to fail.
+
+## Review
+
+It is wider than first recorded. A verbosity or a best result so far, which the calls do read, raises too, though the cache does not depend on it.
+So does a parameter of a library's model that the script and the calls each set through the library's method, if the calls read it by name.

@@ -39,3 +39,6 @@ An independent attack tried imports after a counter, a cache and a second change
 ## Review of the later fix
 
 The rule for a helper's process id or host name was read, and no program was run against it but its test. It needs both the driver's own value and code that can reach `getpid` or `gethostname`.
+
+A second attack ran two. A helper's process id is each worker's own, as intended. But a program that names its run by that id had got the driver's, by way of this bug, and no longer does.
+`what_travels_is_gone[W82-run]` is expected to fail. The fix stays, since the same module has each worker's id whenever the driver makes no second change.

@@ -58,3 +58,6 @@ That mode now opens the real file. Or it emptied a file and filled it with SQLit
 The closed files of an import that mentions `sqlite3`, `duckdb`, `subprocess` or `os.system` are no longer protected, so a worker empties them as before.
 The test is "makes files that it shares in memory". Other native code that adds to such a file during an import still adds twice.
 pandas, Polars, NumPy, joblib, logging, a lock file and a module that keeps `open` held.
+
+A second attack found nine more. A file that the import removed and wrote again was gone, and a reader that it kept saw no later writes and had another inode. Those three are mended,
+and tested in `makes_what_the_callers_did_of`. The other six are [W134](W134-scratch-files-of-an-import.md). The fix stays: a heading that is written at import is common, and the results after it were lost.

@@ -63,3 +63,5 @@ a new one that is not taken back, such as a connection or an entry of a large ta
 
 An independent attack found that a table of 200,000 rows of lists cost each worker 9 s and 250 MB, since every row was noted apart. A table with over 100,000
 containers inside it is now left as it is, as before. The test is `does_not_copy_each_row`.
+
+A second attack changed a large array, dict and list in the initializer, before an import that reads them. All three gave the standard pool's answers.
