@@ -422,16 +422,6 @@ STILL_DIFFERENT = {
         """,
         "import case; case.check()" + IN_A_POOL,
     ),
-    "W86-decimal": (
-        """
-        import decimal
-        STATE = {"is_ready": False}
-        def check():
-            if not STATE["is_ready"]: decimal.getcontext().prec = 5; STATE["is_ready"] = True
-            return str(decimal.Decimal(1) / 3) == "0.33333"
-        """,
-        SET_UP,
-    ),
     "W131": (
         "import random\nNUMBERS = [random.random() for _ in range(9)]",
         "import random; random.seed(3); import case, data\n"
@@ -506,7 +496,11 @@ STILL_DIFFERENT = {
 
 
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0])) for it in STILL_DIFFERENT]
+    "bug",
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0], strict=True))
+        for it in STILL_DIFFERENT
+    ],
 )
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
@@ -515,6 +509,16 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
 
 
 ONCE_DIFFERENT = {
+    "a set-up of the decimal context": (
+        """
+        import decimal
+        STATE = {"is_ready": False}
+        def check():
+            if not STATE["is_ready"]: decimal.getcontext().prec = 5; STATE["is_ready"] = True
+            return str(decimal.Decimal(1) / 3) == "0.33333"
+        """,
+        SET_UP,
+    ),
     "draws that a class counts through": (
         "import random\nclass Stream: numbers, used = [random.random() for _ in range(9)], 0\n"
         "def draw(): Stream.used += 1; return Stream.numbers[Stream.used]",

@@ -17,7 +17,8 @@ fill the driver's table a second time. Use a global flag or `functools.cache`, o
 
 ## Tests
 
-`test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail, as are `W86-pool` and `W86-decimal` in `tests/test_sent_state.py`.
+`test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail, as is `W86-pool` in `tests/test_sent_state.py`.
+A set-up of `decimal` is now right in a task, which has its caller's context. That is a case of `makes_what_the_callers_did_of`.
 `tests/test_set_ups.py` has programs that a fix must leave right.
 
 ## Cost
