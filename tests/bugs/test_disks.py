@@ -2,6 +2,8 @@
 
 import pytest
 
+from .test_store import add_node
+
 
 @pytest.mark.xfail(reason="K40", strict=True)
 def test_a_put_outlasts_damage_to_its_owners_disk(site):
@@ -18,7 +20,6 @@ def test_a_put_outlasts_damage_to_its_owners_disk(site):
     assert driver.read() is True
 
 
-@pytest.mark.xfail(reason="K41", strict=True)
 def test_a_put_waits_for_a_disk_that_is_read_only_for_some_seconds(site):
     """The spill file's descriptors are swapped for read-only ones, and back after 6 s. The disk has room."""
     site.add_nodes()
@@ -37,3 +38,24 @@ def test_a_put_waits_for_a_disk_that_is_read_only_for_some_seconds(site):
             report(str(error))
         """)
     assert driver.read() == 10
+
+
+@pytest.mark.parametrize("size", [4_000_000, 40_000])
+def test_outputs_wait_for_a_disk_that_other_files_fill(site, size):
+    """The only node's disk is full for 25 s. A small output is stored without waiting for room, so its task runs again."""
+    add_node(site, store_mib=16, disk_mib=64)
+    filler = site.cluster.folder / "n0" / "filler"
+    driver = site.start(f"""
+        import subprocess
+        def fill():
+            subprocess.run("cat /dev/zero > {filler}", shell=True)
+            subprocess.Popen("sleep 25; rm {filler}", shell=True)
+        run(fill)
+        make = tenure.remote(max_retries=0)(lambda n: bytes({size}))
+        refs = []
+        for _ in range(6):
+            refs += [make.remote(n) for n in range(4_000_000 // {size})]
+            tenure.wait(refs, num_returns=len(refs), fetch_local=False)
+        report(outcome(lambda: sum(map(len, tenure.get(refs, timeout=30)))))
+        """)
+    assert driver.read(90) == 24_000_000, driver.output()[-500:]

@@ -161,7 +161,7 @@ FAILING_DISK = """
     """
 
 
-def test_download_to_a_failing_disk_ends_with_an_error_and_works_once_the_disk_does(site, monkeypatch):
+def test_download_to_a_failing_disk_waits_and_works_once_the_disk_does(site, monkeypatch):
     library, fails = site.root / "failing.so", site.write("fails", "")
     subprocess.run(
         ["gcc", "-shared", "-fPIC", site.write("failing.c", FAILING_DISK), "-o", library], check=True
@@ -170,16 +170,15 @@ def test_download_to_a_failing_disk_ends_with_an_error_and_works_once_the_disk_d
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("DISK_FAILS", str(fails))
     driver = site.start("""
-        import numpy as np
+        import threading, numpy as np
         tenure.init(object_store_memory=16 << 20)
         refs = [tenure.remote(np.full).remote(1 << 20, n) for n in range(8)]
         try:
-            tenure.get(refs, timeout=30)
+            tenure.get(refs, timeout=8)
         except Exception as error:
             report(type(error).__name__)
-        os.remove(os.environ["DISK_FAILS"])
-        time.sleep(1.5)
+        threading.Timer(5, os.remove, [os.environ["DISK_FAILS"]]).start()
         report([int(array[-1]) for array in tenure.get(refs, timeout=30)])
         """)
-    assert driver.read() == "ObjectStoreFullError"
+    assert driver.read() == "GetTimeoutError"
     assert driver.read() == list(range(8)), driver.output()[-500:]

@@ -97,8 +97,12 @@ pub const UNWANTED_STALL_LASTS: Duration = millis(15_000);
 /// After a write has failed, the disk is taken to be full for this long. A failed read is tried again this often.
 pub const DISK_REST: Duration = millis(1_000);
 
-/// A value with no recipe is lost once its disk has refused to read it for this long.
+/// A value with no recipe is lost once its disk has refused to read it for this long. A disk that refuses writes, and
+/// is not full of the store's own copies, is waited for as long.
 pub const DISK_OUTAGE_LIMIT: Duration = millis(300_000);
+
+/// A worker waits only this long to write to such a disk, since its task can run on another node.
+pub const WORKER_DISK_OUTAGE_LIMIT: Duration = millis(30_000);
 
 /// A node that has left may be back within this long, even if its machine is rebooting. Until then, no task that
 /// it fits fails because the other nodes cannot start workers.

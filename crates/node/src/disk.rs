@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::task::{Context, Poll};
 use std::{io, thread};
 
-use tenure_core::{DiskOp, Event};
+use tenure_core::{DiskError, DiskOp, Event};
 use tenure_store::Arena;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -37,6 +37,7 @@ impl Disk {
 
 fn work(arena: &Arena, queued: &mpsc::Receiver<DiskOp>, finished: &UnboundedSender<Event>) {
     let mut last_failure = None;
+    let free_at_start_bytes = arena.free_disk_bytes();
     for op in queued.iter().take_while(|_| !finished.is_closed()) {
         let outcome = arena.perform(op);
         // A full disk fails again and again, and its log may be on that very disk.
@@ -47,7 +48,15 @@ fn work(arena: &Arena, queued: &mpsc::Receiver<DiskOp>, finished: &UnboundedSend
         }
         if !matches!(op, DiskOp::Trim(_)) {
             last_failure = outcome.as_ref().err().map(io::Error::kind);
-            let _ = finished.send(Event::DiskDone(outcome.map_err(|error| tenure_store::classify(&error))));
+            let is_write = matches!(op, DiskOp::Spill { .. } | DiskOp::Reserve(_));
+            let outcome = outcome.map_err(|error| {
+                if is_write && arena.has_filled_disk(&error, free_at_start_bytes) {
+                    DiskError::Full
+                } else {
+                    tenure_store::classify(&error)
+                }
+            });
+            let _ = finished.send(Event::DiskDone(outcome));
         }
     }
 }

@@ -8,10 +8,10 @@ use std::thread;
 
 use pyo3::prelude::*;
 use tenure_codec::{Digesting, Layout, Sink};
-use tenure_core::timing::DISK_REST;
+use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
-    Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, Reply, Request, ResultId, Sealed,
-    Seq, StoreFull, View,
+    Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, ProcessId, Reply, Request,
+    ResultId, Sealed, Seq, StoreFull, View,
 };
 use tenure_store::{Arena, Filler, Loaded};
 
@@ -21,9 +21,6 @@ use crate::handle::ObjectRef;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
-
-/// A value that has room only on disk is written this many times before its writer is told that the disk fails.
-const WRITE_TRIES: u32 = 30;
 
 pub struct Session {
     pub channel: Arc<Channel>,
@@ -146,16 +143,18 @@ impl Session {
         extent: Extent,
         digesting: Digesting,
     ) -> PyResult<(Checksum, Option<Digest>)> {
+        let is_driver = self.owner.process == ProcessId::DRIVER;
+        let limit = if is_driver { DISK_OUTAGE_LIMIT } else { WORKER_DISK_OUTAGE_LIMIT };
         let mut tries = 1;
         loop {
             let mut sink = StoreSink(self.arena.fill(extent));
             match py.detach(|| layout.write(digesting, &mut sink)) {
                 Ok(meaning) => return Ok((sink.0.finish(), meaning)),
-                Err(_) if tries < WRITE_TRIES => tries += 1,
+                Err(_) if DISK_REST * tries < limit => tries += 1,
                 Err(error) => {
                     let node = self.owner.node;
                     let error = ObjectStoreFullError::new_err(format!(
-                        "The store of node {node} is full, and writing to its disk failed: {error}. Make room there."
+                        "The store of node {node} is full, and writing to its disk failed: {error}. Check that disk."
                     ));
                     let full = StoreFull { size: extent.len, capacity: extent.len, largest: Vec::new() };
                     return Err(errors::for_want_of_room(py, error, &full));

@@ -132,6 +132,10 @@ impl Arena {
             None => (&self.0.memory.file, extent.offset),
         }
     }
+
+    pub(crate) fn spill_file(&self) -> &File {
+        &self.0.disk
+    }
 }
 
 /// Nameless memory that no process can shrink under another's mapping.

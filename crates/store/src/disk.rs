@@ -3,10 +3,10 @@
 
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use memmap2::{Advice, MmapMut};
-use rustix::fs::{FallocateFlags, fadvise, fallocate};
+use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{Errno, retry_on_intr};
 use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -46,6 +46,24 @@ pub fn classify(error: &io::Error) -> DiskError {
 }
 
 impl Arena {
+    /// The room that is left on the spill file's disk, or none if the disk will not say.
+    pub fn free_disk_bytes(&self) -> u64 {
+        fstatvfs(self.spill_file()).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    }
+
+    /// Whether a write failed because the spill file itself has used up the disk. It has not if other files take most
+    /// of the disk, and have left it under half of the room that there was when the store was made.
+    pub fn has_filled_disk(&self, error: &io::Error, free_at_start_bytes: u64) -> bool {
+        let file = self.spill_file();
+        let (Ok(disk), Ok(metadata)) = (fstatvfs(file), file.metadata()) else { return false };
+        let own = metadata.blocks() * 512;
+        let others = (disk.f_blocks.saturating_sub(disk.f_bfree) * disk.f_frsize).saturating_sub(own);
+        matches!(
+            error.kind(),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge
+        ) && (others < disk.f_blocks * disk.f_frsize / 2 || own > free_at_start_bytes / 2)
+    }
+
     /// Blocks for as long as the disk takes.
     pub fn perform(&self, op: DiskOp) -> io::Result<()> {
         match op {

@@ -11,7 +11,7 @@ use super::entry::{Stage, Value};
 use super::tasks::Phase;
 use super::{ending, exceptions, retries, securing, stalling, starting, unread};
 use crate::context::Services;
-use crate::timing::{DISK_REST, REBUILD_FAILURE_LASTS};
+use crate::timing::{DISK_OUTAGE_LIMIT, DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
     Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId, Seq,
     Stop, StoreFull, Symptom, TaskSeq, Time,
@@ -21,7 +21,8 @@ use crate::{
 const REBUILD_RETRIES: u32 = 8;
 
 /// A full store is not the task's fault, so it uses up none of `max_retries`. A node's first refusal is not even
-/// counted here, until so many nodes have refused that all are probably full.
+/// counted here, until so many nodes have refused that all are probably full. Nor is any refusal by a disk that is
+/// at fault, until `DISK_OUTAGE_LIMIT` has passed.
 const NO_ROOM_RETRIES: u32 = 3;
 const NO_ROOM_NODES: usize = 16;
 
@@ -103,6 +104,13 @@ fn count(
         && books.tasks.run(seq).setbacks.as_ref().is_some_and(|it| it.nodes_tried() <= NO_ROOM_NODES)
     {
         return None;
+    }
+    if matches!(&outcome, Outcome::NoRoom(full) if full.is_disk_at_fault()) {
+        let now = services.cx.now;
+        if now - *books.tasks.run(seq).disk_fault_since.get_or_insert(now) < DISK_OUTAGE_LIMIT {
+            rest(books, seq, 1 + REST_DOUBLINGS, now);
+            return None;
+        }
     }
     let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
     let run = books.tasks.run(seq);

@@ -109,6 +109,8 @@ pub(super) struct Run {
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
     pub times_no_room: u32,
+    /// When it first found no room because a disk was at fault.
+    pub disk_fault_since: Option<Time>,
     pub times_files_changed: u32,
     pub times_too_late: u8,
     pub times_input_missing: u8,
@@ -429,6 +431,7 @@ impl Tasks {
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,
+            disk_fault_since: None,
             times_files_changed: 0,
             times_too_late: 0,
             times_input_missing: 0,

@@ -21,8 +21,8 @@ use crate::context::{Context, Signal};
 use crate::policy::WORTH_A_TREE_BYTES;
 use crate::timing::{DISK_REST, HICCUP, PING_AFTER, TICK};
 use crate::{
-    CopyId, Crawl, Download, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId, Set,
-    Sizes, Time, TransferId, Upstream,
+    CopyId, Crawl, DiskError, Download, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
+    Set, Sizes, Time, TransferId, Upstream,
 };
 
 /// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
@@ -150,12 +150,8 @@ impl Arrivals {
                 }
                 let since = arrival.refused.unwrap_or(cx.now);
                 let prefers_disk = arrival.takers.iter().all(|taker| matches!(taker, Taker::LongWait(_)));
-                room.apply(Applicant {
-                    size: arrival.size,
-                    purpose: Purpose::Download(copy),
-                    since,
-                    prefers_disk,
-                });
+                let applicant = Applicant::new(arrival.size, Purpose::Download(copy), since);
+                room.apply(Applicant { prefers_disk, ..applicant });
             }
         }
     }
@@ -313,7 +309,7 @@ impl Arrivals {
                 arrival.refused.get_or_insert(cx.now);
                 // The source is not to blame.
                 arrival.sources.extend((hops == 0).then_some(from));
-                shelf.on_refused(into, cx);
+                shelf.on_refused(into, DiskError::Io, cx);
                 self.advance(copy, shelf, room, cx);
             }
             // It has been rebuilt here meanwhile.
@@ -356,6 +352,10 @@ impl Arrivals {
             cx.send(owner, Message::Copied(copy));
         }
         self.deliver(copy, into, shelf, cx);
+    }
+
+    pub fn is_needed_here(&self, copy: CopyId) -> bool {
+        self.pending.get(&copy).is_some_and(|arrival| arrival.takers.iter().any(Taker::needs_this_node))
     }
 
     pub fn refuse(&mut self, copy: CopyId, why: Unavailable, cx: &mut Context) {

@@ -92,6 +92,19 @@ pub(crate) enum Taker {
 }
 
 impl Taker {
+    /// The others can do without the copy, or can have it on another node.
+    fn needs_this_node(&self) -> bool {
+        match self {
+            Self::Read(_) | Self::LongWait(_) | Self::Unpacker(_) => true,
+            Self::Owner { keeping, .. } => !matches!(keeping, Keeping::Cut { .. }),
+            Self::Input { .. }
+            | Self::Heir { .. }
+            | Self::StandIn { .. }
+            | Self::Nobody
+            | Self::Upload(_) => false,
+        }
+    }
+
     fn access(&self) -> Access {
         match self {
             Self::Upload(_) | Self::LongWait(_) => Access::Upload,
@@ -501,9 +514,7 @@ impl Store {
 
     fn admit(&mut self, cx: &mut Context) {
         self.clear_disk_if_wanted(cx);
-        while let Some((purpose, extent)) =
-            self.room.admit(self.arrivals.is_downloading(), &mut self.shelf, cx)
-        {
+        while let Some((purpose, extent)) = self.room.admit(&self.arrivals, &mut self.shelf, cx) {
             self.decide(purpose, extent, cx);
         }
     }

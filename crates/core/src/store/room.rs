@@ -7,14 +7,19 @@
 //!
 //! **Nobody is turned away for the sake of a spare copy.** Those on a full disk are dropped too. A download may turn
 //! out to be one, so those that are running are waited for.
+//!
+//! **A disk that is failing, read-only or full of other files is not full of held results.** An applicant waits much
+//! longer for it, unless another node can serve as well.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::arrivals::Arrivals;
 use super::copies::Kind;
 use super::shelf::Shelf;
 use super::space::padded;
 use crate::context::Context;
+use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use crate::{CopyId, Extent, ProcessId, RequestId, StoreFull, Time};
 
 const HOLD_BACK: Duration = Duration::from_millis(200);
@@ -29,14 +34,27 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Applicant {
     pub size: u64,
     pub purpose: Purpose,
+    /// When it last joined the line.
     pub since: Time,
+    pub first_applied: Time,
     /// It takes no other copy's place in shared memory, unless the disk is full.
     pub prefers_disk: bool,
 }
 
 impl Applicant {
     pub fn new(size: u64, purpose: Purpose, since: Time) -> Self {
-        Self { size, purpose, since, prefers_disk: false }
+        Self { size, purpose, since, first_applied: since, prefers_disk: false }
+    }
+
+    /// Whether it is to go on waiting for a disk that is at fault.
+    fn outwaits_fault(&self, arrivals: &Arrivals, now: Time) -> bool {
+        let limit = match self.purpose {
+            Purpose::Create(ProcessId::DRIVER, _) => DISK_OUTAGE_LIMIT,
+            Purpose::Create(..) => WORKER_DISK_OUTAGE_LIMIT,
+            Purpose::Download(copy) if arrivals.is_needed_here(copy) => DISK_OUTAGE_LIMIT,
+            Purpose::Download(_) | Purpose::Restore(_) => return false,
+        };
+        now - self.first_applied < limit
     }
 }
 
@@ -78,12 +96,12 @@ impl Room {
     /// The next applicant whose fate is decided, if any is.
     pub fn admit(
         &mut self,
-        is_downloading: bool,
+        arrivals: &Arrivals,
         shelf: &mut Shelf,
         cx: &mut Context,
     ) -> Option<(Purpose, Result<Extent, StoreFull>)> {
         loop {
-            let Applicant { size, purpose, since, prefers_disk } = *self.line.front()?;
+            let Applicant { size, purpose, since, prefers_disk, .. } = *self.line.front()?;
             let goes_to_disk =
                 prefers_disk && !self.is_free(size, shelf, cx.now) && !shelf.is_disk_full(cx.now);
             let can_fit = size <= self.budget && !goes_to_disk;
@@ -110,7 +128,13 @@ impl Room {
             } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(shelf) {
                 // A full disk must not make held results unreadable.
                 Ok(shelf.extents.allocate_memory(size))
-            } else if shelf.has_refused_since(since + PATIENCE) && !is_downloading {
+            } else if shelf.has_refused_since(since + PATIENCE) && !arrivals.is_downloading() {
+                if shelf.is_disk_at_fault && self.line[0].outwaits_fault(arrivals, cx.now) {
+                    // It goes to the back, so that those behind it can be refused in time.
+                    self.line[0].since = cx.now;
+                    self.line.rotate_left(1);
+                    continue;
+                }
                 Err(self.full(size, shelf))
             } else {
                 return None;
@@ -215,6 +239,7 @@ impl Room {
     }
 
     fn full(&self, size: u64, shelf: &Shelf) -> StoreFull {
-        StoreFull { size, capacity: self.budget, largest: shelf.copies.largest_owners(3) }
+        let largest = if shelf.is_disk_at_fault { Vec::new() } else { shelf.copies.largest_owners(3) };
+        StoreFull { size, capacity: self.budget, largest }
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct Shelf {
     disk_rests_until: Time,
     /// The disk has refused a write, and has granted no reservation since.
     has_refused: bool,
+    /// Its last refusal was not because the store's own copies fill it.
+    pub is_disk_at_fault: bool,
     /// The disk has refused something other than an orphan or an archived copy, and has yet to be cleared.
     pub is_disk_wanted: bool,
     pub next_round: Round,
@@ -89,6 +91,7 @@ impl Shelf {
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
             has_refused: false,
+            is_disk_at_fault: false,
             is_disk_wanted: false,
             next_round: Round::default(),
         }
@@ -189,7 +192,9 @@ impl Shelf {
             return;
         };
         let from = copy.extent;
-        let Some(to) = self.extents.allocate_disk(from.len) else { return self.on_disk_full(Some(id), cx) };
+        let Some(to) = self.extents.allocate_disk(from.len) else {
+            return self.on_disk_full(Some(id), DiskError::Full, cx);
+        };
         copy.is_spilling = true;
         self.extents.pin(from);
         self.spilling_bytes += from.len;
@@ -200,7 +205,7 @@ impl Shelf {
     /// Asks the disk for room. Gives the applicant back if there is no point.
     pub fn reserve(&mut self, applicant: Applicant, cx: &mut Context) -> Result<(), Applicant> {
         let Some(extent) = self.extents.allocate_disk(applicant.size) else {
-            self.on_disk_full(None, cx);
+            self.on_disk_full(None, DiskError::Full, cx);
             return Err(applicant);
         };
         self.jobs.push_back(Job::Reserve(extent, applicant));
@@ -225,19 +230,19 @@ impl Shelf {
                     None => self.extents.unpin(to),
                 }
                 self.extents.unpin(from);
-                if !ok {
-                    self.on_disk_full(Some(copy), cx);
+                if let Err(error) = result {
+                    self.on_disk_full(Some(copy), error, cx);
                 }
                 Finished::Spill
             }
-            Job::Reserve(extent, applicant) if ok => {
+            Job::Reserve(extent, applicant) => {
+                if let Err(error) = result {
+                    self.on_refused(extent, error, cx);
+                    return Finished::Reserve(applicant, None);
+                }
                 self.has_refused = false;
                 self.spilled_bytes_total += extent.len;
                 Finished::Reserve(applicant, Some(extent))
-            }
-            Job::Reserve(extent, applicant) => {
-                self.on_refused(extent, cx);
-                Finished::Reserve(applicant, None)
             }
             Job::Verify(id, extent) => self.on_checked(id, extent, result, cx),
             Job::Restore { copy, from, to } => {
@@ -252,9 +257,9 @@ impl Shelf {
     }
 
     /// The disk would not give blocks to this extent, or would not write to them. Ends the caller's pin.
-    pub fn on_refused(&mut self, extent: Extent, cx: &mut Context) {
+    pub fn on_refused(&mut self, extent: Extent, error: DiskError, cx: &mut Context) {
         self.extents.unpin_refused(extent, cx);
-        self.on_disk_full(None, cx);
+        self.on_disk_full(None, error, cx);
     }
 
     pub fn jobs(&self) -> usize {
@@ -282,7 +287,8 @@ impl Shelf {
         Finished::Read(id)
     }
 
-    fn on_disk_full(&mut self, unspilled: Option<CopyId>, cx: &mut Context) {
+    fn on_disk_full(&mut self, unspilled: Option<CopyId>, error: DiskError, cx: &mut Context) {
+        self.is_disk_at_fault = error != DiskError::Full;
         (self.disk_rests_until, self.has_refused) = (cx.now + DISK_REST, true);
         match unspilled {
             Some(id) if self.copies.get(id).is_some_and(Copy::is_orphan) => self.remove(id),

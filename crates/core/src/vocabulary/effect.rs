@@ -69,6 +69,8 @@ pub enum Event {
 pub enum DiskError {
     /// A system call failed, which says nothing about the bytes.
     Io,
+    /// A write found no room, and it is the store's own copies that fill the disk. If other files do, it is `Io`.
+    Full,
     /// The bytes that were read do not match their checksum, or the file ends before they do.
     Mismatch,
 }

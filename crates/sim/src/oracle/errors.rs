@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::timing::{DISK_REST, DORMANCY};
+use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, DORMANCY, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
 
 use super::audit::AFTERMATH;
@@ -224,9 +224,11 @@ impl Oracle {
         since: Time,
         env: &Env,
     ) -> Checked {
+        let limit = if result.is_some() { DISK_OUTAGE_LIMIT } else { WORKER_DISK_OUTAGE_LIMIT };
+        let is_early = full.is_disk_at_fault() && env.now() - since < limit;
         let exemption = Exemption::first_of([
             (Exemption::ValueTooLarge, full.size > full.capacity),
-            (Exemption::DiskFull, self.may_have_had_no_room(node, since)),
+            (Exemption::DiskFull, self.may_have_had_no_room(node, since) && !is_early),
         ]);
         let is_allowed = env.exemptions.grant(exemption, (result, node, since));
         ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though the disk of {node:?} was not full");

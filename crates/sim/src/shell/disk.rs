@@ -72,8 +72,8 @@ impl Disk {
                 (to, store.peek(from).expect("it was locked"))
             }
         };
-        let ok = self.has_room(to, store, env);
-        if ok {
+        let outcome = self.find_room(to, store, env);
+        if outcome.is_ok() {
             env.coverage.count(if bytes == Bytes::Reserved { "disk: reserved" } else { "disk: spilled" });
             store.fill(to, perhaps_rotten(bytes, env))?;
         } else {
@@ -82,7 +82,7 @@ impl Disk {
             // What cannot be rebuilt must stay in memory for as long as the disk will not take it.
             oracle.active_at = env.now();
         }
-        Ok(Some(Event::DiskDone(if ok { Ok(()) } else { Err(DiskError::Io) })))
+        Ok(Some(Event::DiskDone(outcome)))
     }
 
     /// Ends the lock that `start` took.
@@ -106,10 +106,17 @@ impl Disk {
         env.agenda.after(takes, Action::Disk(self.node));
     }
 
-    fn has_room(&self, extent: Extent, store: &Store, env: &Env) -> bool {
-        env.troubles.end_of(|trouble| trouble == Trouble::DiskFull(self.node)) <= env.now()
-            && !store.is_failing(extent, env)
-            && (self.capacity == u64::MAX || store.disk_bytes() + extent.len <= self.capacity)
+    /// [`Trouble::DiskFull`] stands for somebody else's files.
+    fn find_room(&self, extent: Extent, store: &Store, env: &Env) -> Result<(), DiskError> {
+        if self.capacity != u64::MAX && store.disk_bytes() + extent.len > self.capacity {
+            Err(DiskError::Full)
+        } else if env.troubles.end_of(|trouble| trouble == Trouble::DiskFull(self.node)) > env.now()
+            || store.is_failing(extent, env)
+        {
+            Err(DiskError::Io)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -82,3 +82,49 @@ fn a_value_is_reclaimed_though_its_cut_waits_for_the_owners_slow_disk() {
     let slow = Fault::Slow { slot: 0, part: Part::Disk, factor: 100_000, span: Duration::from_secs(60) };
     script.at(0.0, slow).check(|report| saw(report, "error", ..1));
 }
+
+/// Two large values fill the store of this slot.
+fn with_small_store(slot: usize, steps: Vec<Step>) -> Script {
+    let mut script = Script::new(1, steps);
+    script.0.nodes[slot].store_bytes = 5 * LARGE / 2;
+    script
+}
+
+fn write_faults(slot: usize, seconds: u64) -> [Fault; 2] {
+    [Fault::FillDisk, Fault::FailDisk].map(|fault| fault(slot, Duration::from_secs(seconds)))
+}
+
+#[test]
+fn a_put_waits_for_a_disk_that_is_at_fault() {
+    for fault in write_faults(0, 100) {
+        let script = with_small_store(0, vec![put(LARGE, &[]); 4]);
+        script.at(0.0, fault).check(|report| {
+            saw(report, "disk: full", 50..);
+            saw(report, "get: values", 4..);
+        });
+    }
+}
+
+#[test]
+fn a_task_whose_output_has_no_room_outlasts_a_fault_of_the_only_nodes_disk() {
+    for fault in write_faults(1, 100) {
+        let steps = (0..4).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+        with_small_store(1, steps.collect()).at(0.0, fault).check(|report| {
+            saw(report, "disk: full", 50..);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn nothing_waits_for_ever_for_a_disk_that_stays_at_fault() {
+    let fault = |slot| Fault::FillDisk(slot, Duration::from_secs(500));
+    let tasks = (0..3).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    with_small_store(1, tasks.collect())
+        .at(0.0, fault(1))
+        .check(|report| saw(report, "error: store full", 1..));
+    // The third is refused before the fault ends, so the driver's last reads are of two.
+    with_small_store(0, vec![put(LARGE, &[]); 3])
+        .at(0.0, fault(0))
+        .check(|report| saw(report, "get: values", 2..=2));
+}

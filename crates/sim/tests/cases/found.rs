@@ -56,14 +56,18 @@ fn a_slow_follower_of_a_rebuild_that_differs_gets_the_error() {
 
 #[test]
 fn a_full_store_uses_up_no_retries() {
-    let task = Task { max_retries: Some(1), ..task_on(1, [Step::Crash { runs: 1 }], value(LARGE, &[])) };
-    let mut script = Script::new(1, [submit(leaf(1), &[], &[]), finish(0), submit(task, &[], &[]), get(1)])
-        .at(0.0, Fault::FillDisk(1, Duration::from_secs(5)));
-    script.0.nodes[1].store_bytes = 3 * LARGE / 2;
-    script.check(|report| {
-        saw(report, "task: run again", 2..);
-        saw(report, "error", ..1);
-    });
+    // A worker waits out the shorter fault, so only its crash makes the task run again.
+    for (seconds, least_repeats) in [(5, 1), (40, 2)] {
+        let task = Task { max_retries: Some(1), ..task_on(1, [Step::Crash { runs: 1 }], value(LARGE, &[])) };
+        let mut script =
+            Script::new(1, [submit(leaf(1), &[], &[]), finish(0), submit(task, &[], &[]), get(1)])
+                .at(0.0, Fault::FillDisk(1, Duration::from_secs(seconds)));
+        script.0.nodes[1].store_bytes = 3 * LARGE / 2;
+        script.check(|report| {
+            saw(report, "task: run again", least_repeats..);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 #[test]

@@ -65,6 +65,7 @@ impl Shell {
         answers.extend((0..self.disk_jobs).map(|_| match rng.u8(..16) {
             0 => Event::DiskDone(Err(DiskError::Io)),
             1 => Event::DiskDone(Err(DiskError::Mismatch)),
+            2 => Event::DiskDone(Err(DiskError::Full)),
             _ => Event::DiskDone(Ok(())),
         }));
         answers
