@@ -730,6 +730,30 @@ mod tests {
         assert_eq!(cx.suspicion.suspects().collect::<Vec<_>>(), location.relays());
     }
 
+    #[test]
+    fn a_damaged_copy_is_repaired_from_the_bytes_that_were_restored_from_it() {
+        let me = Incarnation::unassigned(NodeId(1));
+        let (mut store, cx) = (Store::new(1 << 20), &mut Context::new(me, Time::default()));
+        let result = OwnerId { node: me.node, process: ProcessId::DRIVER }.result(Seq(0));
+        let (copy, job) = (CopyId { result, checksum: Checksum(0) }, JobId::of_driver(me.node));
+        let extent = store.write(vec![0; 4096].into(), cx).unwrap();
+        store.insert_kept(copy, extent, job);
+        store.park(copy, cx);
+        store.on_disk_done(Ok(()), cx);
+        let on_disk = store.shelf.copies.get(copy).unwrap().extent;
+        let restored = store.shelf.extents.allocate_memory(4096);
+        store.shelf.restore(copy, on_disk, restored, cx);
+        store.on_disk_done(Ok(()), cx);
+
+        store.doubt(copy, cx);
+        store.on_disk_done(Err(DiskError::Mismatch), cx);
+        cx.now = at_ms(10_000);
+        store.tick(cx);
+        store.validate();
+        assert!(store.shelf.copies.get(copy).is_some_and(|it| it.is_kept && it.extent == restored));
+        assert_eq!(store.shelf.extents.pins(restored), 1);
+    }
+
     /// Two nodes that each did so would wait for each other for ever.
     #[test]
     fn an_upload_does_not_wait_for_a_download_of_a_copy_that_has_since_been_made_here() {

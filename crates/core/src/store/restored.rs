@@ -44,6 +44,13 @@ impl Restored {
         Some(entry.extent)
     }
 
+    /// Removes an entry, whose pin passes to the caller.
+    pub fn take(&mut self, copy: CopyId) -> Option<Extent> {
+        let entry = self.entries.remove(&copy)?;
+        self.queue.retain(|&(_, queued)| queued != copy);
+        Some(entry.extent)
+    }
+
     /// Drops an entry that nobody is reading. Returns whether it found one.
     pub fn evict_one(&mut self, extents: &mut Extents, now: Time) -> bool {
         (0..self.queue.len().min(SEARCH_LIMIT)).any(|_| self.drop_first(true, extents, now))

@@ -278,6 +278,14 @@ impl Shelf {
         let Some(copy) = self.copies.get_mut(id).filter(|copy| copy.extent == extent) else {
             return Finished::Read(id);
         };
+        // Restored bytes have been checked, and may be the last that are right. They may not last until a second check.
+        if result.is_err()
+            && let Some(restored) = self.restored.take(id)
+        {
+            let Copy { kind, job, .. } = *copy;
+            self.insert(id, restored, kind, job);
+            return Finished::Read(id);
+        }
         match result.map_err(|error| copy.health.on_failed_check(error, copy.is_kept, cx.now)) {
             Ok(()) => copy.health = Health::Verified(cx.now),
             Err(Remedy::CheckNow) => {}
