@@ -7,16 +7,27 @@
 
 `check.py --theme owners_disks` broke B1, B5, U1, U3 and C16 on each of the seeds 27101 to 27104, and C11 on one. A live driver's spill file was truncated, or some
 of its bytes were overwritten. Its spilled `put` values then raised `ObjectLostError`, even one of 2 KB, and so did the tasks that needed them. Every such error
-on the last three seeds was for a `put` of a damaged driver, or for a task that took one. A disk that was full or read-only for up to 15 s lost nothing, but see [K41](K41-put-on-a-read-only-disk.md).
+on the last three seeds was for a `put` of a damaged driver, or for a task that took one. A disk that was full or read-only for up to 15 s lost nothing, but caused [K41](K41-put-on-a-read-only-disk.md).
 
 ## Cause
 
 A value with no recipe has one lasting copy, on its owner's node. Once that is on disk, damage is detected by its checksum, but there is nothing to repair it from unless another node
 still has a copy that it once read.
 
-## Fix
+## Why we believe that no fix exists
 
-None has been tried. A second copy on another machine would outlast one damaged disk, but not two. It would cost a transfer for each such value that goes to disk.
+With one copy and no recipe, the damaged bytes exist nowhere, so nothing can return them. A second copy on another machine would be a new feature, and would only move the limit: it outlasts
+one damaged disk, but not two. It would also cost a transfer for each such value. It has not been built.
+
+What can be done is to use any copy that does exist when the damage is found:
+
+| Where the other copy is | What happens |
+|---|---|
+| In another node's store | The owner fetches it back and keeps it. |
+| Restored to the owner's shared memory | It takes the damaged copy's place. That was not so until [K42](K42-restored-bytes-not-used.md). |
+| Only in a view that a process still has | The view stays right, but the store does not take bytes back from it. |
+
+Damage is found only by a read of the disk, so another copy may have been evicted by then. And if the owner's node has no room at all for the repair, it is not tried again. Reads then use the other node's copy for as long as that lasts.
 
 ## What a user sees, and how to avoid it
 
@@ -24,7 +35,8 @@ None has been tried. A second copy on another machine would outlast one damaged 
 
 ## Tests
 
-`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, which is expected to fail.
+`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, which is expected to fail. `repaired_from_another_nodes_cached_copy` there shows the repair.
+The check's `owners_disks` theme still reports this bug, and its judge does not excuse it.
 
 ## Cost
 

@@ -59,3 +59,27 @@ def test_outputs_wait_for_a_disk_that_other_files_fill(site, size):
         report(outcome(lambda: sum(map(len, tenure.get(refs, timeout=30)))))
         """)
     assert driver.read(90) == 24_000_000, driver.output()[-500:]
+
+
+@pytest.mark.parametrize(
+    "reader", ["tenure.get(refs[0], timeout=30)", "run(bytes, refs[0], resources={'n1': 1})"]
+)
+def test_a_damaged_put_is_repaired_from_another_nodes_cached_copy(site, reader):
+    """That node then dies, so the last read needs the repaired copy."""
+    first, _ = add_node(site, store_mib=64), add_node(site, store_mib=64)
+    driver = site.start(f"""
+        import glob
+        tenure.init(object_store_memory=20_000_000)
+        refs = [tenure.put(bytes([n + 1]) * 4_000_000) for n in range(10)]
+        run(len, refs[0], resources={{"n0": 1}})
+        links = (os.path.realpath(link) for link in glob.glob("/proc/self/fd/*"))
+        os.truncate(next(link for link in links if link.endswith("tenure.spill")), 0)
+        report(outcome(lambda: {reader} == bytes([1]) * 4_000_000))
+        report(outcome(lambda: tenure.get(refs[0], timeout=30) == bytes([1]) * 4_000_000))
+        pause()
+        report(outcome(lambda: tenure.get(refs[0], timeout=30) == bytes([1]) * 4_000_000))
+        """)
+    assert [driver.read(), driver.read()] == [True, True]
+    first.kill()
+    driver.go_on()
+    assert driver.read() is True
