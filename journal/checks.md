@@ -168,6 +168,14 @@ Two earlier themes were then run on seed 27106, to try the changed check. `head`
 task was owned by a worker whose node was stopping, 30 s after SIGTERM. The read was interrupted at 107.73 s, and that worker was seen to be dead at 107.87 s. But the judge dates such a
 worker's death by its node's exit, at 108.31 s, and allows 0.5 s. It is unchanged, since a correction would allow more and needs a second reader.
 
+A second reader then removed that excuse ([audit.md](audit.md#later-changes-to-tests)), and replaced both rules. **Those two replacements have not been reviewed.**
+
+- **The interrupted read: the judge was wrong.** The node's log has it stopping 30.0 s after SIGTERM, before the interrupt. A worker that ends after those 30 s now counts as dead from its own end. One that ends
+  earlier does not, since its node keeps its results. B4's 10 s start from the earlier time too. There are three new forged records, and the record of seed 27106 is clean.
+- **D21: the check was wrong, and that record cannot show whether the system was too.** The rule allows 10 s, but each `status` was killed after 3 s. A head that has just begun to lead may itself take 3 s to answer.
+  In that run a `status` took 2 to 2.7 s with a steady leader. Only three or four can have been asked while a head led in the gap, each soon after a takeover or a node's fault. A `status` now runs on for up to 10 s, and its answer counts
+  for this rule alone. The limit is the same, and there are two new forged records. Seed 27103 was played again beside two builds, and was clean: a `status` answered within 5 s of that pause.
+
 ## The fault scenarios
 
 They are kept outside this repository. With seed 27012, at 5d608fb0 and a load of 18 to 62, 39 of 40 passed. `link_drops_large_packets` failed, with two
