@@ -70,6 +70,26 @@ def test_a_task_that_hangs_is_dead_before_it_starts_on_another_node(pair, trace)
     assert trace.count("odd") == 2
 
 
+def test_a_task_that_hangs_is_stopped_though_an_earlier_one_left_a_detached_helper(pair, trace):
+    def start_helper():
+        helper = subprocess.Popen(["sleep", "300"], start_new_session=True)
+        time.sleep(1.5)
+        return helper.pid
+
+    def hang_at_first():
+        if trace.count("odd") == 1:
+            time.sleep(1000)
+
+    show_what_is_usual(trace)
+    # It is not known which worker will hang, so each of them gets a helper.
+    helpers = get([tenure.remote(num_cpus=0.25)(start_helper).remote() for _ in range(16)])
+    try:
+        get(call.remote(trace, "odd", hang_at_first))
+    finally:
+        for helper in helpers:
+            psutil.Process(helper).kill()
+
+
 WRITER = """
     import ctypes, pathlib
     path = pathlib.Path(sys.argv[1], "out")

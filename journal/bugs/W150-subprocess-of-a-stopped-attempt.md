@@ -11,7 +11,7 @@ Stopping an attempt kills its worker's process group. Those subprocesses had lef
 
 ## Fix
 
-A worker with such a subprocess never counts as stalled (`crates/node/src/workers/stalls.rs`). Killing the subprocess was rejected,
+A worker whose running task has started such a subprocess never counts as stalled (`crates/node/src/workers/stalls.rs`). Killing the subprocess was rejected,
 since it may be a server that an earlier task started for others.
 
 ## Tests
@@ -20,8 +20,13 @@ since it may be a server that an earlier task started for others.
 
 ## Cost
 
-A task that really hangs on such a worker is waited for, unless it has a `timeout`.
+A task that really hangs is waited for, unless it has a `timeout`, if such a subprocess began during it or in the second before.
 
 ## What is left
 
 By reading: a daemon that has also lost its parent is not seen.
+
+## Review
+
+The first fix counted every detached subprocess. So once any task had left an idle helper, a later task that hung on that worker was
+waited for without end. Now only those that are no older than the task count. Test: `left_a_detached_helper`.

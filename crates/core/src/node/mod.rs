@@ -248,8 +248,8 @@ impl Node {
             .collect()
     }
 
-    /// The workers for which [`Event::Stalled`] is wanted.
-    pub fn workers_to_watch(&self, now: Time) -> impl Iterator<Item = ProcessId> {
+    /// The workers for which [`Event::Stalled`] is wanted, and how long each one's task has run.
+    pub fn workers_to_watch(&self, now: Time) -> impl Iterator<Item = (ProcessId, Duration)> {
         self.runner.may_stall(now)
     }
 

@@ -16,9 +16,10 @@ use crate::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
 use crate::{BackupRule, Message, ProcessId, RunState, Time, Warning};
 
 impl Runner {
-    /// The workers whose tasks would be reported if they stalled.
-    pub fn may_stall(&self, now: Time) -> impl Iterator<Item = ProcessId> {
-        self.pool.iter().filter(move |worker| self.stoppable(worker, now).is_some()).map(|worker| worker.id)
+    /// The workers whose tasks would be reported if they stalled, and how long each task has run.
+    pub fn may_stall(&self, now: Time) -> impl Iterator<Item = (ProcessId, Duration)> {
+        let stoppable = self.pool.iter().filter(move |worker| self.stoppable(worker, now).is_some());
+        stoppable.map(move |worker| (worker.id, now - worker.since))
     }
 
     pub fn on_stalled(&mut self, process: ProcessId, span: Duration, cx: &mut Context) {

@@ -132,11 +132,12 @@ impl Workers {
     /// Reports those of these workers that do nothing at all.
     pub fn find_stalled(
         &mut self,
-        watched: impl Iterator<Item = ProcessId>,
+        watched: impl Iterator<Item = (ProcessId, Duration)>,
         cx: &mut Context,
         events: &mut Vec<Event>,
     ) {
-        let watched = watched.filter_map(|process| Some((process, self.live.get(&process)?.pid())));
+        let watched =
+            watched.filter_map(|(process, age)| Some((process, self.live.get(&process)?.pid(), age)));
         self.stalls.poll(Instant::now(), watched, cx, events);
     }
 

@@ -3,7 +3,8 @@
 //! Whatever a task does, some thread must be given a CPU for it, if only to write a byte or to go back to sleep. So a
 //! worker has stalled only if the kernel's count of time has not moved for any thread. If that cannot be read, it has not.
 //!
-//! Nor has it while a subprocess is outside its process group. That one would outlive the kill, beside the next attempt.
+//! Nor has it while a subprocess that this task started is outside its process group. That one would outlive the kill,
+//! beside the next attempt.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -25,6 +26,9 @@ const CONFIRM_AFTER: Duration = Duration::from_millis(500);
 /// A longer gap between two checks may have been a pause of the whole machine, so it counts for only this much.
 const LONGEST_GAP: Duration = STALL_CHECK_EVERY.saturating_mul(2);
 
+/// A node hears that a task has begun a little after it has, so a subprocess of that task may seem older by this much.
+const START_MARGIN: Duration = Duration::from_secs(1);
+
 type Readings = FxHashMap<ProcessId, Reading>;
 
 pub struct StallWatch {
@@ -37,6 +41,7 @@ pub struct StallWatch {
 #[derive(Clone, Copy)]
 struct Reading {
     pid: u32,
+    task_age: Duration,
     own: u64,
     /// Finding the subprocesses is dear, so they are not read while the worker is plainly computing.
     subprocesses: Option<u64>,
@@ -54,11 +59,11 @@ impl StallWatch {
         self.next_check
     }
 
-    /// `watched` gives the workers that are in long tasks, with their pids.
+    /// `watched` gives the workers that are in long tasks, with their pids and the ages of those tasks.
     pub fn poll(
         &mut self,
         now: Instant,
-        watched: impl Iterator<Item = (ProcessId, u32)>,
+        watched: impl Iterator<Item = (ProcessId, u32, Duration)>,
         cx: &mut Context,
         events: &mut Vec<Event>,
     ) {
@@ -94,14 +99,14 @@ impl Reading {
 }
 
 /// Reading takes time on a loaded machine. So a stall counts from the end of its first reading to the start of its last.
-fn read(watched: &[(ProcessId, u32)], before: &Readings, clock: impl Fn() -> Instant) -> Readings {
+fn read(watched: &[(ProcessId, u32, Duration)], before: &Readings, clock: impl Fn() -> Instant) -> Readings {
     let began = clock();
-    let first = |pid| {
+    let first = |pid, task_age| {
         let own = fingerprint([pid])?;
-        Some(Reading { pid, own, subprocesses: None, still_for: Duration::ZERO, counted_to: began })
+        Some(Reading { pid, task_age, own, subprocesses: None, still_for: Duration::ZERO, counted_to: began })
     };
     let mut readings: Readings =
-        watched.iter().filter_map(|&(process, pid)| Some((process, first(pid)?))).collect();
+        watched.iter().filter_map(|&(process, pid, age)| Some((process, first(pid, age)?))).collect();
     let same_as_before =
         |process: &ProcessId, now: &Reading| before.get(process).filter(|it| it.own == now.own);
     let may_be_still = |(process, now): &(&ProcessId, &mut Reading)| {
@@ -112,7 +117,9 @@ fn read(watched: &[(ProcessId, u32)], before: &Readings, clock: impl Fn() -> Ins
     let families = if pids.is_empty() { FxHashMap::default() } else { usage::subprocesses(&pids) };
     for (process, reading) in still {
         let family = &families[&reading.pid];
-        if family.iter().any(|it| it.group() != reading.pid) {
+        let is_of_task =
+            |it: &usage::Process| it.age() <= reading.task_age + (clock() - began) + START_MARGIN;
+        if family.iter().any(|it| it.group() != reading.pid && is_of_task(it)) {
             continue;
         }
         reading.subprocesses = fingerprint(family.iter().map(usage::Process::pid));
@@ -191,7 +198,7 @@ mod tests {
 
         fn read_after(&mut self, gap: Duration) -> Reading {
             self.now += gap;
-            self.readings = read(&[(WORKER, self.cat.id())], &self.readings, || self.now);
+            self.readings = read(&[(WORKER, self.cat.id(), Duration::ZERO)], &self.readings, || self.now);
             self.readings[&WORKER]
         }
     }

@@ -4,9 +4,11 @@
 //! that has both left the group and lost its parent is missed.
 
 use std::fs;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::memory;
 
@@ -82,6 +84,12 @@ impl Process {
 
     pub fn group(&self) -> u32 {
         self.group
+    }
+
+    pub fn age(&self) -> Duration {
+        let started =
+            Duration::from_millis(self.start_ticks * 1000 / rustix::param::clock_ticks_per_second());
+        Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().saturating_sub(started)
     }
 
     pub fn is_alive(&self) -> bool {
