@@ -97,6 +97,58 @@ def test_a_shutdown_that_ends_a_tasks_subprocess_runs_the_task_again(cluster, tr
     assert get(solved) == start("echo 1; echo 2")
 
 
+def test_a_worker_that_a_shutdown_ends_loses_no_handle(cluster, trace):
+    @tenure.remote(max_retries=0)
+    def solve():
+        return os.system(f"sleep {600 if trace.note('solve') == 1 else 0}")
+
+    [node] = cluster.start(1)
+    _, lent = get(lend.remote())
+    solved = solve.remote()
+    worker = psutil.Process(trace.wait_for("solve").pid)
+    eventually(lambda: any(it.name() == "sleep" for it in worker.children(recursive=True)), "the subprocess")
+    cluster.start(1)
+    node.process.terminate()
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    for process in [worker, *worker.children(recursive=True)]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.terminate()
+    assert (get(solved), digest(get(lent))) == (0, digest(noise(0)))
+
+
+def test_a_shutdown_leaves_a_task_alone_if_only_an_earlier_one_had_a_subprocess(cluster, trace):
+    @tenure.remote
+    def run_subprocess():
+        os.system("true")
+        return os.getpid()
+
+    [node] = cluster.start(1)
+    pid = get(run_subprocess.remote())
+    running = gated.remote(trace, "gate", 7)
+    assert trace.wait_for("gate").pid == pid
+    cluster.start(1)
+    node.process.terminate()
+    os.kill(pid, signal.SIGTERM)
+    trace.open("gate")
+    assert (get(running), trace.count("gate")) == (7, 1)
+
+
+@pytest.mark.xfail(reason="W151", raises=AssertionError)
+def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(cluster, trace):
+    @tenure.remote
+    def solve():
+        return subprocess.getoutput(f"echo 1; sleep {600 if trace.note('solve') == 1 else 0} && echo 2")
+
+    [node] = cluster.start(1)
+    solved = solve.remote()
+    worker = psutil.Process(trace.wait_for("solve").pid)
+    [sleep] = eventually(lambda: [it for it in worker.children(True) if it.name() == "sleep"], "the sleep")
+    cluster.start(1)
+    node.process.terminate()
+    sleep.terminate()
+    assert get(solved) == "1\n2"
+
+
 def test_drain_says_what_it_waits_for(cluster, trace, tmp_path):
     [node] = cluster.start(1)
     _, lent = get(lend.remote())

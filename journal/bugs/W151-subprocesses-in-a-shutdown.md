@@ -12,8 +12,8 @@ ran again.
 
 ## Fix
 
-A worker that gets SIGTERM in a task dies of it if it has, or has ever had, a child process (`_worker.py`). A draining node uses no
-retry for a worker that dies of SIGTERM (`runner/lives.rs`). That also covers a task that has restored the signal's default, as
+A worker that gets SIGTERM in a task dies of it a second later, if it has a child process or has reaped one during that task (`_worker.py`).
+Its node inherits its table, and uses no retry if it is draining (`runner/lives.rs`). That also covers a task that has restored the signal's default, as
 asyncio's `add_signal_handler` does when its loop closes.
 
 ## Tests
@@ -22,10 +22,25 @@ asyncio's `add_signal_handler` does when its loop closes.
 
 ## Cost
 
-Such a task starts again on another node, and its worker's handles are lost, even if its children had all ended well. It used to finish
-during the drain.
+Such a task starts again on another node, even if its children had all ended well. It used to finish during the drain. Each task makes
+one more system call.
 
 ## What is left
 
-Both by reading. If the subprocess is signalled first, and the task returns before the worker's own signal comes, its result stands. If
-the worker dies before its node has begun to drain, that uses a retry.
+If the subprocess is signalled first, and the task returns before the worker's own signal comes, its result stands. No fix has been built:
+the task has reaped the child, so the worker cannot see how it ended. Test: `reached_the_subprocess_first`.
+
+By reading: a retry is used if the node is signalled over a second after the worker. A daemon that an earlier task started, and that is
+no child of the worker, is not seen.
+
+## Review
+
+The first fix broke three things that had worked, and each is mended.
+
+- The worker's handles were lost, with `OwnerLostError`. Test: `a_shutdown_ends_loses_no_handle`.
+- A task with no subprocess ran twice if an earlier one had had any. Test: `only_an_earlier_one_had_a_subprocess`.
+- A worker that was signalled 50 ms before its node used a retry. Test: `before_its_node_uses_no_retry`.
+
+With every process signalled, the node last, these then gave right results with no retry: a process pool, a `get`, an `Executor`'s call,
+and a long native call. A native call beside a subprocess runs to its end before the worker dies. A task that has itself called
+`ctypes.util.find_library` runs twice.

@@ -6,7 +6,6 @@ import faulthandler
 import functools
 import logging
 import os
-import resource
 import signal
 import sys
 import threading
@@ -37,6 +36,8 @@ SURVIVED_SIGNALS = (signal.SIGINT, signal.SIGTERM, INTERRUPT)
 """A terminal or a shutdown signals every process. That is for the node, which stops its workers in order."""
 
 _IMPORT_POLL_S = 0.01
+_SHUTDOWN_SPREAD_S = 1
+"""A shutdown may signal a worker before its node, which blames the task for a death until it drains."""
 
 
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> list[str]:
@@ -119,19 +120,22 @@ def _die_with_subprocesses(worker: Worker) -> None:
     """A shutdown's SIGTERM ends a task's subprocesses too. What the task made of that must not count."""
 
     def on_sigterm(number: int, frame: FrameType | None) -> None:
-        if worker.client.running_task() is not None and _has_had_children():
-            signal.signal(number, signal.SIG_DFL)
-            os.kill(os.getpid(), number)
+        if worker.client.running_task() is not None and _has_subprocesses(worker):
+            try:
+                time.sleep(_SHUTDOWN_SPREAD_S)
+            finally:
+                signal.signal(number, signal.SIG_DFL)
+                os.kill(os.getpid(), number)
 
     signal.signal(signal.SIGTERM, on_sigterm)
 
 
-def _has_had_children() -> bool:
+def _has_subprocesses(worker: Worker) -> bool:
     """Native code such as `os.system` has reaped its child by the time that a handler runs."""
     with contextlib.suppress(ChildProcessError):
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return True
-    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss > 0
+    return worker.has_reaped_a_subprocess()
 
 
 def _let_children_be_terminated() -> None:

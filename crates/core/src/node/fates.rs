@@ -386,7 +386,7 @@ impl Node {
     }
 
     pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
-        if self.runner.leaves_its_table(process) {
+        if self.runner.leaves_its_table(process, exit) {
             self.reads.forget(process, &mut self.services);
             self.owners.inherit(process);
         } else if self.owners.of_running(process).is_some() {

@@ -188,9 +188,13 @@ impl Runner {
         }
     }
 
-    /// Whether a worker that has exited was asked to, though it may own results. The node then inherits its table.
-    pub fn leaves_its_table(&self, process: ProcessId) -> bool {
-        self.pool.get(process).is_some_and(|worker| worker.is_stateful() && worker.state == State::Retiring)
+    /// Whether a worker that has exited was asked to, by its node or by a shutdown. The node then inherits its table.
+    pub fn leaves_its_table(&self, process: ProcessId, exit: Exit) -> bool {
+        self.pool.get(process).is_some_and(|worker| match worker.state {
+            State::Doomed(_) => false,
+            State::Retiring => worker.is_stateful(),
+            _ => exit == Exit::SIGTERM,
+        })
     }
 
     pub fn on_stay(&mut self, process: ProcessId, cx: &Context) {

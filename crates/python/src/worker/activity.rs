@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tenure_core::{Caller, Printed, TaskId, Template};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::process::faults_of_reaped_children;
 use crate::channel::Mailbox;
 use crate::output::Lines;
 
@@ -34,6 +35,7 @@ pub struct Running {
     template: Arc<Template>,
     lineage: u64,
     children: u64,
+    faults_of_earlier_subprocesses: libc::c_long,
     pub was_interrupted: bool,
     pub loaded_names: bool,
 }
@@ -49,6 +51,7 @@ impl Activity {
             template,
             lineage,
             children: 0,
+            faults_of_earlier_subprocesses: faults_of_reaped_children(),
             was_interrupted: false,
             loaded_names: false,
         });
@@ -100,6 +103,11 @@ impl Activity {
     /// Whether this thread descends from a task that has ended.
     pub fn is_stray_thread(&self) -> bool {
         TURN.get().is_some() && self.caller() != Caller::Task
+    }
+
+    pub fn has_reaped_a_subprocess(&self) -> bool {
+        let running = self.running.lock();
+        running.as_ref().is_some_and(|it| it.faults_of_earlier_subprocesses != faults_of_reaped_children())
     }
 
     pub fn note_loaded_name(&self) {

@@ -124,6 +124,11 @@ impl Worker {
         activity::TURN.set(turn);
     }
 
+    /// Whether a child process has been waited for since the running task began.
+    fn has_reaped_a_subprocess(&self) -> bool {
+        self.client.get().activity.has_reaped_a_subprocess()
+    }
+
     /// For the signal handler: whether the node wants the task that is running now interrupted.
     fn take_interrupt(&self) -> bool {
         let Client { session, activity, .. } = self.client.get();

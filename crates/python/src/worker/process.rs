@@ -15,6 +15,16 @@ pub fn signal_interrupt() {
     kill_process(getpid(), INTERRUPT_SIGNAL).expect("a process may signal itself");
 }
 
+/// A number that grows whenever this process reaps a child, since every process has had page faults.
+pub fn faults_of_reaped_children() -> libc::c_long {
+    // SAFETY: `rusage` holds only integers, and `getrusage` writes nothing else.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &raw mut usage);
+        usage.ru_minflt
+    }
+}
+
 /// By default glibc returns each large block to the system as it is freed, so that every task would fault
 /// in its arrays' pages afresh.
 pub fn keep_freed_memory() {
