@@ -401,7 +401,7 @@ def test_output_that_the_driver_cannot_show_does_not_fill_its_memory(script):
 def test_driver_shows_output_though_eventlet_has_removed_poll(script):
     driver = script("""
         import select, tenure
-        del select.poll
+        del select.poll, select.select  # The one that eventlet puts in its place fails on a file.
         tenure.init(num_cpus=1)
         tenure.get(tenure.remote(print).remote(6 * 7_000))
         """)

@@ -11,7 +11,7 @@ eventlet removes `select.poll`.
 
 ## Fix
 
-Without it, that thread uses `select.select` (`_output.py`).
+Without it, that thread takes it from a fresh copy of the `select` module (`_output.py`).
 
 ## Tests
 
@@ -20,3 +20,8 @@ Without it, that thread uses `select.select` (`_output.py`).
 ## Cost
 
 None.
+
+## Review
+
+The first fix fell back on `select.select`, which eventlet replaces too. With the real eventlet and output sent to a file, the thread still
+failed. It now uses the real `poll`, and the test removes both functions.

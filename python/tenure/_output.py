@@ -1,12 +1,15 @@
 """Both ends of a task's output: the worker's streams, and the driver's thread that shows it."""
 
 import contextlib
+import functools
+import importlib.util
 import io
 import os
 import select
 import signal
 import sys
 import threading
+from types import ModuleType
 from typing import TYPE_CHECKING, TextIO
 
 from tenure._native import Client
@@ -125,9 +128,15 @@ class Notices:
 
 
 def _wait_until_writable(stream: TextIO) -> None:
-    if hasattr(select, "poll"):
-        writable = select.poll()
-        writable.register(stream, select.POLLOUT)
-        writable.poll()
-    else:  # eventlet removes it.
-        select.select([], [stream], [])
+    writable = select.poll() if hasattr(select, "poll") else _unpatched_select().poll()
+    writable.register(stream, select.POLLOUT)
+    writable.poll()
+
+
+@functools.cache
+def _unpatched_select() -> ModuleType:
+    """eventlet removes `poll`, and its own `select` fails on a regular file."""
+    spec = select.__spec__
+    assert spec is not None and spec.loader is not None
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    return module
