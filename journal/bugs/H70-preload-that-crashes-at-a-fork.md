@@ -19,3 +19,8 @@ It stays until that fork is over (`_preload.py`).
 ## Cost
 
 That of H18.
+
+## Review
+
+A module that crashes in the forked child, and not in the parent, was still preloaded, so every task failed. The trial child's exit
+status now counts. Test: `crashes_in_a_forked_child`.

@@ -157,7 +157,8 @@ def _import_for_forking(name: str) -> str | None:
         # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
         if (child := fork()) == 0:
             os._exit(0)
-        os.waitpid(child, 0)
+        if os.waitpid(child, 0)[1] != 0:
+            return "a process that was forked after importing it died."
     except BaseException:
         return f"importing it failed:\n{traceback.format_exc()}"
     finally:
