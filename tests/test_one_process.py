@@ -1479,6 +1479,49 @@ def test_a_module_that_removes_its_arguments_has_them_in_a_task(site):
     assert driver.read() == "2", driver.output()
 
 
+@pytest.mark.xfail(reason="W152", raises=AssertionError)
+def test_a_module_is_imported_though_only_the_driver_has_the_file_that_an_argument_names(site):
+    site.write("home/settings/rate", "3")
+    site.write("home/job/cli.py", "import sys; RATES = [open(it).read() for it in sys.argv[2:]]; DAYS = 10")
+    site.add_nodes()
+    driver = site.start("sys.argv.append('../settings/rate'); import cli; report(run(lambda: cli.DAYS))")
+    assert driver.read() == 10, driver.output()
+
+
+@pytest.mark.xfail(reason="W152", raises=AssertionError)
+def test_a_module_ignores_arguments_that_were_added_after_its_import(site):
+    site.write("home/job/cli.py", "import sys; SHOCK = sys.argv[2:] or ['default']")
+    site.add_nodes()
+    driver = site.start("import cli; sys.argv.append('2'); report(run(lambda: cli.SHOCK))")
+    assert driver.read() == ["default"], driver.output()
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        "import cli; tenure.init()",
+        "tenure.init(); import cli",
+        "import cli; tenure.init(runtime_env={'working_dir': '.'})",
+        pytest.param(
+            "tenure.init(runtime_env={'working_dir': '.'}); import cli",
+            marks=pytest.mark.xfail(reason="W155", raises=AssertionError),
+        ),
+    ],
+    ids=["before init", "after init", "before a working_dir", "after a working_dir"],
+)
+def test_a_task_does_not_empty_a_file_that_the_command_line_names(site, tmp_path, order):
+    site.write("home/job/cli.py", "import sys; OUT, RATE = open(sys.argv[2], 'w'), 3")
+    site.add_nodes()
+    driver = site.start(f"""
+        sys.argv.append("{tmp_path}/out")
+        {order}
+        print("heading", file=cli.OUT, flush=True)
+        print(run(lambda: cli.RATE), file=cli.OUT, flush=True)
+        report(open(sys.argv[2]).read())
+        """)
+    assert driver.read() == "heading\n3\n", driver.output()
+
+
 def test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sent(site):
     site.add_nodes()
     driver = site.start("""

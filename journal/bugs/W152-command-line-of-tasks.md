@@ -27,3 +27,17 @@ opening a file that they name, now does so in workers too. joblib and Dask share
 ## What is left
 
 A module that removes its arguments from `sys.argv` before `init` does not find them in a worker. Test: `removes_its_arguments`.
+
+These two were right before the fix:
+
+- A module sees arguments that the script added between its import and `init`. Test: `added_after_its_import`.
+- A module cannot be imported if it reads a file that an argument names and only the driver has. Its tasks fail, even those that do
+  not use what it read. Test: `only_the_driver_has_the_file`.
+
+## Review
+
+The fix made workers empty the driver's output file: see [W155](W155-file-that-an-argument-names.md). It also caused the last two cases
+above. It is kept, since a default in place of a parameter is a wrong number with no error, in a far more common program.
+
+With 50,000 arguments (1.8 MB), 500 tasks of 500 different functions took 7.7 s, where they had taken 0.4 s. A `spawn` pool in a task and
+arguments that are not UTF-8 did no harm. By reading, the arguments go only where the job's `env_vars` go.

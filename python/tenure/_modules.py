@@ -214,7 +214,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
-        loader.exec_module(module)
+        files = _open_files.of_driver
+        with _open_files.protecting(files) if files and is_outermost else contextlib.nullcontext():
+            loader.exec_module(module)
         with contextlib.suppress(Exception):
             _note_end(name, old)
             records[name].snapshots.append(_import_context.snapshot())

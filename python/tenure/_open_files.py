@@ -12,9 +12,10 @@ import io
 import os
 import re
 import stat
+import sys
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import IO, Any
 
 File = tuple[str, int]
@@ -38,6 +39,9 @@ NATIVE_WRITERS = {
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
 
+of_driver: Files = {}
+"""In a worker, the files that a driver with arguments had at `init`, or as it sent a module."""
+
 
 def of_this_process() -> Files:
     """They are regular files, and none of its standard streams."""
@@ -54,6 +58,15 @@ def of_this_process() -> Files:
             if number > 2 and is_written and stat.S_ISREG(status.st_mode) and status.st_nlink:
                 found[file] = _STILL_OPEN
     return found
+
+
+def at_risk_from_arguments() -> list[tuple[str, int, int]]:
+    """Workers have this process's command line, and a module may open a file that it names."""
+    return [(*file, time) for file, time in of_this_process().items()] if sys.argv[1:] else []
+
+
+def note_drivers(files: Iterable[tuple[str, int, int]]) -> None:
+    of_driver.update(((name, inode), time) for name, inode, time in files)
 
 
 def noting() -> contextlib.AbstractContextManager[None]:

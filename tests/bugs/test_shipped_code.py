@@ -532,6 +532,55 @@ def test_folder_that_a_task_puts_first_counts_for_a_namespace_package_too(site):
     assert driver.read() == ["new", "old"], driver.output()
 
 
+@pytest.mark.xfail(reason="W154", raises=AssertionError)
+def test_folder_that_a_task_puts_first_counts_though_the_driver_has_imported_a_sibling(site):
+    site.write("home/job/models/risk.py", OLD)
+    site.write("home/job/models/other.py", OLD)
+    folder = site.write("shared/models/risk.py", NEW).parent.parent
+    site.add_nodes()
+    driver = site.start(f"""
+        import models.other
+        def version():
+            sys.path.insert(0, "{folder}")
+            from models import risk
+            return risk.version()
+        report(run(version))
+        """)
+    assert driver.read() == "new", driver.output()
+
+
+def test_path_object_that_a_task_puts_first_is_ignored_as_in_one_process(site):
+    site.write("home/job/risklib.py", NEW)
+    folder = site.write("shared/risklib.py", OLD).parent
+    site.add_nodes()
+    driver = site.start(f"""
+        import pathlib
+        def version():
+            sys.path.insert(0, pathlib.Path("{folder}"))
+            import risklib
+            return risklib.version()
+        report(run(version))
+        """)
+    assert driver.read() == "new", driver.output()
+
+
+def test_forked_child_imports_from_a_namespace_package_past_an_old_checkout(site):
+    site.write("home/job/models/risk.py", NEW)
+    site.write("node/home/job/models/risk.py", OLD)
+    site.add_nodes()
+    driver = site.start(f"""
+        def status_of_child():
+            import models
+            sys.path.insert(0, "{site.root}/home/job")
+            if (child := os.fork()) == 0:
+                from models import risk
+                os._exit(risk.version() != "new")
+            return os.waitpid(child, 0)[1]
+        report(run(status_of_child))
+        """)
+    assert driver.read() == 0, driver.output()
+
+
 @pytest.mark.parametrize("runtime_env", [{}, {"working_dir": "."}], ids=str)
 def test_file_whose_name_is_not_utf8_is_sent(site, runtime_env):
     write_risk(site)

@@ -14,6 +14,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from tenure import _open_files
 from tenure._code import folders, local, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
@@ -26,6 +27,7 @@ class _Place(NamedTuple):
     import_path: str
     original: str | None
     """The driver's own file or folder, if this worker sees the very same one."""
+    source: Source
 
 
 class Importer:
@@ -141,14 +143,17 @@ class Importer:
         """The module in a folder that a task has put first, unless the driver had imported its own."""
         *parents, _ = parts = name.split(".")
         ahead = itertools.takewhile(lambda entry: entry not in self._first_path, sys.path)
-        added = [os.path.join(entry, *parents) for entry in ahead if entry not in self._parcel_paths]
+        # Python ignores an entry that is no string, such as a `Path`.
+        entries = (it for it in ahead if isinstance(it, str) and it not in self._parcel_paths)
+        added = [os.path.join(entry, *parents) for entry in entries]
         # Only a namespace package takes its modules from several folders.
         above = (local.spec_of(".".join(parts[:end])) for end in range(1, len(parts)))
         if not added or not self._first_path or any(it is None or it.origin for it in above):
             return None
         if (spec := PathFinder.find_spec(name, added)) is None or spec.origin is None:
             return None
-        source = Source.decode(self._client.want(f"module/{parts[0]}"))
+        place = self._places.get(parts[0])  # A forked child cannot ask the driver.
+        source = place.source if place else Source.decode(self._client.want(f"module/{name}"))
         # The same path as the driver's is an old checkout, if it is not the very same folder.
         is_own = source is not None and not source.is_imported and not spec.origin.startswith(source.location)
         return spec if is_own else None
@@ -164,11 +169,12 @@ class Importer:
     def _fetch(self, name: str) -> None:
         if (source := Source.decode(self._client.want(f"module/{name}"))) is None:
             return
+        _open_files.note_drivers(source.files_being_written)
         if source.parcel is None:
             self._unsent[name] = source
             return
         here = self._import_path_of(source.parcel)
-        self._places[name] = _Place(here, source.location if source.is_shared() else None)
+        self._places[name] = _Place(here, source.location if source.is_shared() else None, source)
         if source.location and not source.is_shared():
             unsent.note_module(here, source.location)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.

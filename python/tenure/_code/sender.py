@@ -26,6 +26,7 @@ import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
+from tenure import _open_files
 from tenure._code import local, packages, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import LOADED_PREFIX, Source
@@ -149,7 +150,9 @@ class Sender:
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
         if not self._is_sent(name) and (source := self._source_of(name, spec)) is not None:
-            self._client.offer(f"module/{name}", source._replace(is_imported=name in sys.modules).encode())
+            files = _open_files.at_risk_from_arguments()
+            source = source._replace(is_imported=name in sys.modules, files_being_written=files)
+            self._client.offer(f"module/{name}", source.encode())
             self._names.add(name)
             self._frozen.add(name)
 
