@@ -19,3 +19,7 @@ The copy is given the frame's class and its `_metadata` (`_script.py`).
 ## Cost
 
 None.
+
+## Review
+
+It held for a `Series` subclass, a class whose `__init__` takes other arguments, `attrs`, and a `_constructor` that names another class.

@@ -20,3 +20,8 @@ The class's own `__new__` is used then (`_task_errors.py`).
 ## Cost
 
 None.
+
+## Review
+
+It held with `MemoryError` before or after `ImportError`, and beside `ValueError` and `KeyError`. A class whose bases are
+`(MemoryError, OSError)`, in that order, still arrives as a bare `TaskError`, as it did before. Python refuses that class's own `__new__`.

@@ -31,3 +31,7 @@ One entry for each peer that answers during an outage. The move still begins wit
 
 That test's upper bound of 10 s is on the attempt that counts, which may start only after the verdict. With etcd paused for 4 s as the
 head was lost, that took 10.8 s, though the first read had raised after 8.2 s.
+
+## Review
+
+It was only read. An answer that comes late does not count, and several verdicts take the earliest sweep. No fault was found.

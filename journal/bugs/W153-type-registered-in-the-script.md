@@ -24,3 +24,7 @@ Each call compares the registry's entries.
 ## What is left
 
 An `Executor`'s running workers miss such a registration, as those of the standard pool do.
+
+## Review
+
+It held for a type that is registered again and again, a `singledispatchmethod`, and a dispatcher that is itself the remote function.

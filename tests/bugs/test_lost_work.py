@@ -304,6 +304,39 @@ def test_sigterm_to_every_process_of_a_node_uses_up_no_retry(sandboxed):
     sandboxed(machine_shuts_down, signal.SIGTERM)
 
 
+def test_a_shutdown_that_reaches_a_worker_with_a_subprocess_before_its_node_uses_no_retry(cluster, trace):
+    @tenure.remote(max_retries=0)
+    def solve():
+        with subprocess.Popen(["sleep", "0" if trace.count("solve") else "600"]) as child:
+            trace.note("solve")
+        return child.returncode
+
+    [node] = cluster.start(1)
+    solved = solve.remote()
+    worker = trace.wait_for("solve").pid
+    cluster.start(1)
+    os.kill(worker, signal.SIGTERM)
+    time.sleep(0.05)
+    node.process.terminate()
+    assert tenure.get(solved, timeout=60) == 0
+
+
+@pytest.mark.xfail(reason="W156", raises=AssertionError)
+def test_a_grandchild_that_refuses_backups_runs_once_if_its_grandparent_sleeps(pair, trace):
+    grandchild = tenure.remote(backup=False, num_cpus=0)(lambda: trace.note("grandchild"))
+    child = tenure.remote(num_cpus=0)(lambda: tenure.get(grandchild.remote()))
+
+    @tenure.remote
+    def grandparent(is_long):
+        if is_long:
+            tenure.get(child.remote())
+            time.sleep(90 if trace.note("grandparent") == 1 else 0)
+
+    tenure.get([grandparent.remote(False) for _ in range(10)])
+    tenure.get(grandparent.remote(True), timeout=120)
+    assert trace.count("grandchild") == 1
+
+
 # Owners that are alive, or that the runtime itself has killed
 
 
@@ -699,6 +732,10 @@ def test_a_preloaded_module_whose_import_crashes_is_left_out_or_refused_by_name(
 
 def test_a_preloaded_module_that_crashes_at_a_fork_is_left_out_too(sandboxed):
     sandboxed(preloaded_module_runs, "import os; os.register_at_fork(before=os.abort)")
+
+
+def test_a_preloaded_module_that_crashes_in_a_forked_child_is_left_out_too(sandboxed):
+    sandboxed(preloaded_module_runs, "import os; os.register_at_fork(after_in_child=os.abort)")
 
 
 def workers_cannot_start(seconds):
