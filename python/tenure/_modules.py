@@ -209,14 +209,14 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
+        if _open_files.of_driver:
+            _importing.stack.enter_context(_open_files.protecting(_open_files.of_driver))
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
     try:
         with contextlib.suppress(Exception):
             _note_start(name)
-        files = _open_files.of_driver
-        with _open_files.protecting(files) if files and is_outermost else contextlib.nullcontext():
-            loader.exec_module(module)
+        loader.exec_module(module)
         with contextlib.suppress(Exception):
             _note_end(name, old)
             records[name].snapshots.append(_import_context.snapshot())
