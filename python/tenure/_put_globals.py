@@ -3,6 +3,7 @@
 The value has them as they were at the `put`. Once the script has changed one, a function that is given the
 handle is pickled as if it mentioned that one too, so the task has it as it is at the call (`_arguments`).
 The others still come with the value, since they may share objects with it, such as a sentinel or a key.
+So does a changed one if a copy of it would be of no use (`_put_trial`).
 """
 
 import contextvars
@@ -17,16 +18,18 @@ from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._watch import Watch, let_go_soon
 
+_FIRST_ENTRIES = 100
+
 
 class Mention(NamedTuple):
     name: str
-    was_handle: bool
+    is_for_handles: bool
     version: int
 
 
 Mentions = frozenset[Mention]
 Names = frozenset[tuple[str, bool]]
-"""Each with whether its value was a handle."""
+"""Each with whether the code may expect handles in it."""
 
 by_handle: dict[int, Mentions] = {}
 """By the handle's hash, so that the value can be freed."""
@@ -46,7 +49,7 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
     finally:
         _mentioned.reset(token)
     if found and _classes.running is None:
-        mentions = Mentions(Mention(name, is_handle, _watch(name)) for name, is_handle in found)
+        mentions = Mentions(Mention(*it, _watch(it[0])) for it in found)
         by_handle[hash(handle)] = _shared.setdefault(mentions, mentions)
     return handle
 
@@ -54,7 +57,17 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
 def note(values: _globals.Namespace) -> None:
     """One of the script's functions is being pickled with these globals."""
     if (found := _mentioned.get()) is not None:
-        found.update((name, type(it) is ObjectRef) for name, it in values.items() if not _globals.is_code(it))
+        found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
+
+
+def _is_for_handles(value: object) -> bool:
+    """Not an empty list. That may be for the results, and each call would carry those of all before it."""
+    return value is None or (type(value) is dict and not value) or has_handles(value)
+
+
+def has_handles(value: Any) -> bool:
+    parts = value.values() if type(value) is dict else value if type(value) in (list, tuple) else [value]
+    return ObjectRef in map(type, itertools.islice(parts, _FIRST_ENTRIES))
 
 
 def _watch(name: str) -> int:
@@ -84,11 +97,9 @@ def changed(mentions: Mentions, known: Names) -> Names:
     """Leaves out those that are `known`, since a function's own watch reads them."""
     others = [it for it in mentions if it[:2] not in known]
     versions = {name: _version_of(name) for name in {it.name for it in others}}
-    return Names((it.name, it.was_handle) for it in others if it.version != versions[it.name])
+    return Names((it.name, it.is_for_handles) for it in others if it.version != versions[it.name])
 
 
 def function_that_mentions(names: Names) -> object:
-    """After `MARKET = put(MARKET)`, the methods still want the value."""
-    script = vars(sys.modules["__main__"])
-    wanted = {name for name, was_handle in names if was_handle or type(script.get(name)) is not ObjectRef}
-    return eval(f"lambda: [{', '.join(sorted(filter(str.isidentifier, wanted)))}]", script)
+    wanted = {name for name, _ in names if name.isidentifier()}
+    return eval(f"lambda: [{', '.join(sorted(wanted))}]", vars(sys.modules["__main__"]))

@@ -20,6 +20,7 @@ from tenure._code import reloads, sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import GroupedOptions, Options, TaskOptions
+from tenure._put_trial import that_can_travel
 from tenure._sending import Sending
 from tenure._watch import Watch
 
@@ -98,7 +99,7 @@ class _Function:
     def note_arguments(self, values: tuple[object, ...]) -> None:
         own = _put_globals.Mentions() if (sending := self.sending) is None else sending.mentions
         if (mentions := own | _put_globals.among(values)) and (
-            names := _put_globals.changed(mentions, self.given)
+            names := that_can_travel(_put_globals.changed(mentions, self.given))
         ):
             self.given, self.sending = self.given | names, None
 
@@ -122,6 +123,7 @@ class _Function:
 
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
+            self.given = that_can_travel(self.given)
             sending = Sending(self.function, self.given)
             code = Code(sending, self.name, self._identity, _classes.now())
             if sending.may_be_reset:

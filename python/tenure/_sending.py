@@ -26,6 +26,7 @@ from tenure import (
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
+from tenure._put_trial import that_can_travel
 from tenure._watch import Watch, let_go_soon
 
 _LARGE_BYTES = 32 << 10
@@ -132,7 +133,7 @@ def dump_function(sending: object) -> Pickled:
         function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
     handles = dump(pickler, function)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
-    if names := _put_globals.changed(sending.mentions, sending.given):
+    if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):
         sending.given |= names
         return dump_function(sending)
     sending.watch.add_value(sending.function)
