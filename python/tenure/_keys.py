@@ -14,13 +14,15 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+_WITHOUT_ATTRIBUTES = {"__class__", "__name__", "__qualname__", "hash", "id", "type"}
+
 
 class EarlyHash:
     """Stands in for a class's `__hash__` until the class is whole."""
 
     def __init__(self, real: FunctionType) -> None:
         self._real = real
-        self._reads_attributes = not {"__class__", "hash", "type"}.issuperset(real.__code__.co_names)
+        self._reads_attributes = not _WITHOUT_ATTRIBUTES.issuperset(real.__code__.co_names)
         self._misfiled: dict[int, object] = {}
 
     def __get__(self, key: object, cls: type | None = None) -> object:
@@ -28,7 +30,8 @@ class EarlyHash:
 
     def __call__(self, key: object) -> int:
         if not (self._reads_attributes and _is_unfilled(key)):
-            with contextlib.suppress(AttributeError, NameError):
+            with contextlib.suppress(Exception):
+                type(key).__eq__(key, key)  # Two keys with the same hash would need it.
                 return int(self._real(key))
         self._misfiled[id(key)] = key
         return id(key)
