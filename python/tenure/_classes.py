@@ -21,7 +21,7 @@ import threading
 import uuid
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, cast
 from weakref import WeakSet
 
 from cloudpickle import cloudpickle
@@ -274,20 +274,20 @@ def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
     hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
     with _making, contextlib.ExitStack() as stack:
         for holder, name in dict.fromkeys(hooks):
-            if holder in _copies and name in vars(holder) and not _must_run_again(vars(holder)[name]):
+            if holder in _copies and name in vars(holder) and not _must_run_again(vars(holder)[name], holder):
                 stack.callback(type.__setattr__, holder, name, vars(holder)[name])
                 type.__delattr__(holder, name)
         _copies.add(cls := make(*arguments))
     return cls
 
 
-def _must_run_again(hook: object) -> bool:
+def _must_run_again(hook: object, holder: type) -> bool:
     """It may register the class with a library or an abstract class, and that does not travel."""
     if type(function := getattr(hook, "__func__", hook)) is not FunctionType:
         return False
     names = function.__globals__.keys() & cloudpickle._extract_code_globals(function.__code__)
     values = [function.__globals__[name] for name in names]
-    return (bool(values) and all(map(_is_library_code, values))) or _registers(function, set())
+    return (bool(values) and all(map(_is_library_code, values))) or _registers(function, holder, set())
 
 
 def _is_library_code(value: object) -> bool:
@@ -297,7 +297,7 @@ def _is_library_code(value: object) -> bool:
     return home != "__main__" and not is_of_the_job(home)
 
 
-def _registers(function: FunctionType, seen: set[object]) -> bool:
+def _registers(function: FunctionType, holder: type, seen: set[object]) -> bool:
     """As in `numbers.Number.register(cls)` or `yaml.add_representer(cls, write)`, also in a helper."""
     seen.add(function)
     value, is_foreign, has_import = None, False, False
@@ -307,12 +307,14 @@ def _registers(function: FunctionType, seen: set[object]) -> bool:
             is_foreign = _is_library_code(value := function.__globals__.get(step.argval))
         elif step.opname in ("LOAD_ATTR", "LOAD_METHOD"):
             is_foreign = is_foreign or (isinstance(value, abc.ABCMeta) and value not in _copies)
-            value = vars(value).get(step.argval) if type(value) is ModuleType else None
+            value = vars(value if type(value) is ModuleType else holder).get(step.argval)
+            value = value.__func__ if isinstance(value, classmethod | staticmethod) else value
         else:
             value, is_foreign = None, has_import and step.opname.startswith("LOAD_FAST")
         if is_foreign and _REGISTERING.search(str(step.argval)):
             return True
-        if type(value) is FunctionType and not is_foreign and value not in seen and _registers(value, seen):
+        is_new_helper = type(value) is FunctionType and not is_foreign and value not in seen
+        if is_new_helper and _registers(cast(FunctionType, value), holder, seen):
             return True
     return False
 
