@@ -27,3 +27,5 @@ An attribute that cannot be pickled is still left out.
 
 An enum whose members have locks had worked in a pool, and was now refused. Such an attribute is left out again (`members_have_locks`).
 Flags, cached properties and an enum's own metaclass were right.
+
+A second review found the same refusal for an attribute that is a function and leads to a lock. That is left out too. An enum of 250 members without attributes took 8.9 ms a call, against 7.9 ms.

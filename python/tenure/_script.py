@@ -249,6 +249,8 @@ def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, o
 
 def _can_be_pickled(value: object) -> bool:
     """A member may have a lock that no call uses. Unlike `_can_be_sent`, this does not go into classes."""
+    if type(value) is FunctionType:
+        return _can_be_sent(value)
     with contextlib.suppress(Exception):
         return type(value) in _ATOMS or bool(fingerprint(value))
     return False
