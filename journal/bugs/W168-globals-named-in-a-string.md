@@ -31,3 +31,5 @@ and fail if that cannot be pickled. The names are added to cloudpickle's own cac
 
 Programs that had been right were refused, because a string named a lock, a file or a connection by chance: an e-mail address, a parameter of SQL, and `log(x)` in a label.
 Addresses and strings that look like SQL no longer count, and a formula brings only functions, classes and modules. The test is "a string that only looks like". A formula of patsy's was right.
+
+In a second review, quoted text in a query, as in `owner == '@desk'`, still counted. It no longer does. Other chance matches are [W177](W177-errors-that-replaced-wrong-answers.md).

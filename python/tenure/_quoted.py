@@ -11,7 +11,7 @@ from cloudpickle import cloudpickle
 
 from tenure._globals import is_code
 
-_VARIABLE = re.compile(r"(?<![\w@])@([^\W\d]\w*)")
+_VARIABLE = re.compile(r"""(?<![\w@'"])@([^\W\d]\w*)""")
 _SQL = re.compile(r"(?i)\b(select|where|values|declare|exec|set)\s+[\w@*(]")
 _FORMULA = re.compile(r" ~ |\w~\w")
 _CALL = re.compile(r"(?<![\w.])([^\W\d]\w*)[\w.]*\(")
