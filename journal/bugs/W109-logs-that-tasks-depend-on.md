@@ -34,3 +34,6 @@ shared needs a new worker, and only a variable that still has its import's objec
 
 Two costs remain. A driver that notes a timing under a new key before each call, in a dict whose count its tasks add to, has a worker for each call. And a reader that only a pickle
 leads to ([W101](W101-modules-named-by-chance.md)) finds an empty list under a new key, where it had a `KeyError`.
+
+A second review found that an array or a frame under a new key could still hold the job's objects, and a worker again emptied a module's file. Frames, series and arrays of objects no longer
+travel, so such a key raises `KeyError` as it did at first (`array_in_a_modules_log`). Shared parts were right. The worker for each call is [W178](W178-a-worker-for-each-key.md).

@@ -45,7 +45,7 @@ _MANY_VERSIONS = 100
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
 _COLLECTIONS = list, set, deque
-_WITH_NUMBERS = {"datetime", "decimal", "fractions", "numpy", "pandas"}
+_WITH_NUMBERS = {"datetime", "decimal", "fractions"}
 
 
 class Changes(NamedTuple):
@@ -481,9 +481,11 @@ def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any,
 def _is_of_a_library(value: Any) -> bool:
     if type(value) in (tuple, frozenset):
         return all(map(_is_of_a_library, value))
-    return type(value) in (str, bytes, bool, int, float, complex, NoneType) or (
-        str(type(value).__module__).partition(".")[0] in _WITH_NUMBERS
-    )
+    if (module := str(type(value).__module__)) == "numpy":  # Like a frame, an array can hold any object.
+        return hasattr(value, "dtype") and not value.dtype.hasobject
+    if module.partition(".")[0] == "pandas":
+        return type(value).__name__ in ("Period", "Timedelta", "Timestamp")
+    return type(value) in (str, bytes, bool, int, float, complex, NoneType) or module in _WITH_NUMBERS
 
 
 def _is_addable(value: Any) -> bool:
