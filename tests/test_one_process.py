@@ -962,11 +962,25 @@ PROGRAMS = {
         for RATE in (0, 1):
             see(get(read.remote(handle)))
     """,
+    "a put value keeps the variables that cannot be sent apart from it": """
+        import threading
+        RATE, LIMITS, LOCK, MISSING = 0, {}, None, object()
+        CAPS = {"rates": MISSING}
+        class Desk:
+            def __init__(self, limit): LIMITS[self] = limit
+            def read(self): return [RATE, LIMITS.get(self, 0), CAPS["rates"] is MISSING]
+            def save(self): return LOCK
+        desks, read = [put(Desk(limit)) for limit in (1, 2)], remote(lambda desk: desk.read())
+        CAPS["credit"] = 5
+        for RATE, LOCK in ((1, 0), (2, threading.Lock())):
+            see(get([read.remote(it) for it in desks]))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
         db = types.SimpleNamespace(query=len)
         see(call(lambda: [db.query("risk@desk.com"), db.query("select 1 where a = @desk"), "y ~ log(x)"]))
+        see(call(lambda: db.query("owner == '@desk'")))
     """,
     "a dict's own __setitem__ does not run again": """
         class Percentages(dict):
@@ -1308,6 +1322,78 @@ NOT_SENT_WITH_A_CALL = {
         Bond.spread = 1
         see(call(lambda bond: bond.spread, book))
     """,
+    "W164-keys": """
+        class Desk:
+            def limit(self): return LIMITS[self]
+        LIMITS = {(desk := Desk()): 1}
+        handle = put(desk)
+        LIMITS[desk] = 2
+        see(call(lambda desk: desk.limit(), handle))
+    """,
+    "W175-list": """
+        DESKS = []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def is_open(self): return self in DESKS
+        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
+    """,
+    "W175-part": """
+        MARKET = {"rate": 1}
+        class Bond:
+            def __init__(self): self.market = MARKET
+            def stressed(self): return self.market.update(rate=5) or MARKET["rate"]
+        bond = put(Bond())
+        MARKET["name"] = "base"
+        see(call(lambda bond: bond.stressed(), bond))
+    """,
+    "W176-loop": """
+        import numbers
+        KINDS = [numbers.Number]
+        class Amount:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+        class Euros(Amount): pass
+        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
+    """,
+    "W176-thread": """
+        import numbers, sys, threading
+        class Meta(type):
+            def __init__(cls, name, bases, body):  # It runs again, and has another thread act just then.
+                numbers.Number.register(cls)
+                if name == "Bond":
+                    thread = threading.Thread(target=lambda: setattr(sys, "other", Meta("Other", bases, {})))
+                    thread.start(), thread.join()
+        class Product:
+            def __init_subclass__(cls): cls.is_known = True
+        class Bond(Product, metaclass=Meta): pass
+        see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
+    """,
+    "W177-frozenset": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int
+            def sizes(self): return [len(it.peers) for it in BANKS]
+        BANKS = [Bank(number) for number in range(3)]
+        for bank in BANKS:
+            bank.peers = frozenset(BANKS) - {bank}
+        see(call(lambda: Bank(1).sizes()))
+    """,
+    "W177-setitem": """
+        class Book(dict):
+            def __setitem__(self, name, trade):
+                super().__setitem__(name, trade)
+                trade.book = self
+        class Trade:
+            def __getstate__(self): return {"size": 1}
+        book = Book()
+        book["swap"] = Trade()
+        see(call(lambda book: book["swap"].book is book, book))
+    """,
+    "W177-string": """
+        import threading, types
+        desk, db = threading.Lock(), types.SimpleNamespace(query=len)
+        see(call(lambda: db.query("@desk")))
+    """,
     "W168": """
         LIMIT = 2
         see(call(lambda: globals().get("LIMIT", 0)))
@@ -1389,6 +1475,52 @@ def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(
         report([run(lambda: engine.ENGINE.paths), run(engine.square, 2)])
         """)
     assert driver.read() == ["error", 4] and "has changed engine.ENGINE" in driver.finish()
+
+
+COUNTING = """
+    import os
+    STATS = {"calls": 0}
+    def count():
+        STATS["calls"] += 1
+        return os.getpid()
+    """
+
+
+@pytest.mark.parametrize("holder", ["numpy.array", "pandas.Series"])
+def test_an_array_in_a_modules_log_does_not_make_a_worker_import_its_classes(site, holder):
+    site.write("home/job/stats.py", COUNTING)
+    site.write("home/job/report.py", "class Row: pass")
+    site.add_nodes()
+    driver = site.start(f"""
+        import numpy, pandas, report as rows, stats
+        stats.STATS["rows"] = {holder}([rows.Row()])
+        report(run(lambda: stats.count() and "rep" + sys.intern("ort") in sys.modules))
+        """)
+    assert driver.read() is False, driver.output()
+
+
+@pytest.mark.xfail(reason="W178", raises=AssertionError, strict=True)
+def test_a_key_that_no_task_uses_needs_no_new_worker(site):
+    site.write("home/job/stats.py", COUNTING)
+    site.add_nodes()
+    driver = site.start("""
+        import stats
+        report(len({stats.STATS.update({step: 0.5}) or run(stats.count) for step in range(4)}))
+        """)
+    assert driver.read() == 1, driver.output()
+
+
+def test_a_put_values_methods_keep_a_table_whose_entries_are_then_put(site):
+    site.add_nodes()
+    driver = site.start("""
+        CURVES = {"base": 2}
+        class Bond:
+            def price(self): return CURVES["base"] * 2
+        bond = tenure.put(Bond())
+        CURVES = {name: tenure.put(it) for name, it in CURVES.items()}
+        report(run(lambda bond: bond.price(), bond))
+        """)
+    assert driver.read() == 4, driver.output()
 
 
 def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):

@@ -110,6 +110,24 @@ def test_a_hash_may_need_a_method_that_it_does_not_mention(script):
     succeed(script, program)
 
 
+@pytest.mark.parametrize("hashed", ["self[0]", "self.parts[0]"])
+def test_a_key_may_need_special_methods_that_are_yet_to_be_loaded(script, hashed):
+    program = f"""
+        class Pair:
+            def __init__(self, *parts): self.parts = parts
+            def __getitem__(self, index): return self.parts[index]
+            def __hash__(self): return hash({hashed})
+            def __eq__(self, other): return [*self] == [*other]
+            def rate(self): return RATES.get(self), len(RULES)
+        class Rule:
+            def __hash__(self): return hash(type(self).__name__)
+            def all(self): return RULES
+        RATES, RULES = {{Pair(1, 2): 2.0, Pair(1, 3): 3.0}}, frozenset([Rule()])
+        check(lambda rule, pair: pair.rate(), Rule(), Pair(1, 3))
+        """
+    succeed(script, program)
+
+
 def test_so_does_one_of_a_class_that_a_task_made(script):
     program = """
         def make():
@@ -152,6 +170,8 @@ def test_a_pool_can_use_an_enum_whose_members_have_locks(script):
         class Venue(enum.Enum):
             LONDON = 1
             def __init__(self, number): self.lock, self.fee = threading.Lock(), 2 * number
+        LOCK = threading.Lock()
+        Venue.LONDON.is_busy = lambda: LOCK.locked()
         with tenure.Executor(1) as pool:
             assert pool.submit(lambda it: it.fee, Venue.LONDON).result() == 2
         """
@@ -174,6 +194,15 @@ REGISTRIES = {
         def enrol(cls): numbers.Number.register(cls)
         class Amount:
             def __init_subclass__(cls): KINDS[cls.__name__] = enrol(cls)
+        class Euros(Amount): pass
+        assert tenure.get(tenure.remote(lambda it: isinstance(it, numbers.Number)).remote(Euros()))
+        """,
+    "nor one that a class method makes": """
+        import numbers
+        class Amount:
+            def __init_subclass__(cls): cls.enrol()
+            @classmethod
+            def enrol(cls): numbers.Number.register(cls)
         class Euros(Amount): pass
         assert tenure.get(tenure.remote(lambda it: isinstance(it, numbers.Number)).remote(Euros()))
         """,

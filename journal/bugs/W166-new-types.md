@@ -23,3 +23,5 @@ A process takes two of the same name and base type for one.
 ## Review
 
 Each pickle made its own copy, so `field.type is Price` was false in a task, with no error. A process now has one of each, and the driver gets its own back. The test checks that.
+
+A second review tried a `NewType` of another one, in a task and in a pool, and found no fault.

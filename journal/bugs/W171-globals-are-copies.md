@@ -16,7 +16,7 @@ A task's globals and its arguments are two ordinary pickles.
 ## Fix
 
 A dict of the job's own class is filled without its `__setitem__`, as a global, an argument or a result (`_mappings.py`). That is not done if the class says how to pickle it,
-or has a library's base other than `OrderedDict` and `defaultdict`. Nobody else has reviewed this.
+or has a library's base other than `OrderedDict` and `defaultdict`.
 
 No fix has been tried for the rest. Make the slice in the task, and use keys that compare by value, such as frozen dataclasses.
 
@@ -27,3 +27,8 @@ No fix has been tried for the rest. Make the slice in the task, and use keys tha
 ## Cost
 
 By reasoning: such a dict is copied once more when it is pickled, and when it is loaded.
+
+## Review
+
+Dicts that fold case, keep an index, evict old entries, mirror their attributes or are part of a circle were right. One whose `__setitem__` restores what pickling its values drops now fails:
+see [W177](W177-errors-that-replaced-wrong-answers.md).

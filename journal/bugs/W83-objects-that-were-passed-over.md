@@ -34,3 +34,5 @@ are passed over again.
 
 One cost remains, which strings had already. If tasks fill a module's dict of connections only through an argument or a closure, and also name it, the driver's connection
 under a tuple now raises when it is used. Before, the worker made its own. We kept that, since the alternative is an entry that is missing with no error.
+
+A second review tried a module's connections under tuples, which the task's code opens itself. They were right.
