@@ -772,6 +772,8 @@ These were read by somebody who did not make them.
 | `…[W91]`, `[W96]`, `[W4d]` again, `W101-pickle`, `W101-string`, the case `W82`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. |
 | The fixture of `agrees_with_one_process` | As strict. It had turned `RATE = 0` into an assignment of a tuple for every case. That line is back, with `TABLE` on its own. |
 | `…does_not_pay_for_a_slow_import_twice`, moved to the `alone` stage (bf230686) | Accepted. Its check, times and workload are the same, it injects no fault, and `make test-python` still runs it. It is **looser** in one way: other tests no longer delay the neighbour's driver. That delay removed the test's premise, a node that another job keeps busy. The move is no fix: after a delay of 40 ms the node [still pays twice](slow-imports.md#a-test-that-failed-under-load), and no test shows that. |
+| The check's themes for etcd and disks, with D15, D16 and D21 (2ccc8cb2 to ccb8fd0b) | Accepted, but for the excuse in the next row. The earlier themes keep their faults, stores and limits, and the new rules only add checks. D15 counts cases that B1 already judges. No sample of memory is judged during a fault of the leader or of etcd, so D21's 30 s is checked only after one. Any fault of a node's disk excuses a repeat, as any fault of a node did, so `disks` says little about B10. |
+| Its excuse for a repeat after damage to a driver's disk | **Looser, and removed.** It covered every task of the job, even if nothing was on that disk, and `erase` too, which damages no value. A driver with no CPUs has only cached copies and values that cannot be rebuilt, so the damage should repeat no finished task. The four records of `owners_disks` have no such repeat. The record that it passed is now a forgery. |
 
 ### The oracle's change for K11
 
