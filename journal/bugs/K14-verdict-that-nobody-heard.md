@@ -20,39 +20,40 @@ starts every member's 6 s again. Meanwhile it does not vouch for the silent node
 
 Answers that have waited out a pause of the head do not count. After a pause of 6 s or more, the head gives members 3 s to call.
 
-The head could still stop, or be cut off, between the last answer and its announcement. So it now keeps track of the verdicts on silence that no member is known to
-have heard (`cluster/unannounced.rs`). A new head starts with all that it finds saved. If a member calls while such a verdict is over 2 s old, the head sends no updates for
-up to 3 s. Each `Hello` shows whether its sender has heard the verdict. If every live member and the node itself have called, and none has, the head withdraws the verdict.
+## What is left
 
-## What cannot be fixed
+The head can still stop, or be cut off, between the last answer and its announcement. That is the time that it takes to save the verdict, and in a large fleet up to
+0.5 s more while news gathers. Before, it was 3 s. A head that finds such a verdict cannot take it back, since a member that it cannot ask may have heard it, and freed
+what the node held. And a head's pause of under 6 s still makes a verdict late by as much.
 
-The verdict stands if one member has heard it, or does not call in those 3 s and so may have. That member may have freed what the node holds, and no head can undo that.
-The node then loses what it has made since, as before. That takes a second fault, or an announcement that is cut short after its first message.
+## An attempt that was undone
 
-With etcd, a write of the verdict that was held up can land again after the withdrawal (seed 1080 of the election's storms). The next head then finds it as
-an unannounced verdict, and calls the roll again.
+A head kept track of the verdicts on silence that no member was known to have heard. When a member called, it held back its news for 3 s, and withdrew the verdict if
+every live member and the node itself had called without it. A second review undid that, because a verdict could be withdrawn after it had had effect:
 
-A head's pause of under 6 s still makes a verdict late by as much.
+- A member heard the verdict, acted on it, and died before the head knew. Only live members were asked, so the verdict was withdrawn. What that member had done stood,
+  such as passing on a final `OwnerLostError`. `the_only_member_that_acted_on_it` failed with the attempt.
+- `tenure status` showed the node as dead, and later the same incarnation as alive. `once_the_status_has_shown_it` failed with the attempt.
+- With etcd, a write that was held up saved the verdict again after its withdrawal (seed 1080 of the election's storms). And by reading, a deposed head could still announce it.
+
+The attempt passed only with looser oracles, which are [undone too](../audit.md#later-changes-to-tests). Asking dead members as well would close the first hole, but not the last.
+A late verdict costs a node its workers, with an error that says so. A verdict that some have heard and others never will is worse.
 
 ## Tests
 
 - `verdict_that_nobody_heard` in `tests/bugs/test_checked.py`.
 - In the simulator's `cases/verdicts.rs`: `cut_off_either_way`, `only_a_few_members_would_hear` and `wakes_from_a_long_pause`. All four fail without the fix.
 - Two in `cluster/attendance.rs`, for old answers and for members that never answer.
-- `does_not_take_what_the_node_has_made_since` in `cases/verdicts.rs`. No random seed under 12,000 withdraws a verdict.
-- In `crates/sim/tests/heads`: `saved_but_never_announced` and `withdraws_it_for_good`. `stands_if_the_node_or_any_member` and `only_one_member_has_heard` show when it must stand.
-  The simulator's `NoRevival` rule now allows a head to undo a verdict that no live member has heard, and checks that none has. So does the oracle in `crates/sim/tests/election`.
+- What is left: `saved_but_never_announced` in `crates/sim/tests/heads`, which is expected to panic. The two `a_verdict_stands…` beside it guard any later attempt.
 
 ## Cost
 
 Protocol: the messages `CheckQuorum` and `InTouch`, one of each for every member whenever a verdict on silence is due. That verdict comes one round trip later, and waits while
 most members are too busy to answer. It comes up to 3 s later after a long pause of the head. If most members fail in the 3 s before a verdict, that one now waits with theirs, for up to 5 minutes.
 
-After a verdict that nobody has heard, all news from the head waits for up to 3 s, and so do joins.
-
 ## Review
 
-Of the quorum check, by somebody who did not write it. Nothing broke.
+By somebody who did not write the fix. Nothing broke.
 
 - **Simulator.** A node died in clusters of 1 to 4 nodes, with no idle drivers or five. In the 2.5 s before its verdict a second node died, the driver paused, or the head paused, was muted or was replaced.
   In 162 such scripts, on three timings each, the oracle found no broken promise, and as many verdicts came in the end as without the check.

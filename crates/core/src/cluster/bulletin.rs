@@ -8,13 +8,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::changelog::{Changelog, Position};
 use super::{HeadEffect, Roster};
-use crate::{Map, Member, NodeId, Recency, RosterRecord, RosterVersion};
+use crate::{Map, Member, NodeId, RosterRecord, RosterVersion};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Bulletin {
     unsaved: Vec<Member>,
-    /// The horizon has risen, or a line has gone back. Adding to what is saved would show neither.
-    must_replace: bool,
+    is_horizon_unsaved: bool,
     /// A member that has been told this much has the horizon.
     horizon_posted: Position,
     changes: Changelog,
@@ -29,8 +28,6 @@ struct Posted {
     digest: u64,
     /// A member that has been told this much has the node's profile.
     described: Option<Position>,
-    /// A member that has been told this much knows that of the node. Only a profile has been added since.
-    advanced: Option<(Recency, Position)>,
 }
 
 impl Bulletin {
@@ -47,13 +44,6 @@ impl Bulletin {
         self.unsaved.push(line);
     }
 
-    /// The verdict at `position` is undone. Whoever turns out to hold a version with it must be asked for its whole roster.
-    pub fn post_withdrawal(&mut self, line: &Member, position: Position) {
-        self.versions.retain(|_, it| *it < position);
-        self.note(line);
-        self.must_replace = true;
-    }
-
     /// The horizon has been raised, and these verdicts dropped. Returns the position before which a member would miss one.
     pub fn post_horizon(&mut self, forgotten: &[NodeId]) -> Position {
         let mut oldest = Position::default();
@@ -63,7 +53,7 @@ impl Bulletin {
         }
         self.versions.retain(|_, position| *position >= oldest);
         self.changes.advance();
-        (self.must_replace, self.horizon_posted) = (true, self.changes.end());
+        (self.is_horizon_unsaved, self.horizon_posted) = (true, self.changes.end());
         self.versions.insert(self.version, self.changes.end());
         oldest
     }
@@ -73,7 +63,7 @@ impl Bulletin {
         if !self.unsaved.is_empty() {
             effects.push(HeadEffect::Save(std::mem::take(&mut self.unsaved)));
         }
-        if std::mem::take(&mut self.must_replace) {
+        if std::mem::take(&mut self.is_horizon_unsaved) {
             effects.push(HeadEffect::Replace(roster.records()));
         }
     }
@@ -84,11 +74,6 @@ impl Bulletin {
 
     pub fn position_of(&self, version: RosterVersion) -> Option<Position> {
         self.versions.get(&version).copied()
-    }
-
-    /// Where the node last joined or had a verdict.
-    pub fn position_of_line(&self, node: NodeId) -> Position {
-        self.lines[&node].advanced.expect("it has been noted").1
     }
 
     pub fn changes(&self) -> &Changelog {
@@ -117,9 +102,6 @@ impl Bulletin {
         let posted = self.lines.entry(node).or_default();
         self.version.0 ^= std::mem::replace(&mut posted.digest, digest) ^ digest;
         posted.described = posted.described.or(line.profile.is_some().then_some(self.changes.end()));
-        if posted.advanced.is_none_or(|(recency, _)| recency != line.recency()) {
-            posted.advanced = Some((line.recency(), self.changes.end()));
-        }
         self.versions.insert(self.version, self.changes.end());
     }
 }

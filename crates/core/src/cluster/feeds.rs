@@ -97,13 +97,13 @@ impl Feeds {
         self.stirred.insert(connection);
     }
 
-    /// Returns how much the member has now been told.
-    pub fn on_applied(&mut self, connection: ConnectionId, now: Time) -> Option<Position> {
-        let feed = self.feeds.get_mut(&connection).filter(|feed| feed.stage == Stage::AwaitingAnswer)?;
-        (feed.stage, feed.heard) = (Stage::Idle, now);
-        self.window.remove(&connection);
-        self.stirred.insert(connection);
-        if let Holding::Known { told, .. } = feed.holding { Some(told) } else { None }
+    pub fn on_applied(&mut self, connection: ConnectionId, now: Time) {
+        if let Some(feed) = self.feeds.get_mut(&connection).filter(|feed| feed.stage == Stage::AwaitingAnswer)
+        {
+            (feed.stage, feed.heard) = (Stage::Idle, now);
+            self.window.remove(&connection);
+            self.stirred.insert(connection);
+        }
     }
 
     /// Its update has been composed, from the roster as it was at `position`.
@@ -157,8 +157,7 @@ impl Feeds {
 
     /// Unless it `speaks`, the head only asks for rosters.
     pub fn next(&mut self, changes: &Changelog, speaks: bool, now: Time) -> Option<(ConnectionId, Turn)> {
-        let connection =
-            self.next_small(changes, speaks).or_else(|| self.next_large(changes, speaks, now))?;
+        let connection = self.next_small(changes, speaks).or_else(|| self.next_large(changes, now))?;
         let feed = self.feeds.get_mut(&connection).expect("it has just been chosen");
         feed.stage = Stage::AwaitingAnswer;
         let turn = match &mut feed.holding {
@@ -195,7 +194,7 @@ impl Feeds {
         None
     }
 
-    fn next_large(&mut self, changes: &Changelog, speaks: bool, now: Time) -> Option<ConnectionId> {
+    fn next_large(&mut self, changes: &Changelog, now: Time) -> Option<ConnectionId> {
         self.queue.front()?;
         // A member that has not answered by then has hung up, or is paused.
         self.window.retain(|_, (_, began)| now - *began < HEAD_SILENCE);
@@ -208,7 +207,7 @@ impl Feeds {
                 continue;
             };
             feed.stage = Stage::Idle;
-            if now - feed.heard < QUIET_AFTER && (speaks || matches!(feed.holding, Holding::Unknown(_))) {
+            if now - feed.heard < QUIET_AFTER {
                 let lines = match &feed.holding {
                     Holding::Known { told, wanted } => changes.since(*told).count() + wanted.len(),
                     Holding::Unknown(_) => self.feeds.len().max(changes.since(Position::default()).count()),

@@ -12,7 +12,6 @@ use super::attendance::{Attendance, Contact};
 use super::bulletin::Bulletin;
 use super::changelog::Position;
 use super::feeds::{Feeds, Holding, Turn};
-use super::unannounced::Unannounced;
 use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
@@ -91,7 +90,6 @@ pub struct Head {
     /// Those who wait for the status, and since when.
     asking: BTreeMap<ConnectionId, Time>,
     bulletin: Bulletin,
-    unannounced: Unannounced,
     allocator: Allocator,
     /// The connection on which each member last spoke.
     routes: Map<NodeId, ConnectionId>,
@@ -105,8 +103,6 @@ pub struct Head {
     silent_drivers: Vec<Incarnation>,
     /// Whether a connection has closed, or the clock has ticked, since the last probes.
     may_probe: bool,
-    /// Whether it could send updates at the last poll.
-    spoke: bool,
     effects: Vec<HeadEffect>,
 }
 
@@ -131,14 +127,8 @@ impl Head {
         roster.members().for_each(|line| attendance.on_roster_line(line));
         let mut allocator = Allocator::default();
         roster.members().for_each(|line| allocator.on_roster_line(line));
-        let mut unannounced = Unannounced::default();
-        for line in roster.members().filter(|line| line.verdict == Some(Verdict::Silent)) {
-            let dead = line.peer.incarnation;
-            unannounced.on_found(dead, bulletin.position_of_line(dead.node));
-        }
         Self {
             term,
-            unannounced,
             allocator,
             routes: Map::default(),
             attendance,
@@ -153,7 +143,6 @@ impl Head {
             witnesses_wanted: 0,
             silent_drivers: Vec::new(),
             may_probe: false,
-            spoke: false,
             effects: Vec::new(),
             roster,
         }
@@ -187,17 +176,9 @@ impl Head {
         }
         for incarnation in self.attendance.take_verdicts(now) {
             self.condemn(incarnation, Verdict::Silent);
-            self.unannounced.on_given(incarnation, self.bulletin.position_of_line(incarnation.node), now);
-        }
-        for (incarnation, position) in self.unannounced.take_withdrawn(&self.roster, now) {
-            self.withdraw_verdict(incarnation.node, position);
         }
         let next_tick = self.attendance.ticked() + TICK;
-        let speaks = self.stage > Stage::Listening && !self.unannounced.is_calling_roll();
-        if speaks && !self.spoke {
-            self.feeds.stir_all();
-        }
-        self.spoke = speaks;
+        let speaks = self.stage > Stage::Listening;
         if speaks {
             self.forget_the_dead(now);
             if std::mem::take(&mut self.may_probe) {
@@ -300,11 +281,7 @@ impl Head {
                 };
                 self.send(connection, ack);
             }
-            (ToHead::Applied, Some(_)) => {
-                if let Some(told) = self.feeds.on_applied(connection, now) {
-                    self.unannounced.confirm(|_, position| position <= told);
-                }
-            }
+            (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
             (ToHead::InTouch(stamp), Some(sender)) => self.attendance.hear_in_touch(sender, stamp),
             (ToHead::Fence(peer), Some(sender)) => {
@@ -355,14 +332,6 @@ impl Head {
     fn on_hello(&mut self, connection: ConnectionId, hello: Hello, now: Time) {
         let Hello { me, version, known, horizon, unheard } = hello;
         let sender = me.peer.incarnation;
-        self.unannounced.confirm(|dead, _| {
-            let line = known.iter().find(|line| line.peer.incarnation.node == dead.node);
-            let is_forgotten = version.is_none() && dead.node != sender.node && horizon.covers(dead);
-            line.map_or(is_forgotten, |line| line.verdict.is_some() || line.peer.incarnation != dead)
-        });
-        if let Some(told) = version.and_then(|version| self.bulletin.position_of(version)) {
-            self.unannounced.confirm(|_, position| position <= told);
-        }
         let holding = match version {
             None => self.merge_roster(&me, known, horizon),
             Some(version) => match self.bulletin.position_of(version) {
@@ -374,8 +343,6 @@ impl Head {
                 _ => Holding::Unknown(Some(version)),
             },
         };
-        let is_complete = matches!(holding, Holding::Known { .. });
-        self.unannounced.on_hello(sender, connection, is_complete, &self.roster, now);
         self.attendance.hear_of(sender, unheard);
         // One that only answers a request for its roster may have been held up.
         if self.listeners.insert(connection, sender) != Some(sender) {
@@ -439,9 +406,6 @@ impl Head {
                 lines.retain(|line| line.peer.incarnation.node != own_line.peer.incarnation.node);
                 lines.push(own_line);
             }
-            if let Some(member) = self.listeners.get(&connection) {
-                self.unannounced.on_update_sent(member.node, connection);
-            }
             self.feeds.on_told(connection, self.bulletin.changes().end());
             let horizon = if lacks_horizon { self.roster.horizon().clone() } else { Horizon::default() };
             let (version, term) = (self.bulletin.version(), self.term);
@@ -474,7 +438,6 @@ impl Head {
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(&horizon);
                 let forgotten = self.roster.forget(|_| false);
-                self.unannounced.confirm(|dead, _| self.roster.get(dead.node).is_none());
                 self.feeds.on_forgotten(&forgotten, self.bulletin.post_horizon(&forgotten));
             }
         }
@@ -537,12 +500,16 @@ impl Head {
     fn tick(&mut self, now: Time) {
         self.attendance.tick(now);
         // A node whose last head fell silent takes that much longer to look for another.
+        let was_listening = self.stage == Stage::Listening;
         self.stage = self.stage.max(match self.attendance.awake() {
             awake if awake < CATCH_UP => Stage::Listening,
             awake if awake < CATCH_UP + HEAD_SILENCE => Stage::Gathering,
             _ => Stage::CaughtUp,
         });
         if self.stage > Stage::Listening {
+            if was_listening {
+                self.feeds.stir_all();
+            }
             for (member, question) in self.attendance.check_quorum(now) {
                 self.send(member, question);
             }
@@ -563,19 +530,9 @@ impl Head {
         }
     }
 
-    /// `position` is the verdict's in the bulletin.
-    fn withdraw_verdict(&mut self, node: NodeId, position: Position) {
-        let line = self.roster.withdraw_verdict(node);
-        self.attendance.enrol(line.peer);
-        self.attendance.on_roster_line(line);
-        self.allocator.on_roster_line(line);
-        self.bulletin.post_withdrawal(line, position);
-    }
-
     fn learn(&mut self, news: Member) {
         let (peer, node) = (news.peer, news.peer.incarnation.node);
         let Some(change) = self.roster.merge(news) else { return };
-        self.unannounced.confirm(|dead, _| dead.node == node);
         if change.died.is_some() {
             self.attendance.strike(node);
             self.allocator.on_gone(node);

@@ -8,7 +8,6 @@
 //! | `attendance` | whom the head has heard |
 //! | `bulletin`, `changelog`, `feeds` | how the head's roster has changed, and who is told of that when |
 //! | `quorum`, `quorum_check` | whether the head is in touch with enough members to give a verdict on silence |
-//! | `unannounced` | the verdicts that nobody has heard, which can still be withdrawn |
 //! | `arrears` | whether a node or the head is too far behind with its messages to judge a silence |
 //! | `overload` | whether so many members are late that a silence means nothing |
 //! | `election` | which of several heads leads |
@@ -27,7 +26,6 @@ mod quorum;
 mod quorum_check;
 mod roster;
 mod suspicion;
-mod unannounced;
 
 pub(crate) use changelog::Position;
 pub use head::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};

@@ -105,15 +105,6 @@ impl Roster {
         Some(Member { verdict: Some(Verdict::Silent), ..earlier.clone() })
     }
 
-    /// The one exception to the rule that a line only advances. It is for a head, and a verdict that no live member has heard.
-    pub fn withdraw_verdict(&mut self, node: NodeId) -> &Member {
-        self.long_dead.remove(&node);
-        let line = self.members.get_mut(&node).expect("it has a verdict");
-        line.verdict = None;
-        self.unconfirmed.extend(line.profile.is_none().then_some(node));
-        line
-    }
-
     pub fn horizon(&self) -> &Horizon {
         &self.horizon
     }

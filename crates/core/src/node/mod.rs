@@ -351,12 +351,6 @@ impl Node {
         self.services.cx.roster.get(node).is_some()
     }
 
-    /// Whether this node has heard the verdict on that incarnation, which may be its own.
-    pub fn has_heard_verdict_on(&self, dead: Incarnation) -> bool {
-        let Context { roster, me, .. } = &self.services.cx;
-        if dead.node == me.node { dead != *me } else { self.knows_of(dead.node) && !roster.is_alive(dead) }
-    }
-
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)

@@ -235,14 +235,6 @@ impl History {
         Ok(())
     }
 
-    /// Nobody heard the verdict, and the head has undone it. Another on the same incarnation needs a silence of its own.
-    pub fn withdraw(&mut self, incarnation: Incarnation, now: Time) {
-        self.declared.remove(&incarnation);
-        for sentence in self.sentences.iter_mut().filter(|it| it.incarnation == incarnation) {
-            sentence.rejoined.get_or_insert(now);
-        }
-    }
-
     /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict,
     /// and ends when the driver is back.
     pub fn review_grace_period(

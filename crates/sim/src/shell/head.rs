@@ -205,7 +205,6 @@ impl HeadServer {
                 }
                 HeadEffect::Replace(records) => {
                     env.coverage.count("head: raised its horizon");
-                    self.review_withdrawals(&records, machines, env, oracle)?;
                     self.backups.push(std::mem::replace(&mut self.folder, records));
                 }
                 HeadEffect::Send(id, message) => {
@@ -229,38 +228,6 @@ impl HeadServer {
         if withholds_verdicts {
             self.check_has_cause_to_withhold(machines, env)?;
             env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
-        }
-        Ok(())
-    }
-
-    /// The head may undo a verdict only if no member that it has not buried has heard it.
-    fn review_withdrawals(
-        &mut self,
-        records: &[RosterRecord],
-        machines: &Machines,
-        env: &mut Env,
-        oracle: &mut Oracle,
-    ) -> Checked {
-        for record in records {
-            let RosterRecord::Line(line @ Member { verdict: None, .. }) = record else { continue };
-            let back = line.peer.incarnation;
-            let is_its_verdict = |it: &RosterRecord| matches!(it, RosterRecord::Line(it) if it.verdict.is_some() && it.peer.incarnation == back);
-            if !self.folder.iter().any(is_its_verdict) {
-                continue;
-            }
-            let hearers = machines.running().filter(|it| it.core.has_heard_verdict_on(back));
-            let hearers: Vec<_> = hearers.map(|it| it.core.incarnation()).collect();
-            let is_unheard = hearers.iter().all(|it| self.buried.contains(it));
-            ensure!(
-                !self.buried.remove(&back) || is_unheard,
-                NoRevival,
-                None,
-                "{hearers:?} heard of {back:?}"
-            );
-            env.coverage.count("head: withdrew a verdict");
-            if hearers.is_empty() {
-                oracle.history.withdraw(back, env.now());
-            }
         }
         Ok(())
     }

@@ -319,24 +319,3 @@ fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_
     }
     script().check(|report| saw(report, "error", ..1));
 }
-
-/// The head fails just after it has saved its verdict. Node 1 is then given a task, whose worker returns a handle of its own.
-#[test]
-fn a_verdict_that_nobody_heard_does_not_take_what_the_node_has_made_since() {
-    let (head, span) = (Some(Place::Head), seconds(40.0));
-    let stops = Fault::CrashHead { manner: Manner::Silent, restart_after: span, folder: Folder::Current };
-    let cuts = [Fault::Cut { from: head, to: None, span }, Fault::Cut { from: None, to: head, span }];
-    let lender = submit(task_on(1, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
-    for (seed, faults) in (0..4).flat_map(|seed| [(seed, vec![stops]), (seed, cuts.to_vec())]) {
-        let mut plan = node_returns_while_the_head_is_away().0;
-        plan.nodes[0].driver = Some([sleep(15.0), lender.clone(), get(0), sleep(50.0), get(1)].into());
-        plan.seed = seed;
-        let story = tenure_sim::replay(&plan).story;
-        let line = story.all().find(|line| line.contains("verdict on")).expect("there is a verdict");
-        let at = Duration::from_secs_f64(line.split_whitespace().next().unwrap().parse().unwrap());
-        plan.faults.extend(faults.into_iter().map(|fault| (at + Duration::from_micros(2), fault)));
-        let report = passes(&plan);
-        saw(&report, "head: withdrew a verdict", 1..=1);
-        saw(&report, "error", ..1);
-    }
-}

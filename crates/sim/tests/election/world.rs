@@ -155,7 +155,7 @@ impl World {
         (self.etcd.is_down, self.etcd.is_rough) = (self.has(Fault::EtcdDown), self.has(Fault::EtcdRough));
         self.etcd.is_electing = self.has(Fault::EtcdElecting);
         while let Some((head, change)) = self.etcd.next_change(self.now, &mut self.rng) {
-            self.oracle.on_change(head, &change, &self.etcd, &self.machines, self.now);
+            self.oracle.on_change(head, &change, &self.etcd, self.now);
         }
         for (Ticket { head, number }, answer) in self.etcd.take_answers(self.now) {
             if !self.has(Fault::CutFromEtcd(head)) {

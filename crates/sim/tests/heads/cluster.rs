@@ -110,6 +110,12 @@ impl Cluster {
         self.machines.remove(&node.node);
     }
 
+    /// Its process ends, and the head finds that plain.
+    pub fn kill(&mut self, node: Incarnation) {
+        self.power_off(node);
+        self.head.as_mut().unwrap().handle(self.now, HeadEvent::Gone(node));
+    }
+
     pub fn lose_head(&mut self) {
         self.head = None;
         self.machines.values_mut().for_each(|machine| machine.connection = None);

@@ -48,6 +48,7 @@ fn a_new_head_carries_on_counting_a_silence() {
 
 /// The folder is as a head leaves it that stops between saving a verdict and announcing it.
 #[test]
+#[should_panic(expected = "K14: the verdict")]
 fn a_verdict_that_was_saved_but_never_announced_spares_a_node_that_has_come_back() {
     let (mut cluster, [a, _, back]) = Cluster::of();
     let mut folder = cluster.folder.clone();
@@ -75,59 +76,27 @@ fn cut_off_at_a_verdict() -> (Cluster, [Incarnation; 4]) {
 }
 
 #[test]
-fn a_head_that_was_cut_off_as_it_saved_a_verdict_withdraws_it_for_good() {
-    for is_replaced in [false, true] {
-        let (mut cluster, nodes @ [a, .., back]) = cut_off_at_a_verdict();
-        cluster.pass(seconds(40.0));
-        if is_replaced {
-            cluster.start_head(cluster.folder.clone());
-        }
-        // Members find a head one by one.
-        cluster.pause(back);
-        cluster.is_head_cut_off = false;
-        cluster.pass(seconds(2.0));
-        cluster.machine(back).is_paused = false;
-        cluster.pass(seconds(10.0));
-        assert_eq!(cluster.status(), (nodes.to_vec(), 0));
-
-        cluster.power_off(back);
-        cluster.start_head(cluster.folder.clone());
-        cluster.pass(VERDICT_AFTER - seconds(1.0));
-        assert_eq!(cluster.machine(a).buried, []);
-        cluster.pass(seconds(2.0));
-        assert_eq!(cluster.machine(a).buried, [back]);
-    }
+fn a_verdict_stands_though_the_only_member_that_acted_on_it_has_died() {
+    let (mut cluster, [a, b, _, back]) = cut_off_at_a_verdict();
+    cluster.deliver_held_up(b);
+    assert_eq!(cluster.machine(b).buried, [back]);
+    cluster.pass(seconds(40.0));
+    cluster.kill(b);
+    cluster.is_head_cut_off = false;
+    cluster.pass(seconds(10.0));
+    assert!(cluster.machine(a).buried.contains(&back));
 }
 
 #[test]
-fn an_unannounced_verdict_stands_if_the_node_or_any_member_does_not_call() {
-    for absent in [1, 3] {
-        let (mut cluster, nodes @ [a, .., back]) = cut_off_at_a_verdict();
-        cluster.pause(nodes[absent]);
-        cluster.pass(seconds(40.0));
-        cluster.is_head_cut_off = false;
-        cluster.pass(seconds(3.5));
-        assert_eq!(cluster.machine(a).buried, [back]);
-    }
-}
-
-#[test]
-fn so_does_a_verdict_that_only_one_member_has_heard() {
-    for is_replaced in [false, true] {
-        let (mut cluster, [a, b, _, back]) = cut_off_at_a_verdict();
-        cluster.deliver_held_up(b);
-        assert_eq!((cluster.machine(a).buried.len(), cluster.machine(b).buried.len()), (0, 1));
-        cluster.pass(seconds(40.0));
-        if is_replaced {
-            cluster.start_head(cluster.folder.clone());
-        }
-        cluster.pause(b);
-        cluster.is_head_cut_off = false;
-        cluster.pass(seconds(2.0));
-        cluster.machine(b).is_paused = false;
-        cluster.pass(seconds(0.5));
-        assert_eq!(cluster.machine(a).buried, [back]);
-    }
+fn a_verdict_stands_once_the_status_has_shown_it() {
+    let (mut cluster, [.., back]) = cut_off_at_a_verdict();
+    cluster.pause(back);
+    cluster.pass(seconds(40.0));
+    cluster.is_head_cut_off = false;
+    assert_eq!(cluster.status().1, 1);
+    cluster.machine(back).is_paused = false;
+    cluster.pass(seconds(10.0));
+    assert!(!cluster.status().0.contains(&back));
 }
 
 #[test]
