@@ -321,13 +321,7 @@ impl Attendance {
         let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
         self.overload.review(|_| machines().len(), now);
         self.lasting_overload.review(|_| machines().len(), now);
-        let all_heard = self.lives.values().map(|life| life.heard).min().unwrap_or(self.listened);
-        self.quorum.review(
-            self.census(UNHEARD_AFTER),
-            all_heard,
-            self.overload.is_overloaded(now),
-            self.listened,
-        );
+        self.review_quorum();
         if self.quorum.withholds_verdicts() {
             // Every new head is in a minority until the members have found it. That must not delay its verdicts.
             if self.withholds_verdicts() {
@@ -340,6 +334,13 @@ impl Attendance {
                 life.grace = Grace::Running;
             }
         }
+    }
+
+    /// Counts the members. Between ticks, only a join is worth that.
+    pub fn review_quorum(&mut self) {
+        let all_heard = self.lives.values().map(|life| life.heard).min().unwrap_or(self.listened);
+        let is_overloaded = self.overload.is_overloaded(self.ticked);
+        self.quorum.review(self.census(UNHEARD_AFTER), all_heard, is_overloaded, self.listened);
     }
 
     /// Call it after each tick. If a verdict is due, returns the questions to send, each with its connection.

@@ -425,8 +425,12 @@ impl Head {
                 ..member
             };
         }
+        let is_new = !self.roster.is_alive(sender);
         self.learn(member);
         self.attendance.seat(sender, connection);
+        if is_new && self.attendance.withholds_verdicts() {
+            self.attendance.review_quorum();
+        }
         self.note_route(sender, connection);
         self.roster.get(sender.node).expect("it has just been merged").clone()
     }

@@ -116,6 +116,10 @@ impl Cluster {
         self.head.as_mut().unwrap().handle(self.now, HeadEvent::Gone(node));
     }
 
+    pub fn withholds_verdicts(&self) -> bool {
+        self.head.as_ref().unwrap().withholds_verdicts()
+    }
+
     pub fn lose_head(&mut self) {
         self.head = None;
         self.machines.values_mut().for_each(|machine| machine.connection = None);

@@ -99,6 +99,20 @@ fn a_verdict_stands_once_the_status_has_shown_it() {
     assert!(!cluster.status().0.contains(&back));
 }
 
+/// The join comes at each step between two ticks.
+#[test]
+fn a_join_that_ends_a_minority_counts_at_once() {
+    for steps in 0..5 {
+        let (mut cluster, [_, b, c]) = Cluster::of();
+        cluster.power_off(b);
+        cluster.power_off(c);
+        cluster.wait_until(|cluster| cluster.withholds_verdicts());
+        (0..steps).for_each(|_| cluster.step());
+        cluster.join();
+        assert!(!cluster.withholds_verdicts());
+    }
+}
+
 #[test]
 fn a_head_that_is_behind_with_its_messages_gives_no_verdict_until_it_has_caught_up() {
     let (mut cluster, [a, _, unread]) = Cluster::of();
