@@ -48,6 +48,8 @@ struct Loan {
     holds: u32,
     state: State,
     claims: Vec<Claim>,
+    /// It is unconfirmed, and has been asked for again after a refusal.
+    has_asked_again: bool,
     /// What the owner said when nobody was waiting any more.
     unclaimed: Option<Box<Answer>>,
 }
@@ -72,7 +74,7 @@ impl Borrows {
             self.due.insert(node);
             let state =
                 if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
-            Loan { holds: 0, state, claims: Vec::new(), unclaimed: None }
+            Loan { holds: 0, state, claims: Vec::new(), has_asked_again: false, unclaimed: None }
         });
         loan.holds += 1;
     }
@@ -207,6 +209,15 @@ impl Borrows {
             let loan = lender.loans.get_mut(&result).expect("a loan outlasts its question");
             let State::Asked { claims } = loan.state else { unreachable!("{result:?} was asked for") };
             let refusal = refused.get(&result).copied();
+            // The `Hold` went ahead of the news that its load had given up, for which the owner may have kept the result.
+            let is_early = matches!(refusal, Some(Refusal::Freed | Refusal::Lapsed))
+                && loan.holds > 0
+                && self.unconfirmed.contains(&result);
+            if is_early && !std::mem::replace(&mut loan.has_asked_again, true) {
+                loan.state = State::Unlisted;
+                again.push(result);
+                continue;
+            }
             let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
             self.gates.resolve(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
             loan.state = refusal.map_or(State::Listed, State::Refused);

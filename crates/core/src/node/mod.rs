@@ -154,7 +154,7 @@ impl Node {
             return;
         }
         self.has_had_events |= !matches!(event, Event::FromHead(_));
-        self.owners.await_late_holds(self.membership.may_seem_dead(now));
+        self.await_late_holds(now);
         let Services { cx, placement, store, .. } = &mut self.services;
         cx.now = now;
         match event {
@@ -405,10 +405,15 @@ impl Node {
         self.services.store.validate();
     }
 
+    /// A draining node must not wait for them, or it would run out of time.
+    fn await_late_holds(&mut self, now: Time) {
+        self.owners.await_late_holds(self.membership.may_seem_dead(now) && !self.runner.is_draining());
+    }
+
     /// Returns when there will next be work to do.
     fn work(&mut self) -> Time {
         let now = self.services.cx.now;
-        self.owners.await_late_holds(self.membership.may_seem_dead(now));
+        self.await_late_holds(now);
         if now >= self.ticked + TICK {
             self.tick();
         }

@@ -287,14 +287,55 @@ fn a_result_that_is_kept_for_its_name_is_not_made_again_and_does_not_outstay_a_f
     let restart_after = Duration::from_secs(50);
     let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
     let pending = submit(task_on(1, [sleep(7.0)], value(LARGE, &[])), &[], &[]);
-    let steps = [pending, publish(0), sleep(6.0), release(0), sleep(10.0), Step::Load(0), get(1)];
-    Script::new(1, steps).at(1.0, no_head).check(|report| {
-        saw(report, "get: values", 1..);
-        saw(report, "task: run again", ..1);
-    });
+    let (from, to, span) = (Some(Place::Node(0)), Some(Place::Node(2)), Duration::from_secs(20));
+    Script::new(1, [sleep(3.0), Step::Load(0), sleep(20.0), get(0)])
+        .driver([pending, publish(0), sleep(6.0), release(0), sleep(60.0)])
+        .at(1.0, no_head)
+        .at(2.0, Fault::Cut { from, to, span })
+        .check(|report| {
+            saw(report, "get: values", 1..);
+            saw(report, "task: run again", ..1);
+        });
     // The oracle checks that the value has left memory within 30 s.
     Script::new(1, [put(LARGE, &[]), publish(0), sleep(6.0), release(0), sleep(60.0)])
         .at(1.0, no_head)
         .at(1.0, Fault::FillDisk(0, restart_after))
         .check(|_| {});
+}
+
+fn without_a_head(script: Script) -> Script {
+    let restart_after = Duration::from_secs(90);
+    script.at(1.0, Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current })
+}
+
+#[test]
+fn a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_with_no_head() {
+    for make in [put(LARGE, &[]), submit(leaf(1), &[], &[])] {
+        let owner = [make, publish(0), sleep(8.0), release(0), sleep(2.0), Step::Load(0), sleep(20.0)];
+        without_a_head(Script::new(1, [sleep(15.0), Step::Load(0)]).driver(owner))
+            .check(|report| saw(report, "hold: name refused", 2..=2));
+    }
+}
+
+/// The store has room for 16 values and the disk for 30. The driver names and drops 28, and then holds 36.
+#[test]
+fn names_do_not_take_the_disk_from_held_results() {
+    const SIZE: u64 = 64 << 20;
+    let named = (0..28).flat_map(|place| [put(SIZE, &[]), publish(place), release(place), sleep(1.0)]);
+    let held = (0..36).map(|_| put(SIZE, &[]));
+    let steps: Vec<_> = [sleep(8.0)].into_iter().chain(named).chain([sleep(12.0)]).chain(held).collect();
+    let mut script = Script::new(1, steps);
+    script.0.nodes[0].disk_bytes = 30 * SIZE;
+    without_a_head(script).check(|report| {
+        saw(report, "error", ..1);
+        saw(report, "disk: full", ..1);
+    });
+}
+
+#[test]
+fn a_name_does_not_hold_up_a_drain_with_no_head() {
+    let namer = task_on(1, [put(LARGE, &[]), publish(0), release(0)], value(SMALL, &[]));
+    without_a_head(Script::new(2, [sleep(8.0), submit(namer, &[], &[]), get(0), sleep(60.0)]))
+        .at(10.0, Fault::Drain { slot: 1, restart_after: Duration::from_secs(90) })
+        .check(|report| saw(report, "drain: timed out", ..1));
 }

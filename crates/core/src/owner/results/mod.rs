@@ -177,7 +177,7 @@ impl Results {
                 break seq;
             }
         };
-        self.keep_if_named(seq, services.cx.now);
+        self.keep_if_named(seq, services);
         before(seq, self, &mut services.cx);
         self.release_inner(seq, services);
         let task = self.task_of(seq);

@@ -3,11 +3,14 @@
 //! Such a load gives up on the owner, and returns a handle whose hold is still on its way. The program may then rightly
 //! let go of the original. No load gives up while a head vouches for the owner. So a named result that loses its last
 //! hold when no head does is retained, on disk, until those holds have had time to arrive.
+//!
+//! A name still keeps nothing alive for a load that reaches the owner. A hold is granted only once some load has given up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Results;
+use super::{Entry, Results};
+use crate::context::Services;
 use crate::owner::seq_map::SeqSet;
 use crate::owner::timers::Timers;
 use crate::timing::{LONGEST_CUT, PARK_AFTER};
@@ -23,6 +26,8 @@ pub(super) struct Names {
     named: SeqSet,
     /// Those that were swept while holds were awaited. Each is retained once, since the time given.
     kept: BTreeMap<Seq, Time>,
+    /// Those of either kind for which a load has given up.
+    claimed: SeqSet,
     expiry: Timers<Seq>,
 }
 
@@ -33,10 +38,17 @@ impl Results {
         }
     }
 
+    /// A load of the name has returned without waiting to be listed.
+    pub fn on_claimed(&mut self, seq: Seq) {
+        if self.names.named.contains(seq) || self.names.kept.contains_key(&seq) {
+            self.names.claimed.insert(seq);
+        }
+    }
+
     /// If so, a node may be listed for it though nothing holds it.
     pub fn awaits_late_hold(&self, seq: Seq) -> bool {
-        let Names { is_awaiting_holds, named, kept, .. } = &self.names;
-        kept.contains_key(&seq) || (*is_awaiting_holds && named.contains(seq))
+        let Names { is_awaiting_holds, named, kept, claimed, .. } = &self.names;
+        claimed.contains(seq) && (kept.contains_key(&seq) || (*is_awaiting_holds && named.contains(seq)))
     }
 
     pub fn await_late_holds(&mut self, is_awaiting: bool) {
@@ -60,15 +72,18 @@ impl Results {
     fn stop_keeping(&mut self, seq: Seq, after: Duration, now: Time) {
         if self.names.kept.get(&seq).is_some_and(|&since| now - since >= after) {
             self.names.kept.remove(&seq);
+            self.names.claimed.remove(seq);
             self.on_named(seq);
             self.unretain(seq);
         }
     }
 
     /// Nothing holds the result. One with other owners' handles inside is not kept, since those owners would free them.
-    pub(super) fn keep_if_named(&mut self, seq: Seq, now: Time) {
+    pub(super) fn keep_if_named(&mut self, seq: Seq, services: &Services) {
         let is_new = self.names.named.remove(seq) && !self.names.kept.contains_key(&seq);
-        if is_new && self.names.is_awaiting_holds && self.borrowed_within(seq).is_empty() {
+        let is_wanted = is_new && self.names.is_awaiting_holds && self.borrowed_within(seq).is_empty();
+        if is_wanted && self.has_room_to_keep(seq, services) {
+            let now = services.cx.now;
             self.retain(seq);
             self.names.kept.insert(seq, now);
             self.names.expiry.push(now + LONGEST_CUT, seq);
@@ -76,6 +91,15 @@ impl Results {
         // A rebuild would repeat its task's side effects. One that was pending comes here again when it has its value.
         if self.names.kept.contains_key(&seq) {
             self.entry(seq).stored_mut().into_iter().for_each(|stored| stored.is_spared = true);
+        } else {
+            self.names.claimed.remove(seq);
         }
+    }
+
+    /// A store drops a task's unheld output when it needs the room, but never a value with no recipe. So those share
+    /// the budget of the values that recipes need, or names would fill the disk.
+    fn has_room_to_keep(&self, seq: Seq, services: &Services) -> bool {
+        let size = self.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
+        self.task_of(seq).is_some() || self.retained_bytes() + size <= services.store.budget_bytes() / 8
     }
 }
