@@ -682,3 +682,26 @@ fn another_job_is_told_in_time_that_a_workers_task_needs_its_silent_drivers_valu
         script().silence(Silence::Stall, 3, 2.0, 7.0).check(|report| saw(report, "error", ..1));
     }
 }
+
+#[test]
+fn another_jobs_task_outlasts_the_silence_of_the_driver_that_its_input_needs() {
+    let steps = [sleep(3.0), submit(leaf(2), &[0], &[]), publish(1), sleep(45.0), get(1)];
+    let parent = submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]);
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [9.0, 14.0].map(|span| (how, span))) {
+        Script::new(2, [sleep(4.5), Step::Load(0), submit(leaf(2), &[0], &[]), sleep(25.0), get(1)])
+            .driver([put(LARGE, &[]), parent.clone(), get(1)])
+            .silence(how, 3, 2.0, span)
+            .check(|report| saw(report, "error", ..1));
+    }
+}
+
+#[test]
+fn a_withheld_output_breaks_no_rule_if_its_childs_worker_or_node_dies() {
+    let child = task_on(2, [put(LARGE, &[])], value(SMALL, &[0]));
+    let task = task_on(1, [submit(child, &[], &[]), get(1), sleep(0.4)], value(SMALL, &[0, 2]));
+    for at in [10.0, 28.0, 33.0] {
+        for death in [Fault::CrashWorker(2), crash(2, Silent)] {
+            returning_behind_two_silences(task.clone(), Silence::Cut, 28.0).at(at, death).check(|_| {});
+        }
+    }
+}
