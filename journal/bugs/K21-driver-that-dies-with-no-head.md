@@ -1,4 +1,6 @@
-# K21: a driver that was killed while the head was cut off kept its workers until long after the cut
+# K21: a driver that is killed while the head is cut off keeps its workers until long after the cut (open)
+
+**Open.** It costs CPUs and memory for a while.
 
 ## How it showed
 
@@ -16,22 +18,23 @@ Only a head's verdict ends a driver's workers, and three waits add up:
 
 Those 19 s also follow [K12](K12-workers-of-a-driver-that-died-with-most.md): with the same seed, a worker in `majority` ended 19 s after most members were back.
 
-## Fix
+## An attempt that was undone
 
-A node with no head pings the drivers of its running tasks, and its next `Hello` says for how long each has been silent. The head dials such a driver. The verdict is due once both the head
-and the nodes have missed it for 19 s, and its port has refused a call 2 s or more after the clocks were last restarted (`has_used_its_grace_period` in `cluster/attendance.rs`).
-Any sign of life undoes that. So a live driver behind a firewall still has 19 s from when the nodes lost it.
+Nodes with no head pinged the drivers of their running tasks, and told the head for how long each had been silent. The verdict was due once the head and a node had both missed
+the driver for 19 s, and its port refused a call. That ended running tasks in time, though idle workers still lasted 25 s.
 
-A driver with no running task may be missed by nobody, so its idle workers can still last 25 s. Pinging for those too was built, and undone: a node's pings stand in for its
-answers to the driver, from which `node/parking.rs` counts.
+## Review
 
-A driver that lost power refuses nothing. It looks like one that is slow to call after the cut, and keeps its full time: see [K12](K12-workers-of-a-driver-that-died-with-most.md).
+Somebody who did not write the attempt found a false verdict, and undid it. A node that is cut off itself misses the driver too. So the head and one node were cut off, and as they came back
+a live driver was cut off and then behind a firewall, for 15 s in all. It was declared dead, which breaks D1 and D3 and loses its workers' handles. That takes several faults, but this bug only costs time.
+
+Counting only from when the driver's port refused the node would narrow that. It needs a new message, and a firewall on the node would still mislead it. It was not tried.
+
+## What a user sees, and how to avoid it
+
+The dead job's tasks run on until the head has been back for up to 25 s. Restarting the nodes that run them ends them.
 
 ## Tests
 
-`killed_while_the_head` in `tests/bugs/test_checked.py`, and `killed_while_the_head_was_cut_off` in the simulator's `cases/verdicts.rs`, which fails without the fix.
-`keeps_its_grace_period_if_a_firewall_refuses_it` is the live driver.
-
-## Cost
-
-With no head, each node that runs tasks pings their drivers every 2 s. There is no new message.
+`killed_while_the_head` in `tests/bugs/test_checked.py`, which is expected to fail, as is `killed_while_the_head_was_cut_off` in the simulator's `cases/verdicts.rs`.
+The two `a_live_driver_keeps_its_grace_period…` beside it guard any later attempt. The second failed with this one.

@@ -729,6 +729,7 @@ def driver_dies_while_the_head_is_cut_off():
         wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
 
 
+@pytest.mark.xfail(reason="K21", strict=False)
 def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
     sandboxed(driver_dies_while_the_head_is_cut_off)
 

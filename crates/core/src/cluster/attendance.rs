@@ -94,10 +94,6 @@ struct Life {
     contact: Contact,
     grace: Grace,
     probed: Option<Time>,
-    /// Since when its peers say that they have waited for this driver in vain, on the clock of `listened`.
-    missed_since: Option<Duration>,
-    /// When its port last refused this head, on the same clock.
-    refused: Option<Duration>,
     /// Of the indirect probes whose answers could still matter.
     stamps: Vec<ProbeStamp>,
     /// `None` until its first heartbeat.
@@ -169,8 +165,6 @@ impl Attendance {
             contact,
             grace,
             probed: None,
-            missed_since: None,
-            refused: None,
             stamps,
             usage: None,
             is_in_long_step: false,
@@ -205,7 +199,6 @@ impl Attendance {
         let listened = self.listened;
         if let Some(life) = self.life(sender) {
             (life.heard, life.contact) = (listened, Contact::Connected(connection));
-            life.missed_since = None;
             life.end_grace_period();
         }
     }
@@ -226,7 +219,6 @@ impl Attendance {
             life.heard = listened.min(life.heard.saturating_add(span).saturating_add(HEARTBEAT));
             (life.contact, life.usage) = (Contact::Connected(connection), Some(usage));
             life.is_in_long_step = is_repeat;
-            life.missed_since.take_if(|_| listened - life.heard < QUIET_AFTER);
             life.end_grace_period();
         }
     }
@@ -246,26 +238,11 @@ impl Attendance {
         }
     }
 
-    /// Its port has refused a call, which may be a firewall's doing.
-    pub fn note_refusal(&mut self, incarnation: Incarnation) {
-        let listened = self.listened;
-        self.life(incarnation).into_iter().for_each(|life| life.refused = Some(listened));
-    }
-
     pub fn was_closed_by_kernel(&self, node: NodeId) -> bool {
         self.lives.get(&node).is_some_and(|life| life.contact == Contact::ClosedByKernel)
     }
 
     pub fn hear_of(&mut self, sender: Incarnation, Unheard { by_head, by_node, outage }: Unheard) {
-        let listened = self.listened;
-        for &(incarnation, silence) in &by_node {
-            // One that the head hears is only out of that peer's reach.
-            let is_missed =
-                |it: &&mut Life| it.grace != Grace::None && !it.is_heard_within(QUIET_AFTER, listened);
-            if let Some(life) = self.life(incarnation).filter(is_missed) {
-                life.missed_since = life.missed_since.max(Some(listened.saturating_sub(silence)));
-            }
-        }
         // A node that only reconnects brings back this head's own count, which must not be added to itself.
         // One that has never called was told by the last head, which may have outlasted this one's start.
         let is_first_call = self.life(sender).is_some_and(|life| matches!(life.contact, Contact::Awaited(_)));
@@ -289,7 +266,6 @@ impl Attendance {
     pub fn hear_probe(&mut self, reached: Incarnation, stamp: ProbeStamp) {
         if let Some(life) = self.life(reached).filter(|life| life.stamps.contains(&stamp)) {
             life.cleared = life.cleared.max(Some(stamp.0));
-            life.missed_since = None;
             life.end_grace_period();
         }
     }
@@ -401,10 +377,10 @@ impl Attendance {
         requests
     }
 
-    /// Those who have no connection or are missed by their peers, and have not been dialled lately.
+    /// Those who have no connection, and have not been dialled lately.
     pub fn take_probes(&mut self, now: Time) -> impl Iterator<Item = Peer> {
         self.lives.values_mut().filter_map(move |life| {
-            let is_due = (!matches!(life.contact, Contact::Connected(_)) || life.missed_since.is_some())
+            let is_due = !matches!(life.contact, Contact::Connected(_))
                 && life.probed.is_none_or(|probed| now - probed >= PROBE_INTERVAL);
             is_due.then(|| {
                 life.probed = Some(now);
@@ -593,14 +569,7 @@ impl Life {
         self.is_silent_for(
             if self.grace == Grace::None { VERDICT_AFTER } else { DRIVER_GRACE_PERIOD },
             listened,
-        ) || self.has_used_its_grace_period(listened)
-    }
-
-    /// A head that comes back from a cut restarts every clock. But a driver that its peers have missed for a whole grace
-    /// period, and whose port still refuses calls, needs no second one.
-    fn has_used_its_grace_period(&self, listened: Duration) -> bool {
-        self.missed_since.is_some_and(|since| listened - since.max(self.heard) >= DRIVER_GRACE_PERIOD)
-            && self.refused.is_some_and(|at| at >= self.silent_since() + PROBE_INDIRECTLY_AFTER)
+        )
     }
 
     fn is_silent_for(&self, span: Duration, listened: Duration) -> bool {

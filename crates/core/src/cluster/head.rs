@@ -160,9 +160,7 @@ impl Head {
             }
             HeadEvent::Closed(connection) => self.on_closed(connection, Contact::Lost),
             HeadEvent::ClosedByKernel(connection) => self.on_closed(connection, Contact::ClosedByKernel),
-            HeadEvent::Refused(incarnation) if self.may_be_firewalled(incarnation.node) => {
-                self.attendance.note_refusal(incarnation)
-            }
+            HeadEvent::Refused(incarnation) if self.may_be_firewalled(incarnation.node) => {}
             HeadEvent::Refused(incarnation) | HeadEvent::Gone(incarnation) => {
                 self.condemn(incarnation, Verdict::Gone)
             }

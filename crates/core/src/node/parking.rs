@@ -110,12 +110,6 @@ impl Node {
                 silent.insert(node);
             }
         }
-        // A head that comes back is told for how long the drivers of this node's running tasks have been missed.
-        let is_busy =
-            |&(process, _): &_| has_missed_head && self.runner.returns_of_running(process).is_some();
-        for (_, job) in self.runner.workers().filter(is_busy) {
-            cx.expect(job.driver());
-        }
         let is_due = cx.now >= self.parking.sweep_at || !silent.is_subset(&self.parking.silent);
         let has_late_verdict = self.parking.late_sweep_at.take_if(|due| *due <= cx.now).is_some();
         self.parking.held_for_silent.retain(|_, until| cx.now < *until);

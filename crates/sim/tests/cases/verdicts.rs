@@ -284,13 +284,14 @@ fn driver_while_the_head_is_cut_off(then: impl Into<Vec<Step>>) -> Script {
 
 /// Its goodbye to the head was lost in the cut. Only a verdict lets the other job's task, which needs the whole node, start.
 #[test]
+#[should_panic(expected = "K21: the job took")]
 fn a_driver_that_was_killed_while_the_head_was_cut_off_has_its_verdict_soon_after() {
     let mut whole_node = leaf(1);
     whole_node.needs.cpu *= 2;
     let killed = Fault::CrashNode { slot: 6, manner: Manner::Plain, restart_after: seconds(200.0) };
     driver_while_the_head_is_cut_off([sleep(26.0), submit(whole_node, &[], &[]), finish(0)])
         .at(10.0, killed)
-        .check(|report| assert!(report.took < seconds(40.0), "{:?}", report.took));
+        .check(|report| assert!(report.took < seconds(40.0), "K21: the job took {:?}", report.took));
 }
 
 #[test]
@@ -318,4 +319,17 @@ fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_
         });
     }
     script().check(|report| saw(report, "error", ..1));
+}
+
+/// The node that runs its task has missed it since 5 s, but only because that node was cut off itself. The driver's own silence lasts 15 s.
+#[test]
+fn a_live_driver_keeps_its_grace_period_whatever_a_node_that_was_cut_off_says() {
+    let mut script = driver_while_the_head_is_cut_off([sleep(1.0)]).at(27.0, Fault::Reject(6, seconds(12.0)));
+    for (at, slot, span) in [(5.0, 1, seconds(20.0)), (24.0, 6, seconds(3.5))] {
+        let place = Some(Place::Node(slot));
+        script = script
+            .at(at, Fault::Cut { from: place, to: None, span })
+            .at(at, Fault::Cut { from: None, to: place, span });
+    }
+    script.check(|report| saw(report, "verdict: live driver", ..1));
 }
