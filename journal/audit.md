@@ -752,6 +752,11 @@ These were read by somebody who did not make them.
 | `was_running_when_its_node_was_cut_off`, `writes_its_file_in_parts` | The same faults, limits and checks, with `creat` for `open`. Python's `open` is tested under both faults by `a_silent_nodes_attempt`, which is stricter: the file may never be short. |
 | `comes_back_after_its_task_has_returned` | The same, with `creat`. Its nested form had lost its test with Python's `open`, so `opens_its_file_in_python` was added. |
 | `a_repeat_that_dies` | Stricter: four more endings, and the same check. A third run is the only way to pass. The simulator's oracle did not change. |
+| The simulator's `NoRevival`, for K14's withdrawal of verdicts | **Looser, and undone.** It let a head revive an incarnation whose verdict a member had acted on, if that member had since stopped or had a verdict itself. It did not see what the status had shown. |
+| The election's oracle, for the same | **Looser, and undone.** It let a deposed head announce a verdict that etcd no longer had, and ignored a repeated write that saved one again. |
+| `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` | As strict. It has the same faults and checks, and its owner lets go before the load. The old script required the loss that is K13. It is kept, and now requires the value. |
+| `a_name_that_is_loaded_behind_a_long_cut…`, for K13's expected failure | Stricter: the same script, a third length of cut, and no error at all. The new expected failure is a case that is still open. |
+| `polls_its_dead_drivers_handle`, `cannot_reach_a_live_node`, `its_own_handle_too`, for T8's, T11's and K20's | As strict or stricter: the same scripts must now pass, the last two with more timings of their faults. T11's no longer tries a cut of 5 s. |
 
 ### The oracle's change for K11
 

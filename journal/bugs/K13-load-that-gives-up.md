@@ -18,7 +18,7 @@ A driver's load gives up on an owner only while that driver is in touch (`node/p
 
 A load must still give up on a silent owner if the loader hears others, since the owner may be dead (promise 4). So the owner now covers that hold
 (`owner/results/names.rs`). `pickle.dumps` tells it that the result has a name. No load gives up while a head vouches for the owner. So a named result that is let go
-when the owner has had no head for 4 s is retained on disk, and a hold for it is granted. That lasts until 6 s after the owner has a head again, and 5 minutes at most.
+when the owner has had no head for 4 s is retained on disk, and a hold for it is granted once a load has said that it gave up. That lasts until 6 s after the owner has a head again, and 5 minutes at most.
 It covers an owner that is paused or cut off, and any cut with no head or with a head in a minority.
 
 A first version kept everything that a silent driver let go, and needed no message. It did not cover a cut with no head, and sent results with no name to disk.
@@ -29,7 +29,7 @@ A first version kept everything that a silent driver let go, and needed no messa
   the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was not built. The simulator's
   `a_load_on_the_small_side_of_a_cut_keeps_its_value` shows it, and is expected to panic.
 - By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives,
-  or one that has not reached a disk after 9 s, since promise 3 wants its memory.
+  or one that has not reached a disk after 9 s, since promise 3 wants its memory. Nor are values with no recipe beyond an eighth of the store's size, nor anything on a draining node.
 
 ## Tests
 
@@ -45,8 +45,8 @@ For the owner's part: `loaded_during_a_silence_outlasts` and `behind_a_long_cut_
 
 ## Cost
 
-Protocol: the request `Name` and the message `Named`, one for each `pickle.dumps` of a handle. While a result is kept, a load of its name succeeds where it would have been refused,
-and its worker is not retired, nor its node drained.
+Protocol: the request `Name` and the message `Named`, one for each `pickle.dumps` of a handle. While a result is kept, its worker is not retired. A load that gives up cannot be told from one that began after the release,
+so it gets the value either way, and so do later loads of that name while it is kept. A hold that is refused after its load gave up costs a second round trip.
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
 
@@ -54,3 +54,12 @@ and its worker is not retired, nor its node drained.
 
 Of the first change: an independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
 lost.
+
+Of the owner's part, by somebody who did not write it. It broke three promises whenever there was no head. All are mended, and nobody else has read those changes:
+
+- **C11.** Any load of a released name succeeded, for up to 5 minutes. The owner now grants the hold only after `Unconfirmed`, and the loader asks once more (`borrows/mod.rs`).
+  `a_name_keeps_nothing_alive_for_a_load…` failed before.
+- **D8.** A drain ran out of time, waiting for a worker that owned only a kept name. `a_name_does_not_hold_up_a_drain…` failed before.
+- **C24.** Every `put` that had been pickled stayed on disk, where nothing could evict it. Those now share the budget of the values that recipes need. The test is `names_do_not_take_the_disk…`.
+
+All three are in the simulator's `cases/covers.rs`. Kept values leave shared memory within promise 3's time, also with a full disk.

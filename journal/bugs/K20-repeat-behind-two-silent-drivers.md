@@ -57,3 +57,6 @@ These found nothing:
   With two nodes killed too, one ran again. Every value was right.
 
 Those scripts and that change to the fuzzer were not kept. `make fuzz-core` has no step that gives a node its own verdict after a `Withheld`.
+
+Accepting workers' handles was reviewed later, by somebody who did not write it. The child's worker was killed, or its node lost power, before, at and after the driver's return
+(`breaks_no_rule_if_its_childs_worker`). The oracle found no broken promise.

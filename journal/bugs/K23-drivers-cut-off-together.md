@@ -25,3 +25,8 @@ and then the job must go on. That is the guarantees' "a cut is harmless only to 
 ## Cost
 
 A driver that hears only other drivers now behaves as one that hears nobody. Its `pickle.loads` of a dead owner's name waits until it hears a node or a head.
+
+## Review
+
+By somebody who did not write the fix, by reading and by the simulator's seeds. Nothing broke. A read still gives up after its own 8 s, so promise 4 holds for a driver that hears only drivers.
+A member whose profile is not yet known counts as a node, as every member did before.

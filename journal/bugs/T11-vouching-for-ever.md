@@ -25,3 +25,7 @@ A `pickle.loads` of such a worker's name still waits: that is `OwnersNodeUnreach
 ## Cost
 
 A read through such a cut of over 5 minutes must be repeated. Protocol: `dead_owners` in `Usage` and in `Ack`.
+
+## Review
+
+Of the word through the head, by reading and by the simulator's seeds, by somebody who did not write it. Nothing broke. A worker is reported only once its table has been closed, so one whose node has inherited its results is not.

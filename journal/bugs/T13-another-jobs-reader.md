@@ -24,3 +24,8 @@ A runner now reports such an attempt as `Shelved`, unless the driver itself subm
 ## Cost
 
 Such a read now also fails, provisionally, if the driver has only stalled for over 8 s. Meanwhile the job's own readers of those tasks ask again four times a second. Protocol: `Suspended` names the missing value.
+
+## Review
+
+By somebody who did not write the fix. Another job gave such a handle to a task of its own, while the driver was silent for 9 or 14 s, in each way. That task did not fail,
+and no read gave an error afterwards (`another_jobs_task_outlasts_the_silence`).

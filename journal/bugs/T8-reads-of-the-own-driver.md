@@ -23,3 +23,8 @@ Such a task now runs again after a stall of its driver of 8 s, as one that is bl
 ## Cost
 
 An attempt that is blocked on a stalled driver for 8 s runs again, on a new worker. Measured: 10 runs of 6 such tasks, through two stalls of 15 s.
+
+## Review
+
+Of the polls, by reading and by the simulator's seeds, by somebody who did not write it. Nothing broke. Earlier polls count only while the driver has itself been unproven for 8 s,
+so polling a live driver's slow task gives no error. The error is the same provisional one, and the attempt is void.
