@@ -55,11 +55,12 @@ so it gets the value either way, and so do later loads of that name while it is 
 Of the first change: an independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
 lost.
 
-Of the owner's part, by somebody who did not write it. It broke three promises whenever there was no head. All are mended, and nobody else has read those changes:
+Of the owner's part, by somebody who did not write it. It had three faults whenever there was no head. All are mended, and nobody else has read those changes:
 
 - **C11.** Any load of a released name succeeded, for up to 5 minutes. The owner now grants the hold only after `Unconfirmed`, and the loader asks once more (`borrows/mod.rs`).
   `a_name_keeps_nothing_alive_for_a_load…` failed before.
 - **D8.** A drain ran out of time, waiting for a worker that owned only a kept name. `a_name_does_not_hold_up_a_drain…` failed before.
-- **C24.** Every `put` that had been pickled stayed on disk, where nothing could evict it. Those now share the budget of the values that recipes need. The test is `names_do_not_take_the_disk…`.
+- **The disk.** Every `put` that had been pickled stayed on disk, where nothing could evict it, which put C24 at risk. Those now share the budget of the values that recipes need.
+  Without that, `names_do_not_take_the_disk…` fills the disk, though no `put` failed in it.
 
 All three are in the simulator's `cases/covers.rs`. Kept values leave shared memory within promise 3's time, also with a full disk.
