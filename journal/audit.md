@@ -774,6 +774,11 @@ These were read by somebody who did not make them.
 | `…does_not_pay_for_a_slow_import_twice`, moved to the `alone` stage (bf230686) | Accepted. Its check, times and workload are the same, it injects no fault, and `make test-python` still runs it. It is **looser** in one way: other tests no longer delay the neighbour's driver. That delay removed the test's premise, a node that another job keeps busy. The move is no fix: after a delay of 40 ms the node [still pays twice](slow-imports.md#a-test-that-failed-under-load), and no test shows that. |
 | The check's themes for etcd and disks, with D15, D16 and D21 (2ccc8cb2 to ccb8fd0b) | Accepted, but for the excuse in the next row. The earlier themes keep their faults, stores and limits, and the new rules only add checks. D15 counts cases that B1 already judges. No sample of memory is judged during a fault of the leader or of etcd, so D21's 30 s is checked only after one. Any fault of a node's disk excuses a repeat, as any fault of a node did, so `disks` says little about B10. |
 | Its excuse for a repeat after damage to a driver's disk | **Looser, and removed.** It covered every task of the job, even if nothing was on that disk, and `erase` too, which damages no value. A driver with no CPUs has only cached copies and values that cannot be rebuilt, so the damage should repeat no finished task. The four records of `owners_disks` have no such repeat. The record that it passed is now a forgery. |
+| The simulator's `NoRevival`, for K14's withdrawal of verdicts | **Looser, and undone.** It let a head revive an incarnation whose verdict a member had acted on, if that member had since stopped or had a verdict itself. It did not see what the status had shown. |
+| The election's oracle, for the same | **Looser, and undone.** It let a deposed head announce a verdict that etcd no longer had, and ignored a repeated write that saved one again. |
+| `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` | As strict. It has the same faults and checks, and its owner lets go before the load. The old script required the loss that is K13. It is kept, and now requires the value. |
+| `a_name_that_is_loaded_behind_a_long_cut…`, for K13's expected failure | Stricter: the same script, a third length of cut, and no error at all. The new expected failure is a case that is still open. |
+| `polls_its_dead_drivers_handle`, `cannot_reach_a_live_node`, `its_own_handle_too`, for T8's, T11's and K20's | As strict or stricter: the same scripts must now pass, the last two with more timings of their faults. T11's no longer tries a cut of 5 s. |
 
 ### The oracle's change for K11
 

@@ -154,7 +154,7 @@ impl Node {
             return;
         }
         self.has_had_events |= !matches!(event, Event::FromHead(_));
-        self.owners.await_late_holds(self.membership.may_seem_dead(now));
+        self.await_late_holds(now);
         let Services { cx, placement, store, .. } = &mut self.services;
         cx.now = now;
         match event {
@@ -352,12 +352,6 @@ impl Node {
         self.services.cx.roster.get(node).is_some()
     }
 
-    /// Whether this node has heard the verdict on that incarnation, which may be its own.
-    pub fn has_heard_verdict_on(&self, dead: Incarnation) -> bool {
-        let Context { roster, me, .. } = &self.services.cx;
-        if dead.node == me.node { dead != *me } else { self.knows_of(dead.node) && !roster.is_alive(dead) }
-    }
-
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)
@@ -412,10 +406,15 @@ impl Node {
         self.services.store.validate();
     }
 
+    /// A draining node must not wait for them, or it would run out of time.
+    fn await_late_holds(&mut self, now: Time) {
+        self.owners.await_late_holds(self.membership.may_seem_dead(now) && !self.runner.is_draining());
+    }
+
     /// Returns when there will next be work to do.
     fn work(&mut self) -> Time {
         let now = self.services.cx.now;
-        self.owners.await_late_holds(self.membership.may_seem_dead(now));
+        self.await_late_holds(now);
         if now >= self.ticked + TICK {
             self.tick();
         }
