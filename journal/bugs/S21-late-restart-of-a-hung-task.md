@@ -30,7 +30,11 @@ ends a stall, and that a pause is none.
 
 ## Cost
 
-A task that sleeps for 21 to 25 s in one call used to be spared by the slack, and may now be stopped once, as one that sleeps for longer always was.
 A node reads the table of processes every 2 s while a long task is waiting for something, where it did so only if the task had been still for 2 s. That was not measured.
 
 The restarted task still needs a CPU on another node, and waits if all are running long tasks.
+
+## Review
+
+This fix stopped tasks that slept for 21 to 25 s, which used to run once. That is [S28](S28-sleep-of-24-seconds.md), whose fix adds 3.5 s to the times above.
+The rule for a subprocess in another process group was read, and still starts the count again.

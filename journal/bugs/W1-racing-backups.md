@@ -43,7 +43,7 @@ setting of that last case takes an innocent task for a poison one in 2 seeds of 
 
 ## Cost
 
-The default of `backup` has changed, and so has the protocol. A task that hangs is rescued after [21 to 24 s](S21-late-restart-of-a-hung-task.md) instead of 1 or 2, and
+The default of `backup` has changed, and so has the protocol. A task that hangs is rescued after [24 to 28 s](S28-sleep-of-24-seconds.md) instead of 1 or 2, and
 not at all if it spins, if another of its threads keeps waking, or if there is one node. `node_hangs_every_task` took 27.6 s.
 
 `acceptance/laggards.py none cpu stutter link --shape SHAPE`, in seconds, with the extra runs in brackets. These are single runs, three at a

@@ -22,6 +22,9 @@ use super::usage;
 /// A stall is reported at one check, and its worker is killed at the next. This leaves time for the submitter's answer.
 const CONFIRM_AFTER: Duration = Duration::from_millis(500);
 
+/// So much of a stall is not reported. A task that only sleeps looks the same, and a sleep of 24 s must not be stopped.
+const MARGIN: Duration = Duration::from_millis(3_500);
+
 /// A longer gap between two checks may have been a pause of the whole machine, so it counts for only this much.
 const LONGEST_GAP: Duration = STALL_CHECK_EVERY.saturating_mul(2);
 
@@ -80,16 +83,20 @@ impl StallWatch {
         (self.reading, self.readings) = (None, readings.unwrap_or_default());
         let pauses = self.readings.values().filter_map(Reading::next_check_after);
         self.next_check = pauses.map(|pause| now + pause).fold(self.next_check, Instant::min);
-        let stalled = self.readings.iter().filter(|(_, reading)| !reading.still_for.is_zero());
-        events.extend(stalled.map(|(&process, reading)| Event::Stalled(process, reading.still_for)));
+        let stalled = self.readings.iter().filter(|(_, reading)| !reading.stall().is_zero());
+        events.extend(stalled.map(|(&process, reading)| Event::Stalled(process, reading.stall())));
     }
 }
 
 impl Reading {
+    fn stall(&self) -> Duration {
+        self.still_for.saturating_sub(MARGIN)
+    }
+
     /// Around the limit, the checks come sooner than usual.
     fn next_check_after(&self) -> Option<Duration> {
-        let is_needed = self.still_for < STALL_PATIENCE + STALL_CHECK_EVERY;
-        is_needed.then(|| STALL_PATIENCE.saturating_sub(self.still_for).max(CONFIRM_AFTER))
+        let is_needed = self.stall() < STALL_PATIENCE + STALL_CHECK_EVERY;
+        is_needed.then(|| STALL_PATIENCE.saturating_sub(self.stall()).max(CONFIRM_AFTER))
     }
 }
 
@@ -213,10 +220,11 @@ mod tests {
                 let pause = reading.next_check_after().unwrap_or(Duration::MAX).min(STALL_CHECK_EVERY);
                 reading = watched.read_after(pause + lateness);
                 assert!(reading.still_for <= watched.now - began);
-                reports += u32::from(reading.still_for >= STALL_PATIENCE);
+                reports += u32::from(reading.stall() >= STALL_PATIENCE);
             }
             let took = watched.now - began;
-            assert!(took <= STALL_PATIENCE + 2 * (CONFIRM_AFTER + lateness), "{took:?}");
+            assert!(took >= Duration::from_secs(24), "a sleep of {took:?} would be stopped");
+            assert!(took <= STALL_PATIENCE + MARGIN + 2 * (CONFIRM_AFTER + lateness), "{took:?}");
         }
     }
 
