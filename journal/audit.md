@@ -731,18 +731,18 @@ The leases came with no change to the oracle.
 
 ### Narrowed since
 
-Nobody else has checked these yet. They narrow rows of the table above, and the last two replace [changes that were undone](#four-changes-that-were-undone).
+Somebody who made none of these has read them. They narrow rows of the table above, and the last two replace [changes that were undone](#four-changes-that-were-undone).
 
-| Check | Now |
-|---|---|
-| A task that raises with retries left | One and the same run must have met the passing failure and failed. |
-| Another job's task fails for a suspended table | It must have been submitted before the table's node can have heard that the driver was back, unless that is dead. |
-| A task that raised for want of a value is not ready | That lasts 10 s, and grows to 30 s only with a quarter of the time since it first ran. |
-| `TaskAwaitsDisk`, for a full disk on the owner's node | The task must have run, or have a borrowed handle. |
-| `LoansOfSilentDriver`, for what descends from the driver's results | Only a task none of whose results has been read can be asleep. |
-| `NodeFailedTasks`, for an exclusion | It lasts 4 s, and not 60, for a task that can be a [trial](bugs/S20-excluded-node-that-had-recovered.md). |
-| A verdict that is only in a horizon | It is judged like a saved one, with the profile that a head had saved of that member. It was not judged at all. |
-| Late members of an overload | A forgotten member counts. But any member counts only for trouble before its death, where the dead used to count for any. |
+| Check | Now | Verdict |
+|---|---|---|
+| A task that raises with retries left | One and the same run must have met the passing failure and failed. | Stricter. |
+| Another job's task fails for a suspended table | It must have been submitted before the table's node can have heard that the driver was back, unless that is dead. | Stricter. |
+| A task that raised for want of a value is not ready | That lasts 10 s, and grows to 30 s only with a quarter of the time since it first ran. | Stricter. |
+| `TaskAwaitsDisk`, for a full disk on the owner's node | The task must have run, or have a borrowed handle. | Stricter. |
+| `LoansOfSilentDriver`, for what descends from the driver's results | Only a task none of whose results has been read can be asleep. | Stricter. |
+| `NodeFailedTasks`, for an exclusion | It lasts 4 s, and not 60, for a task that can be a [trial](bugs/S20-excluded-node-that-had-recovered.md). | Stricter. |
+| A verdict that is only in a horizon | It is judged like a saved one, with the profile that a head had saved of that member. It was not judged at all. | As strict. The verdict must pass the test for a false death, and a driver needs its 15 s. |
+| Late members of an overload | A forgotten member counts. But any member counts only for trouble before its death, where the dead used to count for any. | **Looser** in one way: it counted live members that only a lost folder had. **Narrowed** to those that the present folder has, or has buried. Nobody else has read that. |
 
 ### Later changes to tests
 

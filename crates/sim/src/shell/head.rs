@@ -280,7 +280,13 @@ impl HeadServer {
             let lived_until = history.stopped.get(&peer.incarnation.node).copied().unwrap_or(env.now());
             (!env.troubles.total(since, lived_until, delays_it).is_zero()).then(|| peer.address.ip())
         };
-        self.admitted.values().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
+        // A member that only a lost folder had has never answered this head.
+        let saved = self.folder.iter().filter_map(|record| match record {
+            RosterRecord::Line(line) => Some(line),
+            RosterRecord::Horizon(_) => None,
+        });
+        let forgotten = self.admitted.values().filter(|it| self.buried.contains(&it.peer.incarnation));
+        saved.chain(forgotten).filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
     }
 
     /// A horizon is a verdict on each running member below it that has no line. That is judged like a saved one.
