@@ -17,7 +17,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::fleet::Fleet;
 use super::health::Reason;
-use crate::{Exclusion, Exit, JobId, NodeId, Set, Symptom, Template, Time};
+use crate::{Blob, Exclusion, Exit, JobId, NodeId, Set, Symptom, Template, Time};
 
 /// A run of failures stands out if it is this long, plus a multiple of the longest that another node has recovered from.
 const OUTLIER_FAILURES: u32 = 5;
@@ -65,7 +65,8 @@ struct Streak {
     first_try_successes_before: u64,
     /// All else speaks against the node, and it is being offered work once more.
     is_on_trial: bool,
-    latest: (Time, String, Symptom),
+    /// With the name and the code of its template.
+    latest: (Time, (String, Blob), Symptom),
 }
 
 impl Failures {
@@ -97,7 +98,7 @@ impl Failures {
         }
         evidence.functions.insert(function_of(template));
         evidence.is_open = true;
-        let latest = (now, template.name.clone(), symptom);
+        let latest = (now, (template.name.clone(), template.code.clone()), symptom);
         let streak = evidence.failing.entry(node).or_insert_with(|| Streak {
             tasks: u32::from(is_repeat),
             succeeded_elsewhere: 0,
@@ -213,8 +214,8 @@ impl Evidence {
     }
 
     fn exclude(&mut self, job: JobId, node: NodeId, fleet: &mut Fleet, now: Time) {
-        let (_, task, symptom) = self.failing.remove(&node).expect("it is failing").latest;
-        fleet.exclude(Exclusion { job, node, task, symptom }, now);
+        let (_, (task, code), symptom) = self.failing.remove(&node).expect("it is failing").latest;
+        fleet.exclude(Exclusion { job, node, task, symptom }, code, now);
     }
 }
 

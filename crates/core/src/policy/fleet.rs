@@ -17,7 +17,7 @@ use super::constraints::{Constraints, Drawbacks};
 use super::health::{Health, Reason, State, Trial};
 use super::pools::Pools;
 use super::seat::{Request, Seat, Standing, Totals};
-use crate::{ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
+use crate::{Blob, ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -249,6 +249,11 @@ impl Fleet {
         }
     }
 
+    /// Whether the job has excluded the node, or has it on probation.
+    pub fn has_failed(&self, node: NodeId, job: JobId) -> bool {
+        self.with_findings.contains(&node) && self.nodes[&node].health.has_failed(job)
+    }
+
     /// If a trial was due there, the job's new lane is it.
     pub fn on_sent(&mut self, node: NodeId, job: JobId, now: Time) {
         if self.with_findings.contains(&node) {
@@ -286,9 +291,9 @@ impl Fleet {
         self.change_health(node, |health| health.observe(reason, now));
     }
 
-    pub fn exclude(&mut self, exclusion: Exclusion, now: Time) {
+    pub fn exclude(&mut self, exclusion: Exclusion, code: Blob, now: Time) {
         self.new_exclusions.push(exclusion.clone());
-        self.change_health(exclusion.node, |health| health.exclude(exclusion, now));
+        self.change_health(exclusion.node, |health| health.exclude(exclusion, code, now));
     }
 
     pub fn take_new_exclusions(&mut self) -> Vec<Exclusion> {

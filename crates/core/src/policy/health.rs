@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::{Exclusion, JobId, Symptom, Template, Time};
+use crate::{Blob, Exclusion, JobId, Symptom, Template, Time};
 
 /// A node that is degraded or excluded gets little work with which to show that it has recovered.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(20);
@@ -68,6 +68,8 @@ struct Finding {
     next_trial: Time,
     /// What users are told, if anything.
     exclusion: Option<Box<Exclusion>>,
+    /// If it was excluded for an exception, the code that raised it, which includes `retry_exceptions`.
+    raised_by: Option<Blob>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,13 +177,12 @@ impl Health {
         self.in_force().filter(|it| it.reason.job() == Some(job)).map(|it| it.observed).max()
     }
 
-    /// `None` unless the node is excluded for the job's failures, and may be tried with such a task.
+    /// `None` unless the node is excluded for the job's failures, and may now be tried with such a task.
     pub fn trial(&self, template: &Template) -> Option<Trial> {
         let findings = || self.open_to_trial().filter(|it| it.reason.job() == Some(template.job.id));
-        // Another function may have no `retry_exceptions`, and its exception would then be final.
-        let is_at_risk = |it: &Exclusion| it.symptom == Symptom::Raised && it.task != template.name;
-        let is_safe = !findings().any(|it| it.exclusion.as_deref().is_some_and(is_at_risk));
-        findings().map(|it| it.trial).min().filter(|_| is_safe)
+        // Other code, even of the same name, may have no `retry_exceptions`, and its exception would then be final.
+        let is_safe = || findings().all(|it| it.raised_by.as_ref().is_none_or(|code| *code == template.code));
+        findings().map(|it| it.trial).min().filter(|&it| it >= Trial::Due && is_safe())
     }
 
     /// How far the trials of each job that has excluded the node have got.
@@ -227,14 +228,16 @@ impl Health {
                 trial: Trial::TooSoon,
                 next_trial: now + TRIAL_EVERY,
                 exclusion: None,
+                raised_by: None,
             }),
         }
     }
 
-    pub fn exclude(&mut self, exclusion: Exclusion, now: Time) {
+    pub fn exclude(&mut self, exclusion: Exclusion, code: Blob, now: Time) {
         let reason = Reason::FailsTasks(exclusion.job);
         self.observe(reason, now);
         let finding = self.0.iter_mut().find(|it| it.reason == reason).expect("it was just observed");
+        finding.raised_by = (exclusion.symptom == Symptom::Raised).then_some(code);
         finding.exclusion = Some(Box::new(exclusion));
     }
 
@@ -308,8 +311,20 @@ impl Finding {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::NodeId;
-    use crate::fixtures::at_ms;
+    use crate::fixtures::{at_ms, template};
+    use crate::{NodeId, Resources};
+
+    #[test]
+    fn a_node_that_raised_is_not_tried_with_the_same_function_under_other_options() {
+        let raised = template(1, 1, Resources::cpus(1));
+        let other = Template { code: Blob::from([1]), ..Template::clone(&raised) };
+        let (job, task) = (raised.job.id, raised.name.clone());
+        let mut health = Health::default();
+        let exclusion = Exclusion { job, node: NodeId(2), task, symptom: Symptom::Raised };
+        health.exclude(exclusion, raised.code.clone(), at_ms(0));
+        health.expire(at_ms(0) + TRIAL_EVERY);
+        assert_eq!([health.trial(&raised), health.trial(&other)], [Some(Trial::Due), None]);
+    }
 
     #[test]
     fn one_jobs_failed_starts_exclude_a_node_for_no_other() {

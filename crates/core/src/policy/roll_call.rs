@@ -5,6 +5,7 @@
 //! search therefore spreads quickly where many are dead, and dials only a few where few are.
 
 use super::fleet::Fleet;
+use super::health::Reason;
 use crate::cluster::Suspicion;
 use crate::lanes::Outstanding;
 use crate::timing::PING_AFTER;
@@ -59,7 +60,12 @@ impl RollCall {
         let late = silent
             .map(|(&node, _)| node)
             .filter(|&node| !suspicion.is_suspect(node) && self.unanswered.insert(node));
-        late.chain(nodes.iter().copied()).for_each(|node| fleet.update(node, |seat| seat.is_suspect = true));
+        for node in late {
+            fleet.update(node, |seat| seat.is_suspect = true);
+            // Otherwise it would count as long silent, and tasks would go to an excluded node rather than wait for it.
+            fleet.observe(node, Reason::Suspected, now);
+        }
+        nodes.iter().for_each(|&node| fleet.update(node, |seat| seat.is_suspect = true));
         nodes
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_core::UNIT;
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Folder, Manner, Pick, Place, Sickness, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Pick, Place, Plan, Sickness, Step, Task};
 
 use crate::script::*;
 
@@ -124,7 +124,7 @@ fn results_are_rebuilt_beside_a_sick_node() {
 }
 
 #[test]
-fn an_excluded_node_is_tried_again_ever_less_often_and_used_once_it_recovers() {
+fn an_excluded_node_is_tried_now_and_then_and_used_once_it_recovers() {
     let script = job(3, many(task([sleep(1.0)], 1, SMALL), 600)).at(0.5, sicken(3, Sickness::Crashes, 60));
     script.check(|report| {
         nothing_failed(report);
@@ -354,4 +354,45 @@ fn a_bug_does_not_wait_long_for_silent_nodes_whose_machine_has_restarted() {
         .into_iter()
         .fold(Script::new(2, steps.concat()), |it, at| it.at(at, restart));
     script.check(|report| assert!(report.took.as_secs() < 100, "{:?}", report.took));
+}
+
+/// Both healthy nodes are late, so the roll is called. That is no reason to prefer the excluded one. The delay lets one more trial fall due.
+#[test]
+fn tasks_wait_for_healthy_nodes_that_pause_for_a_moment() {
+    let run = |pause_s: f32, seed| {
+        let first = many(task([sleep(0.1)], 1, SMALL), 60);
+        let second = vec![[submit(task([sleep(0.3)], 1, SMALL), &[], &[]), sleep(0.1)]; 20].concat();
+        let steps = [vec![sleep(1.0)], first, get_all(0..60), second, get_all(60..80)].concat();
+        let pause = |slot| Fault::Pause(Place::Node(slot), Duration::from_secs_f32(pause_s));
+        let script = Script::new(3, steps).at(0.5, sicken(3, Sickness::Crashes, 30));
+        let plan = Plan { seed, ..script.at(3.2, pause(1)).at(3.2, pause(2)).0 };
+        passes(&plan).coverage.total("task: failed on a sick node")
+    };
+    for seed in 0..6 {
+        assert!(run(1.2, seed) <= run(0.01, seed) + 1);
+    }
+}
+
+/// The sick node runs the first step of a chain well, and would raise in the second, which has no retries.
+#[test]
+fn a_task_with_no_retries_does_not_follow_a_trial() {
+    let first = Task { retry_exceptions: false, ..task([sleep(1.0)], 1, SMALL) };
+    let seconds = (60..66).map(|place| submit(task([], 0, SMALL), &[place], &[])).collect();
+    let early = many(task([sleep(0.1)], 1, SMALL), 60);
+    let steps = [vec![sleep(1.0)], early, get_all(0..60), vec![sleep(4.0)], many(first, 6), seconds];
+    let script = Script::new(2, [steps.concat(), get_all(66..72)].concat());
+    script.at(0.5, sicken(2, Sickness::Raises, 30)).check(nothing_failed);
+}
+
+/// Open: S24. Node 2 stays full, and node 1 has recovered.
+#[test]
+#[should_panic(expected = "get: expired")]
+fn a_task_with_no_retries_soon_runs_on_an_excluded_node_that_has_recovered() {
+    let pinned = many(task_on(2, [sleep(100.0)], value(SMALL, &[])), 2);
+    let late = many(task([], 0, SMALL), 1);
+    let read = Step::Peek(vec![Pick::At(62)], Duration::from_secs(50));
+    let early = many(task([sleep(0.2)], 1, SMALL), 60);
+    let steps = [vec![sleep(1.0)], early, get_all(0..60), pinned, vec![sleep(0.1)], late, vec![read]];
+    let script = Script::new(2, steps.concat()).at(0.5, sicken(1, Sickness::Crashes, 5));
+    script.check(|report| saw(report, "get: expired", ..1));
 }

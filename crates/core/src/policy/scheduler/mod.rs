@@ -105,9 +105,9 @@ impl Scheduler {
 
     // Attempts
 
-    /// Whether a chain that is on this node should be sent more steps there.
-    pub fn may_extend_lanes_on(&self, node: NodeId) -> bool {
-        !self.fleet.leaving().contains(&node)
+    /// Whether a chain that is on this node should be sent more steps there. The step after a trial may be unfit to be one.
+    pub fn may_extend_lanes_on(&self, node: NodeId, job: JobId) -> bool {
+        !self.fleet.leaving().contains(&node) && !self.fleet.has_failed(node, job)
     }
 
     /// Returns what the lane counts for in its job's demand. That must be given back as it is when the lane ends.
