@@ -34,6 +34,9 @@ the cluster has five nodes or fewer, and otherwise up to eight. The user gets `N
 `a_task_outlasts_four_crashes_that_each_come_just_as_it_starts` shows it, and is expected to panic.
 `check.py --theme singles` showed it with the seeds 27015 and 27041, when a later kill was the fifth under the task, on six nodes.
 
+One more case is open, and may have a fix. A task that stays blocked loses its isolation after 10 s, but its owner is not told, and counts a later crash as an isolated one (seed 29606).
+`a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` is expected to panic. No fix was tried.
+
 ## Tests
 
 `outlasts_four_outages` and `is_not_blamed` in `tests/bugs/test_lost_work.py`. In the simulator's `cases/poison.rs`, `the_calm_of_nodes…` and

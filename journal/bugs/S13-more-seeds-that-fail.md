@@ -20,7 +20,7 @@ The rest were traced, and have scripted cases, since any change to the core may 
 | 5846 | Outputs were held back beside an idle node. | They had been given up three times ([W9](W9-repeat-cut-short.md)), and then waited for a dead node's verdict, which no head gave. | They are given up five more times for a node that has been silent for 4 s. |
 | 20849, 57438 | Entries were left at the end. | A task went to sleep until a dead driver was back, because an attempt of its input showed that driver as lost. That attempt then had its outcome, and nothing woke the task. | Such a failure is marked (`is_shelved`), and no task sleeps on it. |
 | 42370 | A worker was killed. | The oracle was wrong. The node's verdict was only in the horizon of a head with an old folder. | The oracle judges that verdict like any other, with the member's own profile. |
-| 4759 | The head withheld verdicts. | The oracle was wrong. It missed a late member that had since died and been forgotten. | The oracle counts every member that was ever admitted, but only for lateness while it lived. |
+| 4759 | The head withheld verdicts. | The oracle was wrong. It missed a late member that had since died and been forgotten. | The oracle counts the members that the head has forgotten too, but each only for lateness while it lived. |
 | 62238 | A task waited beside an idle CPU. | The node was saving up for a larger task, whose submitter had died 40 ms before the check. | **Open.** No node can know of a death so soon, and one that never left a CPU idle for 5 s would starve large tasks. A wider exemption was [undone](../audit.md#four-changes-that-were-undone). |
 | 56758 | An innocent task got `NodeCrashedError`. | Four of its nodes crashed under it by chance. | **Open**, as [L8](L8-innocent-tasks.md). |
 | 29606 | The same. | Other tasks killed the only node twelve times. The task was blocked in a read, so its isolation ended after 10 s, but its owner still counted the next crash as an isolated one. | **Open**, as L8. Not counting it would let a task that waits for 10 s and then kills its node run for ever. That was not built. |
@@ -38,7 +38,7 @@ All are in the simulator's `cases`. These were expected to fail, and now pass un
 
 `a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died` is still expected to fail.
 
-Of seeds 0 to 29,999, only 29606 failed after these fixes. It has no case of its own. Later seeds were not run on the final code.
+Of seeds 0 to 29,999, only 29606 failed after these fixes. `a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` stands for it, and is expected to fail. Later seeds were not run on the final code.
 
 ## Cost
 
@@ -55,3 +55,8 @@ Of the 91 that name a case, 44 were planted again, and 34 were found. Six were r
 | An audit's late denial removes a newer copy. | With no lease, the node did not make the copy again until the cut had healed. |
 | Sick nodes: a retry may go back to the node on which it failed. | The only retry was also the last try, which another rule keeps away from that node. |
 | Sick nodes: a task with no retry left does not wait for a refund. | Probably the nodes were excluded before any task had used up its retries. |
+
+## Review
+
+The roll call sent tasks to an excluded node: [S27](S27-late-nodes-and-an-excluded-one.md). Its shorter memory of who was heard only adds pings. The other three fixes to the core were read, and nothing was found.
+[The audit](../audit.md#narrowed-since) has the verdicts on the two changes to the oracle.

@@ -21,3 +21,7 @@ That is not certain, since it may be a second node of that machine, so the wait 
 ## Cost
 
 If a machine has two like nodes, one fails the task, and the other is paused for over a minute with no verdict, the last try goes back to the first. With a verdict, that was so already.
+
+## Review
+
+It was only read. It shortens the wait for an untried node and nothing else, and no fault was found beyond the cost above.

@@ -23,3 +23,8 @@ A driver still waits for its welcome, and so does a node that is rejoining after
 ## Cost
 
 Until a head is back, such a node may know only the peers that have spoken to it.
+
+## Review
+
+It was only read. The node must have a term, and it gets that from a head's update that also has the whole roster and the horizon. So it has caught up to that moment, and knows more peers than the cost above says.
+It is a new incarnation, with no results of its own to answer for.

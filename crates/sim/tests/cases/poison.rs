@@ -409,3 +409,14 @@ fn children_use_their_parents_node_after_its_submitters_connections_were_only_re
         Script::new(nodes, run_all([parent])).at(3.5, Fault::Reconnect(0)).check(|_| {});
     }
 }
+
+/// Open: L8. Its isolations end because it is blocked, and the crashes that come after that still count as its own.
+#[test]
+#[should_panic(expected = "ErrorsHaveCause")]
+fn a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended() {
+    let awaited = task_on(2, [sleep(1400.0)], value(SMALL, &[]));
+    let reader = task_on(1, [get(0)], value(SMALL, &[]));
+    let steps = [sleep(3.0), submit(awaited, &[], &[]), submit(reader, &[], &[0]), get(1)];
+    let crashes = (1..=13_u8).map(|count| 100.0 * f32::from(count));
+    passes(&crashes.fold(Script::new(2, steps), |it, at| it.at(at, crash(1, Manner::Plain))).0);
+}
