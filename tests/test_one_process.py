@@ -1285,9 +1285,10 @@ NOT_SENT_WITH_A_CALL = {
         LIMIT = 2
         see(call(lambda: globals().get("LIMIT", 0)))
     """,
-    "W169-variable": """
-        import os
-        os.environ["SCENARIO"] = "up"
+    "W169-import": """
+        import os, pathlib
+        pathlib.Path("scenario.py").write_text("import os; os.environ['SCENARIO'] = 'up'")
+        __import__("importlib").invalidate_caches(), __import__("scenario")
         see(call(lambda: os.environ.get("SCENARIO", "base")))
     """,
     "W169-directory": """
@@ -1297,7 +1298,7 @@ NOT_SENT_WITH_A_CALL = {
     """,
     "W169-library": """
         import pandas as pd
-        pd.set_option("display.precision", 2)
+        pd.set_option("display.float_format", "{:.2f}".format)
         see(call(lambda: pd.Series([1 / 3]).to_string()))
     """,
     "W170-object": """

@@ -1,4 +1,4 @@
-# W169: tasks miss the driver's environment, directory and settings of libraries (open)
+# W169: tasks miss the driver's environment, directory and settings of libraries (partly open)
 
 ## How it showed
 
@@ -15,12 +15,28 @@ Each of these gave another answer in a task than in one process, with no error:
 
 ## Fix
 
-None has been tried. Each different state would need its own workers, as changes to modules do. Use `runtime_env`, pass the value as an argument, or make the setting in the task.
+The variables that the driver changes outside an import travel with each call (`_environment.py`), and each set of values has its own workers. A worker sets them
+before it loads the function. A module that the driver has imported sees, during its import in a worker, the values that it saw in the driver. Otherwise one that was
+imported before the change would be wrong, where it had been right. Variables of one machine or process stay behind, by a list of names. `env_vars` wins
+over what was set before `init`. The options of pandas and scikit-learn travel too, and a worker makes them once it has the library (`_library_options.py`).
+A script's `sys.argv` is that at `init`.
+
+These are still open, and no fix was built:
+
+- `os.chdir`. A node often lacks the new directory. An error there would refuse programs whose tasks read no files. To follow only where it exists would make the answer depend on the node.
+- An option that is a function, such as `display.float_format`, and the settings of other libraries.
+- A variable that a module sets as it is imported, if the task does not import that module. It may be a path on one machine.
+- A variable that is set before `import tenure`, unless the script's top level names it. Nobody saw whether a library set it. For the same reason a module that was
+  imported by then sees the node's value.
+
+Use `runtime_env`, pass the value as an argument, or make the setting in the task.
 
 ## Tests
 
-The three `W169` cases in `tests/test_one_process.py` are expected to fail.
+`tests/test_drivers_surroundings.py`. The `W169` cases in `tests/test_one_process.py` are expected to fail.
 
 ## Cost
 
-None.
+Each new value costs the start of a worker, so a driver that sets a variable to something new before each call has a worker for each. Once a variable has changed, a function's pickle has the
+names of the driver's modules: 9 KB with pandas, scikit-learn, SciPy and Dask. With those imported, a call's check of all its settings takes 4 µs.
+A variable that the program sets now reaches the nodes, also if it is a secret, or a path that a node has set otherwise.

@@ -18,6 +18,7 @@ from tenure import (
     _changes,
     _classes,
     _contents,
+    _environment,
     _globals,
     _loaded,
     _put_globals,
@@ -80,7 +81,7 @@ class Sending:
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
         self._reading = _call_settings.Reading() if self.has_changes else None
-        self.settings = self._reading and self._reading.settings
+        self.settings = self._reading.settings if self._reading else None
         self.has_old_settings = False
         self.may_be_reset = False
         """Whether the running task's own code mentions a global that this function's code changes."""
@@ -158,6 +159,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
     steps: list[object] = []
     reach = None
+    if sending.settings is not None and sending.settings.history is not None:
+        steps.append(_Loads(_environment.adopt, sending.settings.history, sending.settings.variables))
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)

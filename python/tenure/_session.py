@@ -7,7 +7,7 @@ import sys
 import threading
 from collections.abc import Mapping
 
-from tenure import _changes, _companions, _lacking, _output, _surroundings
+from tenure import _changes, _companions, _environment, _lacking, _output, _surroundings
 from tenure._code import imports, packages, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
@@ -92,6 +92,7 @@ def init(
             logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
             setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
         _surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)
+        _environment.note_start_of_job(env.env_vars)
         driver = Client.start_driver(
             address=address,
             port=_port(),

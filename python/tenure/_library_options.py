@@ -1,0 +1,84 @@
+"""The options of pandas and scikit-learn that travel with a call. Only numbers, strings and `None` do.
+
+A worker makes them when it imports the library, since most tasks may never need that.
+"""
+
+import contextlib
+import functools
+import sys
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+from tenure import _settings
+from tenure._replay import hide
+
+Options = dict[tuple[str, str], object]
+"""By library and name. It has only those that differ from the default."""
+
+_PLAIN = (bool, int, float, str, type(None))
+_waiting: Options = {}
+_is_watching = False
+
+
+def state() -> tuple[Any, Any]:
+    """The libraries' own tables, which are cheap to compare with `copy_of_state`."""
+    pandas, sklearn = sys.modules.get("pandas._config.config"), sys.modules.get("sklearn._config")
+    if sklearn is not None:
+        own = getattr(getattr(sklearn, "_threadlocal", None), "global_config", None)
+        sklearn = own or getattr(sklearn, "_global_config", None)
+    return pandas and getattr(pandas, "_global_config", None), sklearn
+
+
+def copy_of_state() -> tuple[Any, ...]:
+    return tuple(map(_copy, state()))
+
+
+def _copy(table: Any) -> object:
+    return {name: _copy(it) for name, it in table.copy().items()} if type(table) is dict else table
+
+
+def of_this_thread() -> Options:
+    found = _waiting.copy()
+    if "pandas" in sys.modules:
+        with contextlib.suppress(Exception):  # It is being imported, or keeps them elsewhere.
+            options = _settings._options_of(sys.modules["pandas"])
+            found |= {("pandas", name): it for name, it, default in options if _is_set(it, default)}
+    if (config := state()[1]) is not None:
+        defaults = getattr(sys.modules["sklearn._config"], "_global_config", config)
+        found |= {("sklearn", name): it for name, it in config.items() if _is_set(it, defaults.get(name))}
+    return found
+
+
+def _is_set(value: object, default: object) -> bool:
+    return type(value) in _PLAIN and value != default
+
+
+def apply(options: Options) -> None:
+    global _is_watching
+    _waiting.update(options)
+    for library in {library for library, _ in options} & sys.modules.keys():
+        _make(library)
+    if _waiting and not _is_watching:
+        _is_watching = True
+        bootstrap: Any = sys.modules["_frozen_importlib"]
+        bootstrap._load_unlocked = functools.partial(_load, bootstrap._load_unlocked)
+
+
+def _load(load: Callable[[Any], object], spec: Any) -> object:
+    module = load(spec)
+    if spec.name in ("pandas", "sklearn"):
+        _make(spec.name)
+    return module
+
+
+hide(_load)
+
+
+def _make(library: str) -> None:
+    module = sys.modules[library]
+    for key in [it for it in _waiting.copy() if it[0] == library]:
+        name, value = key[1], _waiting.pop(key)
+        # The node's version may lack the option. The driver has been told of a deprecated one.
+        with contextlib.suppress(KeyError, TypeError), warnings.catch_warnings(action="ignore"):
+            module.set_option(name, value) if library == "pandas" else module.set_config(**{name: value})

@@ -1,0 +1,145 @@
+"""Tasks have the environment variables and options that the driver's program has changed."""
+
+import textwrap
+
+import pytest
+
+START = """
+import os, tenure
+def read(name="SCENARIO"): return os.environ.get(name, "base")
+def call(function, *args): return tenure.get(tenure.remote(function).remote(*args), timeout=60)
+seen = []
+"""
+
+MODULES = {
+    "early": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
+    "late": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
+    "sets": "import os; os.environ['SCENARIO'] = 'own'",
+    "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
+    "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
+    "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
+}
+
+PROGRAMS = {
+    "each value, also in a child and a subprocess": (
+        """
+        import subprocess
+        def both(): return [call(read), subprocess.getoutput("echo ${SCENARIO:-base}")]
+        task, handles = tenure.remote(both), []
+        for os.environ["SCENARIO"] in ("up", "down", "up"):
+            handles.append(task.remote())
+        del os.environ["SCENARIO"]
+        seen += tenure.get([*handles, task.remote()], timeout=60)
+        """,
+        [["up", "up"], ["down", "down"], ["up", "up"], ["base", "base"]],
+    ),
+    "a module sees what it saw in the driver": (
+        """
+        import early
+        os.environ["SCENARIO"] = "up"
+        import late
+        def lazily():
+            import late, early
+            return [early.SEEN, late.SEEN, read()]
+        seen.append(call(lambda: [early.SEEN, late.SEEN, read()]))
+        os.environ["SCENARIO"] = "down"
+        seen.append(call(lazily))
+        del os.environ["SCENARIO"]
+        seen.append(call(lazily))
+        """,
+        [["base", "up", "up"], ["base", "up", "down"], ["base", "up", "base"]],
+    ),
+    "an import overrules no later value": (
+        """
+        import outer, early
+        os.environ["SCENARIO"] = "up"
+        import adds
+        seen.append(call(lambda: [outer.SEEN, early.SEEN, adds.SEEN, read()]))
+        """,
+        [["own", "own", "up+", "up+"]],
+    ),
+    "a task's own value wins": (
+        """
+        def parent(value):
+            os.environ.update(SCENARIO=value) if value else os.environ.pop("SCENARIO")
+            import late
+            return [late.SEEN, call(read)]
+        os.environ["SCENARIO"] = "up"
+        seen += [call(parent, "own"), call(parent, None)]
+        os.environ["SCENARIO"] = "up"
+        seen.append(call(read))
+        """,
+        [["own", "own"], ["own", "base"], "up"],
+    ),
+    "env_vars wins until the next change": (
+        """
+        os.environ["SCENARIO"] = "up"
+        import early
+        tenure.shutdown(), tenure.init(runtime_env={"env_vars": {"SCENARIO": "job"}})
+        seen.append(call(lambda: [early.SEEN, read()]))
+        os.environ["SCENARIO"] = "down"
+        seen.append(call(lambda: [early.SEEN, read()]))
+        """,
+        [["job", "job"], ["job", "down"]],
+    ),
+    "what is for one process or machine stays, and needs no new worker": (
+        """
+        from unittest import mock
+        worker = call(os.getpid)
+        import process
+        os.environ.update(CUDA_VISIBLE_DEVICES="", OMP_NUM_THREADS="64", PYTEST_CURRENT_TEST="one", HOME="/x")
+        with mock.patch.dict(os.environ, SCENARIO="up"):
+            pass
+        seen.append(call(lambda: process and [read("PROCESS"), os.getpid()]) == [str(worker), worker])
+        """,
+        [True],
+    ),
+    "the options of libraries": (
+        """
+        import pandas as pd, sklearn
+        task = tenure.remote(lambda: [pd.Series([1 / 3]).to_string(), sklearn.get_config()["assume_finite"]])
+        pd.set_option("display.float_format", None, "display.precision", 2)
+        with sklearn.config_context(assume_finite=True):
+            seen.append(tenure.get(task.remote(), timeout=60))
+        pd.reset_option("display.precision")
+        seen.append(tenure.get(task.remote(), timeout=60))
+        """,
+        [["0    0.33", True], ["0    0.333333", False]],
+    ),
+    "options wait for their library's import": (
+        """
+        import pandas as pd
+        pd.options.display.precision = 2
+        def child():
+            import pandas
+            return pandas.options.display.precision
+        seen.append(call(lambda: ["pandas" in sys.modules, call(child)]))
+        """,
+        [[False, 2]],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_tasks_follow_the_driver(site, name):
+    for module, source in MODULES.items():
+        site.write(f"home/job/{module}.py", source)
+    site.add_nodes()
+    program, expected = PROGRAMS[name]
+    driver = site.start(START + textwrap.dedent(program) + "report(seen)")
+    assert driver.read() == expected, driver.output()
+
+
+def test_a_local_cluster_follows_variables_that_it_has_inherited(script):
+    program = script("""
+        import os
+        os.environ["FIRST"] = "1"
+        import tenure
+        os.environ["SECOND"] = "2"
+        tenure.init("local", num_cpus=1)
+        task = tenure.remote(lambda: [os.environ.get("FIRST"), os.environ.get("SECOND")])
+        before = tenure.get(task.remote())
+        del os.environ["FIRST"], os.environ["SECOND"]
+        print(before, tenure.get(task.remote()))
+        """)
+    assert "['1', '2'] [None, None]" in program.succeed()
