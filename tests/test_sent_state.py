@@ -439,6 +439,12 @@ BESIDE_A_THREAD = (
 )
 
 # Each has the source of `case`, and a program in which `read` must return 1.
+CURVE_CLASS = """import numpy, threading
+class Curve(numpy.ndarray): unit = 0
+CURVE = numpy.zeros(3).view(Curve)
+CURVE.unit = 1
+"""
+
 AS_IN_ONE_PROCESS = {
     "a library's import": (
         "from dask.utils import import_required",
@@ -565,15 +571,37 @@ AS_IN_ONE_PROCESS = {
         "import numpy\nclass Grid(numpy.ndarray): pass\nGRID = Grid(3)\ndef read(): return GRID.ndim",
         "import case; run(case.read); case.GRID.resize(5, refcheck=False); read = case.read",
     ),
-    "W121-numbers": (
+    "the numbers of such an array": (
         "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\nCURVE.unit = 1\n"
         "def read(): return int(CURVE[0]) * CURVE.unit",
         "from case import CURVE, read; run(read); CURVE[:] = 1",
     ),
-    "W121-attribute": (
+    "its attribute": (
         "import numpy\nclass Curve(numpy.ndarray): unit = 0\nCURVE = numpy.zeros(3).view(Curve)\n"
         "def read(): return CURVE.unit",
         "from case import CURVE, read; CURVE.unit = 1",
+    ),
+    "such an array inside a dict": (
+        CURVE_CLASS
+        + "BOOK = {'curve': CURVE}\ndef read(): return int(BOOK['curve'][0]) * BOOK['curve'].unit",
+        "from case import BOOK, read; BOOK['curve'][:] = 1",
+    ),
+    "its attribute there": (
+        CURVE_CLASS + "BOOK = {'curve': CURVE}\ndef read(): return BOOK['curve'].unit - 1",
+        "from case import BOOK, read; BOOK['curve'].unit = 2",
+    ),
+    "such an array with a lock, a cycle and a view": (
+        CURVE_CLASS + "CURVE.lock, CURVE.me, FRONT = threading.Lock(), CURVE, CURVE[:1]\n"
+        "def read():\n with CURVE.lock: return int(FRONT[0]) * int(CURVE[2]) * CURVE.unit",
+        "from case import CURVE, read; CURVE[:] = 1",
+    ),
+    "such an array that replaces another": (
+        CURVE_CLASS + "def read(): return len(CURVE) * CURVE.unit // 10",
+        "import case; from case import read; case.CURVE = case.Curve(5); case.CURVE.unit = 2",
+    ),
+    "W121": (
+        CURVE_CLASS + "EVERY = CURVE.copy()[::2]\ndef read(): return int(EVERY[0])",
+        "from case import EVERY, read; EVERY[:] = 1",
     ),
     "W109-index": (
         "TOTALS = []\ndef read():\n TOTALS[0] += 1\n return 1",
@@ -679,6 +707,12 @@ def test_a_task_agrees_with_one_process_about(site, what):
     modules["package/early"] = "from .config import RATE"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
+
+
+def test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class(site):
+    case = CURVE_CLASS + "BOOK = {'curve': CURVE}\ndef check(): return int(CURVE[0]) * BOOK['curve'].unit"
+    driver = start(site, "import case; case.CURVE[:] = 2" + IN_A_POOL, case=case)
+    assert driver.read() == 2, driver.output()
 
 
 def test_a_librarys_import_beside_a_thread_does_not_take_a_later_value(site):

@@ -1,4 +1,4 @@
-# W121: tasks miss a change inside an array of the job's own class (open)
+# W121: tasks miss a change inside an array of the job's own class (partly open)
 
 ## How it showed
 
@@ -11,13 +11,15 @@ An object of the job's is summarized by its attributes, and not by the numbers o
 
 ## Fix
 
-We tried adding the numbers to the summary, and undid it. The change was then seen, but such an array inside a dict arrived without its attributes, with no error, in a program
-that had been right. A fix must also pickle those attributes, which was not tried. Keep a plain array in an attribute of a plain class.
+The summary has the numbers too. The pickle of a changed variable has the array's attributes, apart from those that cannot travel, such as a lock. A worker fills its own array
+in place. An earlier attempt changed only the summary and was undone, since such an array inside a dict then arrived without its attributes.
+
+The numbers are still not compared if the array has gaps or maps a file, as they would have to be copied or read. Keep a plain array in an attribute of a plain class.
 
 ## Tests
 
-The two `W121` cases in `tests/test_sent_state.py` are expected to fail.
+The six cases after "an array of the job's own class that is resized" in `tests/test_sent_state.py`, and `test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class`. `W121` there is expected to fail.
 
 ## Cost
 
-None.
+Such an array is now read as often as a plain one is. Its attributes are pickled twice when it has changed.

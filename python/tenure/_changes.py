@@ -634,10 +634,15 @@ def _assign(step: _Assignment) -> None:
         _pickling.is_token(value) and not step.is_in_place
     ):  # It may be another sentinel that looks the same.
         setattr(variable.holder(), variable.path[-1], value)
-    elif is_present and _globals.are_equal(value, own):
+    elif is_present and _globals.are_equal(value, own) and _have_equal_attributes(value, own):
         return
     elif not (step.is_in_place and (_inheritance._refill(own, value) or _refill_slots(own, value))):
         setattr(variable.holder(), variable.path[-1], value)
+
+
+def _have_equal_attributes(value: object, own: object) -> bool:
+    attributes = _pickling.attributes_of_arrays_in(value)
+    return not attributes or _globals.are_equal(attributes, _pickling.attributes_of_arrays_in(own))
 
 
 def _add_keys(own: Any, sent: object) -> None:

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from tenure import _import_context, _loaders, _modules, _native, _pickling, _reach, _replay
 from tenure._modules import Record, Variable
-from tenure._summaries import registry_of
+from tenure._summaries import numbers_of, registry_of
 from tenure._writable import Reducer
 
 Pack = Callable[[object, Reducer | None], object]
@@ -199,7 +199,7 @@ class _Packer:
     """An object that an unchanged variable has too is sent as its name, so that it stays one object."""
 
     def __init__(self, records: dict[str, Record], repeated: set[str], pack: Pack) -> None:
-        self._records, self._repeated, self._pack_whole = records, repeated, pack
+        self._records, self._repeated, self._pack_with = records, repeated, pack
         self._values = {(name, path): it for name in records for path, it in _modules.variables_of(name)}
         self.packed: dict[int, object] = {}
         self._homes: dict[int, list[Variable]] = {}
@@ -242,6 +242,9 @@ class _Packer:
                     _pickling.measure(value, with_generators=False)
                     packed[id(value)] = self._pack_whole(value, functools.partial(self._refer, name, value))
                 yield _Assignment((name, path), packed[id(value)], False, is_correction=True)
+
+    def _pack_whole(self, value: object, refer: Reducer) -> object:
+        return self._pack_with(value, lambda it: refer(it) or _pickling.reduce_with_attributes(it))
 
     def _is_plain(self, value: object, mark: _modules.Mark) -> bool:
         """A container or an instance may have a sentinel, which is no data but is sent as its name."""
@@ -357,6 +360,8 @@ def _save_contents(own: Any, packed: object) -> Iterator[Callable[[], object]]:
         yield from (*_save_contents(gc.get_referents(own.registry)[0], None), own._clear_cache)
     elif type(own).__name__ == "ndarray":
         yield functools.partial(_refill, own, own.copy())
+    elif _pickling.is_jobs_array(own) and (numbers := numbers_of(own)) is not None:
+        yield from (*_save_contents(numbers, None), *_save_contents(vars(own), None))
     elif _pickling.is_generator(own) and type(own).__module__.startswith(("numpy.", "random")):
         yield functools.partial(_refill, own, copy.deepcopy(own))
     elif isinstance(own, set | list | deque):
@@ -441,6 +446,10 @@ def _refill(own: Any, value: Any) -> bool:
         if not own.flags.writeable:
             return False
         own[...] = value
+    elif _pickling.is_jobs_array(own):
+        if (numbers := numbers_of(own)) is None or not _refill(numbers, numbers_of(value)):
+            return False
+        vars(own).update(vars(value))
     elif kind is getattr(sys.modules.get("numpy.random"), "Generator", None):
         own.bit_generator.state = value.bit_generator.state
     elif kind.__name__ in ("Random", "RandomState"):

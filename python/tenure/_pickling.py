@@ -141,7 +141,67 @@ def is_generator(value: object) -> bool:
     return type(value).__name__ in ("Generator", *GENERATOR_TYPES) and _reduce_global_generator(value) is None
 
 
-class _PicklerWithoutGenerators(FunctionPickler):
+class _PicklerOfVariables(FunctionPickler):
+    """NumPy's pickle leaves out the attributes of an array of the job's own class, such as its unit."""
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.attributes: list[dict[str, object]] | None = []
+        """Those that it has added. With `None` it adds none."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        if self.attributes is None or not is_jobs_array(obj):
+            return super().reducer_override(obj)
+        reduced = reduce_with_attributes(obj)
+        self.attributes.append(reduced[2][1])
+        return reduced
+
+
+def reduce_with_attributes(array: Any) -> Any:
+    """`None` unless `is_jobs_array`."""
+    if not is_jobs_array(array):
+        return None
+    make, arguments, state = array.__reduce__()
+    attributes = {name: it for name, it in vars(array).items() if _can_travel(it)}
+    return make, arguments, (state, attributes), None, None, _set_state_of_array
+
+
+def is_jobs_array(value: object) -> bool:
+    """One with attributes, whose class leaves pickling to NumPy."""
+    kind = type(value)
+    array: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
+    if not issubclass(kind, array) or not kind.__dictoffset__ or kind in copyreg.dispatch_table:
+        return False
+    methods = "__reduce__", "__reduce_ex__", "__setstate__"
+    is_jobs = kind.__module__ == "__main__" or _classes.is_of_the_job(str(kind.__module__))
+    is_mapped = issubclass(kind, sys.modules["numpy"].memmap)
+    return is_jobs and not is_mapped and all(getattr(kind, it) is getattr(array, it) for it in methods)
+
+
+def _can_travel(attribute: object) -> bool:
+    """A lock or a generator must not hold back the numbers."""
+    pickler = _PicklerWithoutGenerators(io.BytesIO(), protocol=5)
+    pickler.attributes = None
+    with contextlib.suppress(Exception):
+        dump(pickler, attribute)
+        return True
+    return False
+
+
+def _set_state_of_array(array: Any, state: tuple[object, dict[str, object]]) -> None:
+    array.__setstate__(state[0])
+    vars(array).update(state[1])
+
+
+def attributes_of_arrays_in(value: object) -> object:
+    """A digest does not see them."""
+    pickler = _PicklerOfVariables(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
+    with contextlib.suppress(Exception):
+        dump(pickler, value)
+    return pickler.attributes
+
+
+class _PicklerWithoutGenerators(_PicklerOfVariables):
     """The generator that fitting has left in an estimator of scikit-learn's is only part of that model."""
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
@@ -184,13 +244,13 @@ def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:
 @despite_threads
 def measure(value: object, with_generators: bool) -> tuple[int, object]:
     """The size of its pickle, and a checksum."""
-    pickler = FunctionPickler if with_generators else _PicklerWithoutGenerators
+    pickler = _PicklerOfVariables if with_generators else _PicklerWithoutGenerators
     data, buffers, handles = dump_value(value, pickler)
     checksums = checksum(data), *map(zlib.crc32, buffers), *(handle.hex() for handle in handles)
     return len(data) + sum(map(len, buffers)), checksums
 
 
-class _PicklerOfChanges(FunctionPickler):
+class _PicklerOfChanges(_PicklerOfVariables):
     """A module's sentinel is compared by identity, so the reader takes its own, if that is equal."""
 
     is_original: Callable[[Variable], bool]

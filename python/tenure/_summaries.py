@@ -192,6 +192,8 @@ class _Pickler(pickle.Pickler):
             if id(kind) not in self._kinds:
                 self._kinds.add(id(kind))
                 self.is_data &= not _runs_code_for_a_copy(kind)
+            if (numbers := numbers_of(obj)) is not None:
+                return id(obj), _contents_of(obj), self._parts_of_array(numbers)
             return id(obj), _contents_of(obj)
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
         if not is_library_data or kind.__name__ == "memmap" or is_global_generator(obj):
@@ -213,6 +215,14 @@ class _Pickler(pickle.Pickler):
         if array.dtype.hasobject:
             return layout, flat[: _MOST_BYTES // 8].tolist()
         return layout, pickle.PickleBuffer(flat.view("u1"))
+
+
+def numbers_of(obj: Any) -> Any:
+    """A plain view of an array of a subclass, unless it has gaps or maps a file. It runs no user's code."""
+    array: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
+    if not issubclass(type(obj), array) or type(array.base.__get__(obj)).__name__ in ("mmap", "memmap"):
+        return None
+    return view if (view := array.view(obj, array)).flags.forc else None
 
 
 def reduce_without_caches(obj: object) -> Any:
