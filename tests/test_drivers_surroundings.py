@@ -71,6 +71,17 @@ PROGRAMS = {
         """,
         [["own", "own"], ["own", "base"], "up"],
     ),
+    "so does a node's, until a change after init": (
+        """
+        def both(): return [[read("ACCEPTANCE_NODE"), read()], call(lambda: read("ACCEPTANCE_NODE"))]
+        os.environ.update(ACCEPTANCE_NODE="mine", SCENARIO="up")
+        tenure.shutdown(), tenure.init()
+        seen.append(call(both))
+        os.environ["ACCEPTANCE_NODE"] = "mine"
+        seen.append(call(both))
+        """,
+        [[["n0", "up"], "n0"], [["mine", "up"], "mine"]],
+    ),
     "env_vars wins until the next change": (
         """
         os.environ["SCENARIO"] = "up"
@@ -93,6 +104,17 @@ PROGRAMS = {
         seen.append(call(lambda: process and [read("PROCESS"), os.getpid()]) == [str(worker), worker])
         """,
         [True],
+    ),
+    "an import's traceback is as usual": (
+        """
+        import traceback
+        def load():
+            try: import fails
+            except KeyError as error: return [it.name for it in traceback.extract_tb(error.__traceback__)]
+        os.environ["SCENARIO"] = "up"
+        seen += call(load)
+        """,
+        ["load", "<module>"],
     ),
     "the options of libraries": (
         """
@@ -124,6 +146,8 @@ PROGRAMS = {
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():
         site.write(f"home/job/{module}.py", source)
+    for side in ("driver", "node"):
+        site.write(f"{side}/site-packages/fails.py", "raise KeyError")
     site.add_nodes()
     program, expected = PROGRAMS[name]
     driver = site.start(START + textwrap.dedent(program) + "report(seen)")

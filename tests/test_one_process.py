@@ -258,6 +258,12 @@ MODULES = {
 }
 
 PROGRAMS = {
+    "a child has its parent's options of pandas": """
+        import pandas
+        child = remote(lambda: pandas.get_option("display.precision"))
+        parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
+        see([get(parent.remote(digits)) for digits in (2, 3)])
+    """,
     "a type that the script registers between calls": """
         @functools.singledispatch
         def value(of): return -1
@@ -1196,11 +1202,11 @@ STILL_DIFFERENT = {
         types()
         see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
-    "W112-options": """
-        import pandas
-        child = remote(lambda: pandas.get_option("display.precision"))
-        parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
-        see([get(parent.remote(digits)) for digits in (2, 3)])
+    "W112-directory": """
+        import os
+        child = remote(lambda: os.getcwd())
+        parent = remote(lambda folder: os.chdir(folder) or get(child.remote()))
+        see([get(parent.remote(folder)) for folder in ("/usr", "/etc")])
     """,
     "W112-reset": """
         COUNT = 0

@@ -24,7 +24,7 @@ And a parent that resets a value to what it already is makes the same pickle as 
 
 ## What is left
 
-- The current directory, the locale and the options of other libraries do not travel. It would take far longer to read pandas' than to make a call.
+- The current directory, the locale and the options of other libraries do not travel. Those of pandas and scikit-learn do since [W169](W169-surroundings-of-the-driver.md).
 - A caller that sets the default sends nothing. Its task may run where an earlier task or an import has left another value.
 - A reset is not seen if it is made by a function that the child has too. That looks just like a table which both load on first use, and which must not be loaded for each parent.
 

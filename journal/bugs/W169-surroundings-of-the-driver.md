@@ -17,7 +17,7 @@ Each of these gave another answer in a task than in one process, with no error:
 
 The variables that the driver changes outside an import travel with each call (`_environment.py`), and each set of values has its own workers. A worker sets them
 before it loads the function. A module that the driver has imported sees, during its import in a worker, the values that it saw in the driver. Otherwise one that was
-imported before the change would be wrong, where it had been right. Variables of one machine or process stay behind, by a list of names. `env_vars` wins
+imported before the change would be wrong, where it had been right. Variables of one machine or process stay behind, by a list of names. A node's own variables and `env_vars` win
 over what was set before `init`. The options of pandas and scikit-learn travel too, and a worker makes them once it has the library (`_library_options.py`).
 A script's `sys.argv` is that at `init`.
 
@@ -38,5 +38,5 @@ Use `runtime_env`, pass the value as an argument, or make the setting in the tas
 ## Cost
 
 Each new value costs the start of a worker, so a driver that sets a variable to something new before each call has a worker for each. Once a variable has changed, a function's pickle has the
-names of the driver's modules: 9 KB with pandas, scikit-learn, SciPy and Dask. With those imported, a call's check of all its settings takes 4 µs.
-A variable that the program sets now reaches the nodes, also if it is a secret, or a path that a node has set otherwise.
+names of the driver's modules: 9 KB with pandas, scikit-learn, SciPy and Dask. With those imported, a call's check of all its settings took 4 µs.
+A variable that the program sets now reaches the nodes, also if it is a secret. One that it sets after `init` overrules a node's own.

@@ -1,4 +1,4 @@
-"""The settings that travel with a call: the decimal context, libraries' options, and environment variables.
+"""The settings that travel with a call: the decimal context, NumPy's, and a task's environment variables.
 
 **Tasks with different settings never share a worker.** A worker could not take one back after a task, since a
 set-up that runs only once may have made the same setting meanwhile.
@@ -11,7 +11,7 @@ import sys
 import time
 from typing import Any, NamedTuple
 
-from tenure import _classes, _environment, _library_options
+from tenure import _classes
 from tenure._import_context import _DECIMAL_FIELDS, _DEFAULT_DECIMAL
 from tenure._native import checksum
 from tenure._settings import _DEFAULT_PRINTING, DEFAULT_ERROR_MODES
@@ -40,14 +40,12 @@ class Settings(NamedTuple):
     error_modes: dict[str, str]
     printing: dict[str, object]
     variables: dict[bytes, bytes | None]
-    options: _library_options.Options
     is_from_a_task: bool
-    history: _environment.History | None
 
     def group(self) -> int:
         """Tasks that only pass on the driver's share its workers."""
         parts = [sorted(it.items()) for it in (self.decimal, self.error_modes, self.printing, self.variables)]
-        return int(checksum(repr([parts, sorted(self.options.items())]).encode())[:16], 16)
+        return int(checksum(repr(parts).encode())[:16], 16)
 
     def apply(self) -> None:
         global _has_differed
@@ -61,8 +59,7 @@ class Settings(NamedTuple):
             numpy = importlib.import_module("numpy")
             numpy.seterr(**self.error_modes)
             numpy.set_printoptions(**self.printing, formatter=numpy.get_printoptions()["formatter"])
-        _library_options.apply(self.options)
-        for variable, text in self.variables.items() if self.is_from_a_task else ():
+        for variable, text in self.variables.items():
             os.environb.pop(variable, None) if text is None else os.environb.update({variable: text})
         if b"TZ" in self.variables:
             time.tzset()
@@ -89,17 +86,14 @@ class Reading:
         self._context = getcontext and getcontext().copy()  # Its traps must not outlive it.
         self._decimal = self._context and (_fields_of(self._context), self._context.traps)
         self._numpy, self._variables = _state_of_numpy(), _variables.copy()
-        self._history = history = _environment.history()
-        variables = (history.now if history else {}) | self._variables
-        self._libraries = _library_options.copy_of_state()
         self._options = _options_of_numpy()
         modes, printing = self._options or ({}, {})
         modes = {error: mode for error, mode in modes.items() if mode not in ("call", "log")}
         numpy = _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing)
-        found = _unlike_default_context(self._context), *numpy, variables, _library_options.of_this_thread()
+        found = _unlike_default_context(self._context), *numpy, self._variables
         is_task = _classes.running is not None
         _has_differed |= is_task and any(found)
-        self.settings = Settings(*found, is_task, history) if any(found) or _has_differed else None
+        self.settings = Settings(*found, is_task) if any(found) or _has_differed else None
 
     def is_current(self) -> bool:
         if (getcontext := getattr(sys.modules.get("decimal"), "getcontext", None)) is not None:
@@ -110,9 +104,7 @@ class Reading:
             if _options_of_numpy() != self._options:
                 return False
             self._numpy = numpy
-        if _library_options.state() != self._libraries:
-            return False
-        return _variables == self._variables and _environment.history() is self._history
+        return _variables == self._variables
 
 
 def _unlike_default_context(context: Any) -> dict[str, Any]:
@@ -145,8 +137,7 @@ def _unlike(defaults: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
 
 
 def watch_variables() -> None:
-    """In a worker. `_environment` has the driver's."""
-    _environment.stop_recording()
+    """In a worker. A driver's variables reach its tasks only by `env_vars`."""
     kind: Any = type(os.environ)
     data, assign, delete = vars(os.environ)["_data"], kind.__setitem__, kind.__delitem__
     _base.update(data)
@@ -173,8 +164,7 @@ def _note(name: bytes, data: dict[bytes, bytes]) -> None:
         _has_differed = True
     elif name not in _variables:
         _base.update({name: data[name]}) if name in data else _base.pop(name, None)
-    history = _environment.history()
-    if data.get(name) == _base.get(name) and not (history and name in history.now):
+    if data.get(name) == _base.get(name):
         _variables.pop(name, None)
     else:
         _variables[name] = data.get(name)

@@ -11,17 +11,17 @@ import sys
 import threading
 import time
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Any, NamedTuple
 
-from tenure._replay import hide
+from tenure import _call_settings
 from tenure._surroundings import _inherited_variables
 
 Values = dict[bytes, bytes | None]
 """`None` stands for a deleted one."""
 
 _OF_ONE_PROCESS = re.compile(
-    rb"(TENURE_|PYTHON|PYTEST_|LD_|XDG_|OMP_|KMP_|GOMP_|MALLOC_|CONDA_).*|.*(_THREADS|_VISIBLE_DEVICES)"
+    rb"(TENURE_|RAY_|PYTHON|PYTEST_|LD_|XDG_|OMP_|KMP_|GOMP_|MALLOC_|CONDA_).*|.*(_THREADS|_VISIBLE_DEVICES)"
     rb"|PATH|HOME|USER|HOSTNAME|PWD|DISPLAY|TMPDIR|TEMP|TMP|VIRTUAL_ENV|JAX_PLATFORMS|JAX_PLATFORM_NAME"
 )
 _data: dict[bytes, bytes] = vars(os.environ)["_data"]
@@ -31,6 +31,8 @@ class History(NamedTuple):
     now: Values
     imports: list[tuple[bytes, Values]]
     """The compressed names of modules, with the values at their imports. A missing one is the node's."""
+    from_before_init: frozenset[bytes]
+    """For these a node's own value wins."""
     version: int
     """What a task has set in its worker lasts until the driver makes another change."""
 
@@ -55,6 +57,7 @@ class _Recorder:
         """These travel even once they are changed back, as an import has seen them."""
         self._at_init: set[bytes] = set()
         """So do these, which a cluster that was started here has inherited."""
+        self._from_before_init: set[bytes] = set()
         self._seen: set[str] = set()
         self._module_count = 0
         self._imports: list[tuple[bytes, Values]] = []
@@ -95,6 +98,8 @@ class _Recorder:
         self._note_imports()
         change()
         is_import = any(it.f_code.co_filename.startswith("<frozen importlib.") for it in _frames())
+        if not is_import:
+            self._from_before_init.discard(name)
         if is_import and name not in self._changed:
             self._base[name] = _data.get(name)
         elif _data.get(name) == self._base.get(name) and name not in self._pinned | self._at_init:
@@ -113,7 +118,7 @@ class _Recorder:
             self._changed.pop(name, None)
             self._pinned.discard(name)
             self._leave_to_the_node(name)
-        self._at_init = set(self._changed)
+        self._at_init, self._from_before_init = set(self._changed), set(self._changed)
         self._version += 1
 
     def history(self) -> History | None:
@@ -123,7 +128,8 @@ class _Recorder:
                 (modules, {it: then.get(it) for it in now if then.get(it) != _THE_NODES})
                 for modules, then in (self._imports.copy() if now else ())
             ]
-            self._history, self._summarized = History(now, imports, version) if now else None, version
+            self._history = History(now, imports, frozenset(self._from_before_init), version) if now else None
+            self._summarized = version
         return self._history
 
 
@@ -170,17 +176,19 @@ def stop_recording() -> None:
     _nodes.update(_data)
 
 
-def adopt(sent: History, variables: Values) -> None:
-    """Before a function is loaded. `variables` differ from the driver's where a task has changed them."""
+def adopt(sent: History, parents: Container[bytes]) -> None:
+    """It comes first in a function's pickle. `parents` are the variables that tasks have changed."""
     global _adopted
+    if sent == _adopted:
+        return
     if _adopted is None:
-        bootstrap: Any = sys.modules["_frozen_importlib"]
-        bootstrap._load_unlocked = functools.partial(_load, bootstrap._load_unlocked)
-    if sent != _adopted:
-        _adopted = sent
-        for modules, values in sent.imports:
-            _at_import.update(dict.fromkeys(zlib.decompress(modules).decode().split(), values))
-        _write({name: it for name, it in variables.items() if sent.now.get(name, _THE_NODES) == it})
+        parents = ()  # Those come next.
+        wrap_imports(_load)
+    _adopted = sent
+    for modules, values in sent.imports:
+        _at_import.update(dict.fromkeys(zlib.decompress(modules).decode().split(), values))
+    own = {name: _nodes[name] for name in sent.from_before_init if name in _nodes}
+    _write({name: own.get(name, it) for name, it in sent.now.items() if name not in parents})
 
 
 def _load(load: Callable[[Any], object], spec: Any) -> object:
@@ -201,11 +209,19 @@ def _load(load: Callable[[Any], object], spec: Any) -> object:
         _write({it: before[it] for it in names if outer is None or _data.get(it) == during[it]})
 
 
-hide(_load)
+def wrap_imports(wrapper: Any) -> None:
+    """Tracebacks and `warnings` skip it, as it has the file name of Python's own import code."""
+    bootstrap: Any = sys.modules["_frozen_importlib"]
+    wrapper.__code__ = wrapper.__code__.replace(co_filename="<frozen importlib._bootstrap>")
+    bootstrap._load_unlocked = functools.partial(wrapper, bootstrap._load_unlocked)
 
 
 def _write(values: Values) -> None:
+    """They count as the worker's own, so a task's children are told only of what it has changed since."""
     for name, value in values.items():
-        os.environb.pop(name, None) if value is None else os.environb.update({name: value})
+        os.unsetenv(name) if value is None else os.putenv(name, value)
+        for table in (_data, _call_settings._base):
+            table.pop(name, None) if value is None else table.update({name: value})
+        _call_settings._variables.pop(name, None)
     if b"TZ" in values:
         time.tzset()

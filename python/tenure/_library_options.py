@@ -4,21 +4,20 @@ A worker makes them when it imports the library, since most tasks may never need
 """
 
 import contextlib
-import functools
 import sys
 import warnings
 from collections.abc import Callable
 from typing import Any
 
 from tenure import _settings
-from tenure._replay import hide
+from tenure._environment import wrap_imports
 
 Options = dict[tuple[str, str], object]
 """By library and name. It has only those that differ from the default."""
 
 _PLAIN = (bool, int, float, str, type(None))
 _waiting: Options = {}
-_is_watching = False
+_has_applied = False
 
 
 def state() -> tuple[Any, Any]:
@@ -55,14 +54,14 @@ def _is_set(value: object, default: object) -> bool:
 
 
 def apply(options: Options) -> None:
-    global _is_watching
-    _waiting.update(options)
-    for library in {library for library, _ in options} & sys.modules.keys():
-        _make(library)
-    if _waiting and not _is_watching:
-        _is_watching = True
-        bootstrap: Any = sys.modules["_frozen_importlib"]
-        bootstrap._load_unlocked = functools.partial(_load, bootstrap._load_unlocked)
+    """Once in a worker, which serves one group. It follows the imports of the first function."""
+    global _has_applied
+    if not _has_applied:
+        _has_applied = True
+        _waiting.update(options)
+        wrap_imports(_load)
+        for library in {library for library, _ in options} & sys.modules.keys():
+            _make(library)
 
 
 def _load(load: Callable[[Any], object], spec: Any) -> object:
@@ -70,9 +69,6 @@ def _load(load: Callable[[Any], object], spec: Any) -> object:
     if spec.name in ("pandas", "sklearn"):
         _make(spec.name)
     return module
-
-
-hide(_load)
 
 
 def _make(library: str) -> None:

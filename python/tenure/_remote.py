@@ -138,10 +138,11 @@ class _Function:
 
 def _with_group(options: Options, sending: Sending) -> Options:
     changes, settings = sending.changes, sending.settings
-    if changes is None and settings is None:
+    around = sending.surroundings.group if sending.has_changes else 0
+    if changes is None and settings is None and not around:
         return options
     grouped = GroupedOptions(*options)
-    grouped.group = (changes.group if changes else 0) ^ (settings.group() if settings else 0), False
+    grouped.group = (changes.group if changes else 0) ^ (settings.group() if settings else 0) ^ around, False
     return grouped
 
 

@@ -20,12 +20,13 @@ from tenure import (
     _contents,
     _environment,
     _globals,
+    _library_options,
     _loaded,
     _put_globals,
     _wrappers,
 )
 from tenure._code import sender
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._watch import Watch, let_go_soon
 
@@ -66,6 +67,19 @@ class _TaskPickler(FunctionPickler):
         return reduced
 
 
+class _Surroundings:
+    """The driver's environment variables, and this thread's options of libraries."""
+
+    def __init__(self) -> None:
+        self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
+        self.options = _library_options.of_this_thread()
+        parts = sorted(self.history.now.items() if self.history else ()), sorted(self.options.items())
+        self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
+
+    def is_current(self) -> bool:
+        return _environment.history() is self.history and _library_options.state() == self._libraries
+
+
 class Sending:
     """A task's function on its way. Pickling it fills in the rest."""
 
@@ -76,19 +90,20 @@ class Sending:
         self.caller: Callable[[], _changes.Caller | None] = lambda: None
         self.unreached: set[str] = set()
         """The modules whose objects it has copies of, since no task's code could reach them."""
+        self.surroundings = _Surroundings()
         self.subclasses: weakref.WeakValueDictionary[int, type] = weakref.WeakValueDictionary()
         """Those that it brings along for `__subclasses__` to find, by their ids."""
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
         self._reading = _call_settings.Reading() if self.has_changes else None
-        self.settings = self._reading.settings if self._reading else None
+        self.settings = self._reading and self._reading.settings
         self.has_old_settings = False
         self.may_be_reset = False
         """Whether the running task's own code mentions a global that this function's code changes."""
 
     def is_current(self) -> bool:
         """The last check before a call is submitted. Each thread has its own settings."""
-        if self._reading is not None and not self._reading.is_current():
+        if self._reading is not None and not (self._reading.is_current() and self.surroundings.is_current()):
             self.has_old_settings = True
             return False
         return self.has_all_changes()
@@ -129,6 +144,8 @@ def dump_function(sending: object) -> Pickled:
     function = sending.function
     if sending.given and sending.has_changes:
         function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
+    if sending.has_changes and (options := sending.surroundings.options):
+        function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
     handles = dump(pickler, function)
     if sending.has_changes and not (names := _put_globals.among(handles)) <= sending.given:
         sending.given |= names  # It has such a handle among its own variables.
@@ -158,9 +175,9 @@ def dump_function(sending: object) -> Pickled:
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
     steps: list[object] = []
+    if (history := sending.surroundings.history) is not None:
+        steps.append(_Loads(_environment.adopt, history, sorted(getattr(sending.settings, "variables", ()))))
     reach = None
-    if sending.settings is not None and sending.settings.history is not None:
-        steps.append(_Loads(_environment.adopt, sending.settings.history, sending.settings.variables))
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)

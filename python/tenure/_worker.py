@@ -20,6 +20,7 @@ from tenure import (
     _changes,
     _companions,
     _digests,  # noqa: F401 (the pickler is loaded before the fork)
+    _environment,
     _fencing,
     _output,
     _pool,
@@ -93,6 +94,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     _companions.introduce()
     worker.forward_descriptors(setup.log_to_driver)
     _output.forward_streams(worker.client)
+    _environment.stop_recording()
     if setup.logging_level is not None or setup.logging_format is not None:
         log_format = setup.logging_format or logging.BASIC_FORMAT
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
