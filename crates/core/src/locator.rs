@@ -9,7 +9,7 @@ use crate::borrows::Borrows;
 use crate::context::{Context, Signal};
 use crate::reads::Item;
 use crate::{
-    Answer, Cause, Failure, Map, Message, Need, NodeId, ProcessId, Refusal, ResultId, Sizes, TaskSeq,
+    Answer, Cause, Failure, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes, TaskSeq,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,16 +55,16 @@ impl Askers {
         self.others.retain(|&asker| is_kept(asker));
     }
 
-    /// `silent` is the node whose return would undo the loss.
+    /// `silent` is the node whose return would undo the loss of `missed`.
     fn give_up(
         &mut self,
         result: ResultId,
-        silent: NodeId,
+        (missed, silent): (ResultId, NodeId),
         is_told: impl Fn(Asker) -> bool,
         cx: &mut Context,
     ) {
         for asker in self.iter().filter(|&asker| is_told(asker)) {
-            let failure = Failure { node: silent, ..Failure::of(result, Cause::OwnerLost) };
+            let failure = Failure { node: silent, ..Failure::of(missed, Cause::OwnerLost) };
             let answer = Answer::Failed(failure.provisional().into());
             cx.signal(Signal::Located { asker, result, answer });
         }
@@ -165,13 +165,13 @@ impl Locator {
         &mut self,
         result: ResultId,
         need: Need,
-        driver: NodeId,
+        (missed, driver): (ResultId, NodeId),
         is_told: impl Fn(Asker) -> bool,
         cx: &mut Context,
     ) {
         let questions = self.by_node.get_mut(&result.owner.node);
         if let Some(askers) = questions.and_then(|questions| questions.get_mut(&(result, need))) {
-            askers.give_up(result, driver, is_told, cx);
+            askers.give_up(result, (missed, driver), is_told, cx);
             self.deferred.push((result, need));
         }
     }
@@ -201,6 +201,20 @@ impl Locator {
         }
     }
 
+    /// The head has passed on word of these deaths, from nodes that this one cannot reach. The questions stay, since
+    /// those nodes will answer them in the end.
+    pub fn on_owners_dead(&mut self, dead: Vec<OwnerId>, cx: &mut Context) {
+        let dead = BTreeSet::from_iter(dead);
+        for node in dead.iter().map(|owner| owner.node).collect::<BTreeSet<_>>() {
+            let questions = self.by_node.get_mut(&node).into_iter().flatten();
+            for (&(result, _), askers) in questions.filter(|((result, _), _)| dead.contains(&result.owner)) {
+                for asker in std::mem::take(askers).iter() {
+                    cx.signal(Signal::Located { asker, result, answer: Answer::Refused(Refusal::OwnerLost) });
+                }
+            }
+        }
+    }
+
     /// Tells some of those who wait for the node's results that their owner is lost, and returns them. The questions
     /// stay, since the node may yet answer.
     pub fn give_up(
@@ -213,7 +227,7 @@ impl Locator {
         let mut told = Vec::new();
         for (&(result, _), askers) in self.by_node.get_mut(&node).into_iter().flatten() {
             told.extend(askers.iter().filter(|&asker| is_told(asker)).map(|asker| (asker, result)));
-            askers.give_up(result, node, &is_told, cx);
+            askers.give_up(result, (result, node), &is_told, cx);
         }
         told
     }
@@ -240,6 +254,16 @@ impl Locator {
 
     pub fn askers_of(&self, node: NodeId) -> impl Iterator<Item = Asker> {
         self.by_node.get(&node).into_iter().flat_map(Map::values).flat_map(Askers::iter)
+    }
+
+    /// The tasks that wait for a value from this node, each with its owner and that value.
+    pub fn inputs_awaited_from(&self, node: NodeId) -> impl Iterator<Item = (ProcessId, TaskSeq, ResultId)> {
+        self.by_node.get(&node).into_iter().flatten().flat_map(|(&(result, _), askers)| {
+            askers.iter().filter_map(move |asker| match asker {
+                Asker::Task { owner, task } => Some((owner, task, result)),
+                Asker::Read(_) => None,
+            })
+        })
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {

@@ -297,8 +297,15 @@ impl Placement {
         self.draining.remove(&node);
         let lanes = self.outstanding.remove(&node).unwrap_or_default();
         self.policy.on_lost(node, &lanes, now);
-        let ended =
-            |(id, task)| Ended { id, task, is_void: true, is_lost: true, follower: None, extend: None };
+        let ended = |(id, task)| Ended {
+            id,
+            task,
+            is_void: true,
+            is_lost: true,
+            was_withheld: false,
+            follower: None,
+            extend: None,
+        };
         lanes.attempts().into_iter().map(ended).collect()
     }
 
@@ -307,10 +314,12 @@ impl Placement {
         self.policy.awaited(&self.outstanding, now).chain(self.supervised.isolating(now))
     }
 
-    /// If attempts wait on a silent node and no verdict is to be had, finds out which other nodes answer. Call it on
-    /// every tick, and when a scope has grown.
+    /// If attempts wait on many silent nodes, or on one and no verdict is to be had, finds out which other nodes answer.
+    /// Call it on every tick, and when a scope has grown.
     pub fn call_roll(&mut self, membership: &Membership, cx: &mut Context) {
-        if membership.expects_verdicts(cx.now) || cx.suspicion.are_peers_slow(cx.now) {
+        let silent = || self.outstanding.keys().filter(|&&node| cx.suspicion.is_late(node, cx.now)).count();
+        let are_few_silent = || silent() <= self.outstanding.len().div_ceil(8);
+        if (membership.expects_verdicts(cx.now) && are_few_silent()) || cx.suspicion.are_peers_slow(cx.now) {
             return;
         }
         for node in self.policy.call_roll(&self.outstanding, &cx.suspicion, cx.now) {

@@ -15,7 +15,7 @@ pub(crate) enum Gate {
     /// Sending an attempt's outcome, which ends the pending task's cover.
     Outcome(SlotId),
     /// Making ready a result that contains the handles.
-    Output { owner: ProcessId, task: TaskSeq, attempt: AttemptId },
+    Output { owner: ProcessId, task: TaskSeq, attempt: AttemptId, was_withheld: bool },
     /// Letting a process see the handles.
     Reply { process: ProcessId, request: RequestId, by_name: bool },
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::timing::{HEAD_SILENCE, HEARTBEAT};
+use crate::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
     RosterUpdate, RosterVersion, TermId, Time, ToHead, Unheard, Usage, Violation,
@@ -21,11 +21,16 @@ const QUIET_IS_STALE_AFTER: Duration = Duration::from_secs(5);
 /// each waits longer than the last, up to this many times [`HEAD_SILENCE`].
 const MOST_PATIENCE: u32 = 4;
 
+/// A peer may hear of a new node a moment before that node is welcomed. After this long, the welcome has been lost.
+const WELCOME_IS_LOST_AFTER: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Membership {
     address: std::net::SocketAddr,
     profile: Arc<Profile>,
     standing: Standing,
+    /// When a peer first addressed this incarnation, if it is new and has had no welcome.
+    addressed_at: Option<Time>,
     connection: Option<Connection>,
     /// The calls that have timed out since the last update.
     timeouts: u32,
@@ -34,6 +39,8 @@ pub(crate) struct Membership {
     /// What peers have shown it since, and no update has confirmed.
     hearsay: BTreeMap<NodeId, Recency>,
     verdicts_expected_until: Time,
+    /// After a time with no head, peers have until then to reach this node again.
+    reconnecting_until: Time,
     silent_drivers: Vec<Incarnation>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
@@ -61,18 +68,16 @@ impl Membership {
             address,
             profile: Arc::new(profile),
             standing: Standing::New,
+            addressed_at: None,
             connection: None,
             timeouts: 0,
             version: None,
             hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
+            reconnecting_until: Time::default(),
             silent_drivers: Vec::new(),
             quiet: Default::default(),
         }
-    }
-
-    pub fn host(&self) -> std::net::IpAddr {
-        self.address.ip()
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -87,6 +92,23 @@ impl Membership {
     /// Whether a head is in touch that would give a verdict on a silent peer.
     pub fn expects_verdicts(&self, now: Time) -> bool {
         now < self.verdicts_expected_until
+    }
+
+    /// Whether some peer may have given up on this node, and have yet to reach it again.
+    pub fn may_seem_dead(&self, now: Time) -> bool {
+        self.has_missed_head(now) || now < self.reconnecting_until
+    }
+
+    /// No peer gives up on a node within a shorter silence.
+    fn has_missed_head(&self, now: Time) -> bool {
+        self.standing != Standing::New && now >= self.verdicts_expected_until + HEAD_SILENCE
+    }
+
+    fn expect_verdicts(&mut self, now: Time) {
+        if self.has_missed_head(now) {
+            self.reconnecting_until = now + VERDICT_AFTER;
+        }
+        self.verdicts_expected_until = now + HEAD_SILENCE;
     }
 
     /// Whether a head that is in touch says that this driver is silent, and has put off its verdict.
@@ -117,6 +139,7 @@ impl Membership {
     }
 
     pub fn on_reborn(&mut self, cx: &mut Context) {
+        self.addressed_at = None;
         if self.is_admitted() {
             self.standing = Standing::Rejoining;
         }
@@ -125,7 +148,7 @@ impl Membership {
 
     /// Whether it seems to listen on another machine's loopback. It will never answer, though the head hears it.
     fn is_behind_loopback(&self, node: NodeId, cx: &Context) -> bool {
-        !self.host().is_loopback()
+        !self.address.ip().is_loopback()
             && cx.roster.peer(node).is_some_and(|peer| peer.address.ip().is_loopback())
             && !cx.suspicion.has_heard(node)
     }
@@ -140,7 +163,14 @@ impl Membership {
             FromHead::Update(ref update) => self.on_update(update, cx),
             _ if self.connection.is_none() => {}
             FromHead::RosterRequest => self.say_hello(None, cx),
-            FromHead::Ack { gives_verdicts, is_overloaded, ref vouched, ref silent_drivers, ref quiet } => {
+            FromHead::Ack {
+                gives_verdicts,
+                is_overloaded,
+                ref vouched,
+                ref silent_drivers,
+                ref quiet,
+                ..
+            } => {
                 if is_overloaded {
                     cx.suspicion.on_overload_reported(cx.now);
                 }
@@ -152,7 +182,7 @@ impl Membership {
                     }
                 }
                 if gives_verdicts {
-                    self.verdicts_expected_until = cx.now + HEAD_SILENCE;
+                    self.expect_verdicts(cx.now);
                 }
             }
             FromHead::CheckQuorum(stamp) => cx.effects.push(Effect::ToHead(ToHead::InTouch(stamp))),
@@ -201,8 +231,27 @@ impl Membership {
         if let Some(connection) = &mut self.connection {
             connection.is_welcomed = true;
         }
-        if std::mem::replace(&mut self.standing, Standing::Admitted) != Standing::Admitted {
-            self.verdicts_expected_until = cx.now + HEAD_SILENCE;
+        self.join(cx);
+    }
+
+    /// A peer has sent this incarnation a message, so some head has admitted it. A driver needs the roster all the same.
+    pub fn on_addressed(&mut self, cx: &Context) {
+        if self.standing == Standing::New && cx.me.has_term() && !self.profile.has_driver {
+            self.addressed_at.get_or_insert(cx.now);
+        }
+    }
+
+    /// A node that stayed mute until a head was back would keep its peers' attempts, and what those hold, for as long.
+    pub fn join_if_welcome_is_lost(&mut self, cx: &mut Context) {
+        if self.addressed_at.take_if(|at| cx.now - *at >= WELCOME_IS_LOST_AFTER).is_some() {
+            self.join(cx);
+        }
+    }
+
+    fn join(&mut self, cx: &mut Context) {
+        if !self.is_admitted() {
+            self.expect_verdicts(cx.now);
+            self.standing = Standing::Admitted;
             cx.effects.push(Effect::Joined(cx.me));
         }
     }

@@ -93,6 +93,11 @@ impl Suspicion {
         self.isolation.iter_mut().for_each(|isolation| isolation.on_head_answered(now));
     }
 
+    /// A member that could run work has answered a ping.
+    pub fn on_runner_answered(&mut self, now: Time) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
+    }
+
     pub fn want_news(&mut self) {
         self.isolation.iter_mut().for_each(Isolation::want_news);
     }
@@ -120,9 +125,10 @@ impl Suspicion {
         self.watches.get(&node).is_some_and(|watch| watch.stage != Stage::Waiting)
     }
 
-    /// Whether the node has not been heard lately, and is no suspect, and has no ping to answer.
-    pub fn is_unknown(&self, node: NodeId, now: Time) -> bool {
-        !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= KNOWN_FOR)
+    /// Whether the node has not been heard lately or within `span`, and is no suspect, and has no ping to answer.
+    pub fn is_unknown(&self, node: NodeId, span: Duration, now: Time) -> bool {
+        let span = span.clamp(PING_AFTER, KNOWN_FOR);
+        !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= span)
     }
 
     pub fn has_heard(&self, node: NodeId) -> bool {
@@ -156,7 +162,6 @@ impl Suspicion {
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
-        self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
         let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
@@ -382,6 +387,10 @@ impl Suspicion {
         let on_time = count_heard_within(&self.last_heard, LATE_AFTER, now);
         let timeout = SUSPECT_AFTER + 2 * SUSPECT_AFTER * late as u32 / (late + on_time) as u32;
         (timeout, if late > on_time { 1 } else { usize::MAX })
+    }
+
+    pub fn is_watched(&self, node: NodeId) -> bool {
+        self.watches.contains_key(&node)
     }
 
     pub fn is_watching(&self) -> bool {

@@ -29,12 +29,7 @@ impl Node {
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
         self.reads.review_postponed(cx);
-        // Another driver on this machine would answer though the machine were cut off.
-        let host = self.membership.host();
-        let is_beside = |line: &Member| {
-            line.peer.address.ip() == host && line.profile.as_ref().is_some_and(|it| it.is_only_driver())
-        };
-        let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_beside(line));
+        let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_only_driver(line));
         let members = members.map(|line| line.peer.incarnation.node);
         if let Some(member) = cx.suspicion.test_isolation(members.filter(|&node| node != cx.me.node), cx.now)
         {
@@ -91,6 +86,9 @@ impl Node {
 
     pub(super) fn on_pong(&mut self, node: NodeId) {
         let cx = &mut self.services.cx;
+        if !cx.roster.get(node).is_some_and(is_only_driver) {
+            cx.suspicion.on_runner_answered(cx.now);
+        }
         if cx.suspicion.on_pong(node, cx.now) {
             cx.send(node, Message::Ping);
         } else {
@@ -161,6 +159,9 @@ impl Node {
             FromHead::Drain => self.runner.drain(&mut self.services),
             FromHead::Update(update) => self.on_roster_update(update),
             FromHead::Advice(advice) => self.on_advice(advice),
+            FromHead::Ack { dead_owners, .. } => {
+                self.services.locator.on_owners_dead(dead_owners, &mut self.services.cx)
+            }
             _ => {}
         }
         for peer in self.services.cx.suspicion.take_refusals(self.services.cx.now) {
@@ -326,7 +327,11 @@ impl Node {
         for (runner, attempt, outcome) in services.placement.take_withheld() {
             let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
-            returned.push((runner, Ended { follower: None, extend: None, ..ended }, outcome));
+            returned.push((
+                runner,
+                Ended { was_withheld: true, follower: None, extend: None, ..ended },
+                outcome,
+            ));
         }
         returned.iter().for_each(|(_, it, _)| self.owners.prolong_cover(it.task, services));
         if !returned.is_empty() {
@@ -337,12 +342,12 @@ impl Node {
         returned
     }
 
-    /// At the verdict the runner let go of the handles inside the outputs. One that the driver's node does not hold
-    /// itself may have been freed since, so then the task must run again.
+    /// At the verdict the runner let go of the handles inside the outputs, and asked their owners to retain them. A worker's
+    /// is granted or refused for certain. A driver may be silent, so the task runs again unless this node holds that handle itself.
     fn accept_withheld(&mut self, runner: NodeId, ended: Ended, outcome: Outcome) {
         let is_held = |&handle: &ResultId| match self.owners.get(handle.owner) {
             Some(owner) => handle.owner == ended.task.owner && owner.is_held(handle.seq),
-            None => self.services.borrows.holds(handle) > 0,
+            None => handle.owner.process != ProcessId::DRIVER || self.services.borrows.holds(handle) > 0,
         };
         let is_covered = outcome.values(ended.task).flat_map(|(_, value)| &value.inner).all(is_held);
         let outcome = if is_covered { outcome } else { Outcome::HandedBack };
@@ -426,4 +431,9 @@ impl Node {
         self.reads.forget(process, &mut self.services);
         self.owners.close(process, &mut self.services);
     }
+}
+
+/// Its answer does not show a driver that there is anywhere to run work again. Both may be behind one cut.
+fn is_only_driver(line: &Member) -> bool {
+    line.profile.as_ref().is_some_and(|it| it.is_only_driver())
 }

@@ -15,6 +15,7 @@ impl Node {
         if to != self.services.cx.me || !self.recognise(from) {
             return;
         }
+        self.membership.on_addressed(&self.services.cx);
         self.on_heard(node);
         self.services.cx.messages_total += messages.len() as u64;
         for message in messages {
@@ -65,6 +66,11 @@ impl Node {
                     owner.on_unconfirmed(result.seq);
                 }
             }
+            Message::Named(result) => {
+                if let Some(owner) = self.owners.get_mut(result.owner) {
+                    owner.on_named(result.seq);
+                }
+            }
             Message::Retain { result, driver } => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.retain_for(driver, result.seq, &services.cx);
@@ -74,7 +80,7 @@ impl Node {
             Message::Located { result, need, answer } => {
                 services.locator.on_located(result, need, answer, &mut services.borrows, &mut services.cx);
             }
-            Message::Suspended { result, need, job } => self.on_suspended(result, need, job),
+            Message::Suspended { result, need, job, missed } => self.on_suspended(result, need, job, missed),
             Message::Cancel(result, how) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.cancel(result.seq, how, services);
@@ -109,7 +115,7 @@ impl Node {
                     services.placement.task_of(from, attempt).filter(|_| node != services.cx.me.node)
                     && let Some(owner) = self.owners.get_mut(task.owner)
                 {
-                    let loss = Failure { node, ..Failure::of(missed, Cause::OwnerLost) };
+                    let loss = Failure { node, is_shelved: true, ..Failure::of(missed, Cause::OwnerLost) };
                     owner.on_shelved(task.seq, (from, attempt), loss.provisional().into(), services);
                 }
             }
@@ -238,11 +244,11 @@ impl Node {
 
     /// To other jobs, the workers of a driver that seems dead seem dead too. Its own job is not told, unless this node
     /// has suspended it as well, and so ignores the answer.
-    fn on_suspended(&mut self, result: ResultId, need: Need, job: JobId) {
+    fn on_suspended(&mut self, result: ResultId, need: Need, job: JobId, missed: ResultId) {
         let Services { cx, locator, .. } = &mut self.services;
         let is_suspended_here = cx.roster.is_dead(job.driver());
         let is_told = |asker: Asker| is_suspended_here || self.owners.job_of(asker.process()) != Some(job);
-        locator.on_suspended(result, need, job.driver(), is_told, cx);
+        locator.on_suspended(result, need, (missed, job.driver()), is_told, cx);
     }
 
     fn on_ended(&mut self, from: NodeId, attempt: AttemptId, outcome: Outcome) {

@@ -38,7 +38,7 @@ use std::time::Duration;
 use self::admission::Admission;
 use self::group_ends::GroupWait;
 use self::parking::Parking;
-use self::presumption::Bearings;
+use self::presumption::{Bearings, Polls};
 use self::repeats::Repeats;
 use self::unanswered::Unanswered;
 use crate::borrows::Borrows;
@@ -85,6 +85,9 @@ pub struct Node {
     membership: Membership,
     admission: Admission,
     bearings: Bearings,
+    polls: Polls,
+    /// When other jobs are next told of the tasks that wait for their own silent driver.
+    report_missed_at: Time,
     ticked: Time,
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
@@ -131,6 +134,8 @@ impl Node {
             membership: Membership::new(address, profile),
             admission: Admission::default(),
             bearings: Bearings::default(),
+            polls: Polls::default(),
+            report_missed_at: now,
             ticked: now,
             stalled_at: None,
             parking: Parking::default(),
@@ -149,6 +154,7 @@ impl Node {
             return;
         }
         self.has_had_events |= !matches!(event, Event::FromHead(_));
+        self.owners.await_late_holds(self.membership.may_seem_dead(now));
         let Services { cx, placement, store, .. } = &mut self.services;
         cx.now = now;
         match event {
@@ -193,6 +199,7 @@ impl Node {
     /// (`now`, if a large job was split and is not finished).
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.services.cx.now = now;
+        self.membership.join_if_welcome_is_lost(&mut self.services.cx);
         let wake = if self.has_left { now + HEARTBEAT } else { self.work() };
         let next_batch = self.membership.is_admitted().then(|| self.services.cx.flush()).flatten();
         effects.append(&mut self.services.cx.effects);
@@ -274,6 +281,7 @@ impl Node {
         self.runner.report(&mut usage, self.services.cx.now);
         usage.messages_total = self.services.cx.messages_total;
         usage.exclusions = self.services.placement.policy.exclusions(self.services.cx.now);
+        usage.dead_owners = self.owners.lately_dead(self.services.cx.now);
         usage.draining = self.runner.is_draining().then(|| Remains {
             tasks: self.runner.attempts() as u64,
             copies: self.services.store.copies() as u64,
@@ -344,6 +352,12 @@ impl Node {
         self.services.cx.roster.get(node).is_some()
     }
 
+    /// Whether this node has heard the verdict on that incarnation, which may be its own.
+    pub fn has_heard_verdict_on(&self, dead: Incarnation) -> bool {
+        let Context { roster, me, .. } = &self.services.cx;
+        if dead.node == me.node { dead != *me } else { self.knows_of(dead.node) && !roster.is_alive(dead) }
+    }
+
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)
@@ -401,6 +415,7 @@ impl Node {
     /// Returns when there will next be work to do.
     fn work(&mut self) -> Time {
         let now = self.services.cx.now;
+        self.owners.await_late_holds(self.membership.may_seem_dead(now));
         if now >= self.ticked + TICK {
             self.tick();
         }

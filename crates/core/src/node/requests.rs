@@ -107,10 +107,17 @@ impl Node {
                     services.cx.reply(process, Reply::Created { request, extent: None });
                 }
                 self.runner.expire_lease_wait(process, request, &mut services.cx);
-                self.reads.expire(ReadId { process, request }, services);
+                self.note_poll(ReadId { process, request });
+                self.reads.expire(ReadId { process, request }, &mut self.services);
             }
             Request::Cancel(result, how) => {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
+            }
+            Request::Name(result) => {
+                // A dead handle's owner may be a node that nobody knows.
+                if result.owner.node == services.cx.me.node || account.holds.contains(result) {
+                    services.cx.send(result.owner.node, Message::Named(result));
+                }
             }
             Request::StrayRead => self.runner.on_stray_read(process),
             Request::SideRead(request) => self.runner.on_side_read(process, request),

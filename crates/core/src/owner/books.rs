@@ -1,6 +1,6 @@
 //! The tables that starting a task and ending one both work on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::lineage::Lineage;
 use super::pacing::Pacing;
@@ -8,13 +8,13 @@ use super::packs::Packs;
 use super::repeats::Repeats;
 use super::results::Results;
 use super::stand_ins::StandIns;
-use super::tasks::Tasks;
+use super::tasks::{Phase, Tasks};
 use super::timers::Timers;
 use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
 use crate::policy::{ChainLengths, Replication};
-use crate::{JobId, OwnerId, Seq, TaskSeq, Time};
+use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -42,8 +42,12 @@ pub(super) struct Books {
     pub retries: Timers<TaskSeq>,
     /// Tasks that are keeping away from their ancestors' nodes, and until when.
     pub apart: Timers<TaskSeq>,
+    /// Those of them that have only inherited a strike, and when each may stop sooner.
+    pub apart_on_hearsay: Timers<TaskSeq>,
     /// While its job's driver is away: when to stop waiting for it.
     pub suspended_until: Option<Time>,
+    /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
+    pub shelved_for_driver: BTreeMap<TaskSeq, (Phase, ResultId)>,
     pub has_used_other_platforms: bool,
     pub unread: Unread,
     pub attempts_outstanding: usize,
@@ -78,7 +82,9 @@ impl Books {
             stalled: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),
+            apart_on_hearsay: Timers::default(),
             suspended_until: None,
+            shelved_for_driver: BTreeMap::new(),
             has_used_other_platforms: false,
             unread: Unread::default(),
             attempts_outstanding: 0,

@@ -52,7 +52,9 @@ struct Dormant {
 
 impl Holders {
     pub fn can_list(&self, seq: Seq, results: &Results) -> bool {
-        results.is_held(seq) || self.dormant.values().any(|dormant| dormant.results.contains(seq))
+        results.is_held(seq)
+            || self.dormant.values().any(|dormant| dormant.results.contains(seq))
+            || results.awaits_late_hold(seq)
     }
 
     /// Returns whether the node is now listed.

@@ -73,7 +73,7 @@ mod verifying;
 mod views;
 mod waiters;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use books::Tally;
 use estates::Estates;
@@ -84,9 +84,13 @@ pub(crate) use unread::send_acknowledgements;
 
 use crate::context::Services;
 use crate::lanes::Ended;
+use crate::timing::LONGEST_CUT;
 use crate::{
     JobId, Map, Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, Set, Sizes, Stop, TaskId, Time,
 };
+
+/// Each heartbeat names at most this many dead workers.
+const DEAD_REPORTED: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Owners {
@@ -97,17 +101,37 @@ pub(crate) struct Owners {
     touched: BTreeSet<ProcessId>,
     estates: Estates,
     tally_of_dead: Tally,
+    /// The latest workers to have died with results, and when. The oldest is first.
+    lately_dead: VecDeque<(Time, ProcessId)>,
+    awaits_late_holds: bool,
 }
 
 impl Owners {
     pub fn new(node: NodeId, recipe_budget_bytes: u64) -> Self {
         let (living, touched, estates) = Default::default();
-        Self { node, recipe_budget_bytes, living, touched, estates, tally_of_dead: Tally::default() }
+        Self {
+            node,
+            recipe_budget_bytes,
+            living,
+            touched,
+            estates,
+            tally_of_dead: Tally::default(),
+            lately_dead: VecDeque::new(),
+            awaits_late_holds: false,
+        }
     }
 
     pub fn open(&mut self, process: ProcessId, job: JobId) {
-        self.living
-            .insert(process, Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes));
+        let mut owner = Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes);
+        owner.await_late_holds(self.awaits_late_holds);
+        self.living.insert(process, owner);
+    }
+
+    /// Says whether some load of a name may have given up on this node, so that its hold has yet to arrive.
+    pub fn await_late_holds(&mut self, is_awaiting: bool) {
+        if std::mem::replace(&mut self.awaits_late_holds, is_awaiting) != is_awaiting {
+            self.each().for_each(|owner| owner.await_late_holds(is_awaiting));
+        }
     }
 
     /// `None` if it is dead, or is not on this node.
@@ -148,6 +172,19 @@ impl Owners {
         self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.suspend(services));
     }
 
+    /// Tells other jobs of the workers' tasks that wait for their own driver, if that is among the `lost`.
+    pub fn report_missed(&mut self, lost: &BTreeSet<NodeId>, Services { cx, locator, .. }: &mut Services) {
+        let mut missing = BTreeMap::<ProcessId, Vec<_>>::new();
+        for (process, task, input) in lost.iter().flat_map(|&node| locator.inputs_awaited_from(node)) {
+            if self.job_of(process) == Some(JobId::of_driver(input.owner.node)) {
+                missing.entry(process).or_default().push((task, input));
+            }
+        }
+        for (process, owner) in &mut self.living {
+            owner.report_missed(missing.remove(process).unwrap_or_default(), cx);
+        }
+    }
+
     pub fn resume(&mut self, job: JobId, services: &mut Services) {
         self.each().filter(|owner| owner.job() == job).for_each(|owner| owner.resume(services));
     }
@@ -172,7 +209,20 @@ impl Owners {
     pub fn close(&mut self, process: ProcessId, services: &mut Services) {
         let Some(owner) = self.living.remove(&process) else { return };
         self.tally_of_dead += owner.tally();
+        if process != ProcessId::DRIVER && !owner.is_empty() {
+            self.lately_dead.push_back((services.cx.now, process));
+            self.lately_dead.drain(..self.lately_dead.len().saturating_sub(DEAD_REPORTED));
+        }
         self.estates.open(process, owner.die(services));
+    }
+
+    /// The workers whose readers may still be waiting behind a cut.
+    pub fn lately_dead(&self, now: Time) -> Vec<ProcessId> {
+        self.lately_dead
+            .iter()
+            .filter(|(at, _)| now - *at < LONGEST_CUT)
+            .map(|&(_, process)| process)
+            .collect()
     }
 
     /// The inputs of a task of an owner here.

@@ -197,6 +197,15 @@ impl Owner {
         self.holders.unlist(node, seq, &mut self.books.results);
     }
 
+    /// Some process has pickled a handle of the result.
+    pub fn on_named(&mut self, seq: Seq) {
+        self.books.results.on_named(seq);
+    }
+
+    pub(super) fn await_late_holds(&mut self, is_awaiting: bool) {
+        self.books.results.await_late_holds(is_awaiting);
+    }
+
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, cx: &Context) {
         if self.is_held(seq) {
             self.holders.retain_for(driver, seq, &mut self.books.results, cx.now);
@@ -221,7 +230,7 @@ impl Owner {
         }
         if self.books.is_suspended() {
             let (result, job) = (self.name(seq), self.job());
-            return services.cx.send(node, Message::Suspended { result, need, job });
+            return services.cx.send(node, Message::Suspended { result, need, job, missed: result });
         }
         self.books.waiters.add_node(seq, node, need);
         if need == Need::Value {
@@ -345,10 +354,21 @@ impl Owner {
         loss: Arc<Failure>,
         services: &mut Services,
     ) {
-        if self.books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
-            stalling::on_shelved(&mut self.books, task, loss);
-            ending::take_back_followers(&mut self.books, runner, attempt, services);
+        let placed = Phase::Placed(runner, attempt);
+        if self.books.tasks.phase(task) != Some(placed) {
+            return;
         }
+        if loss.node == self.job().driver() {
+            self.books.shelved_for_driver.insert(task, (placed, loss.result));
+        } else {
+            stalling::on_shelved(&mut self.books, task, loss);
+        }
+        ending::take_back_followers(&mut self.books, runner, attempt, services);
+    }
+
+    /// Tells other jobs of the tasks that cannot go on without the job's silent driver. These wait for a value of its as an input.
+    pub(super) fn report_missed(&mut self, missing: Vec<(TaskSeq, ResultId)>, cx: &mut Context) {
+        suspension::report_missed(&mut self.books, missing, cx);
     }
 
     pub fn on_strike(&mut self, task: TaskSeq, strike: Strike) {
@@ -364,6 +384,12 @@ impl Owner {
         services: &mut Services,
     ) {
         let step = freed.map_or(Ok(()), |handle| Err(Insecure::Freed(handle)));
+        securing::on_secured(&mut self.books, task, attempt, step, services);
+    }
+
+    /// A handle inside outputs that were withheld has been lost meanwhile. Another run makes a new one, and uses no retry.
+    pub fn on_withheld_too_long(&mut self, task: TaskSeq, attempt: AttemptId, services: &mut Services) {
+        let step = Err(Insecure::Unavailable(Unavailable::NoSource));
         securing::on_secured(&mut self.books, task, attempt, step, services);
     }
 
@@ -545,6 +571,7 @@ impl Owner {
         let books = &mut self.books;
         self.holders.tick(&mut books.results, services.cx.now);
         books.tasks.tick(&mut books.results, services);
+        books.results.expire_names(services.cx.now);
         books.results.park(services);
         let pass_on = before_release(&self.holders, books.is_suspended());
         books.results.collect_cycles(pass_on, services);

@@ -85,8 +85,8 @@ pub struct History {
     reported_silent: FxHashMap<NodeId, Time>,
     /// The nodes that have a driver and no CPUs.
     pub only_drivers: FxHashSet<NodeId>,
-    /// The nodes whose processes have ended.
-    pub stopped: FxHashSet<NodeId>,
+    /// The nodes whose processes have ended, and when.
+    pub stopped: FxHashMap<NodeId, Time>,
     /// The nodes that have crashed with no connection closed.
     pub died_in_silence: FxHashSet<NodeId>,
     /// When each node was first welcomed.
@@ -233,6 +233,14 @@ impl History {
         ensure!(is_fair, NoFalseDeath, None, "{site} is declared {verdict:?} after {silence:?} of trouble");
         env.exemptions.grant(Exemption::NodeDeclaredDead, incarnation);
         Ok(())
+    }
+
+    /// Nobody heard the verdict, and the head has undone it. Another on the same incarnation needs a silence of its own.
+    pub fn withdraw(&mut self, incarnation: Incarnation, now: Time) {
+        self.declared.remove(&incarnation);
+        for sentence in self.sentences.iter_mut().filter(|it| it.incarnation == incarnation) {
+            sentence.rejoined.get_or_insert(now);
+        }
     }
 
     /// Checks the head's report of a silent driver. It begins only when any other node could have had its verdict,

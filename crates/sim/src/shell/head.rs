@@ -2,7 +2,7 @@
 //!
 //! A node has at most one connection. One that ends loses whatever was still on its way to the node.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
@@ -10,14 +10,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use tenure_core::{
     ConnectionId, Event, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId,
-    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead,
+    Origin, Peer, RosterRecord, RosterUpdate, TermId, Time, ToHead, Verdict,
 };
 
 use super::Machines;
 use super::inbox::Inbox;
 use crate::agenda::{Action, Alarm};
 use crate::env::Env;
-use crate::oracle::Oracle;
+use crate::oracle::{History, Oracle};
 use crate::plan::{Folder, Manner};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure, violation};
@@ -46,6 +46,8 @@ pub struct HeadServer {
     backups: Vec<Vec<RosterRecord>>,
     /// Every verdict since the folder was last lost, including those that the head has forgotten.
     buried: FxHashSet<Incarnation>,
+    /// Each incarnation that any head has saved as alive, even in a folder that has since been lost.
+    admitted: BTreeMap<Incarnation, Member>,
     /// As the running head sees them.
     connections: FxHashMap<ConnectionId, Connection>,
     /// As the nodes see them. After a silent crash, they lead nowhere.
@@ -201,11 +203,21 @@ impl HeadServer {
                     members.iter().try_for_each(|member| oracle.history.review(member, machines, env))?;
                     let dead = members.iter().filter(|member| member.verdict.is_some());
                     self.buried.extend(dead.map(|member| member.peer.incarnation));
+                    for member in members.iter().filter(|member| member.verdict.is_none()) {
+                        let known =
+                            self.admitted.get(&member.peer.incarnation).and_then(|it| it.profile.clone());
+                        let line = Member { profile: member.profile.clone().or(known), ..member.clone() };
+                        self.admitted.insert(member.peer.incarnation, line);
+                    }
                     self.folder.extend(members.into_iter().map(RosterRecord::Line));
                 }
                 HeadEffect::Replace(records) => {
                     env.coverage.count("head: raised its horizon");
+                    self.review_withdrawals(&records, machines, env, oracle)?;
                     self.backups.push(std::mem::replace(&mut self.folder, records));
+                    for member in self.condemned_by_horizon(machines) {
+                        oracle.history.review(&member, machines, env)?;
+                    }
                 }
                 HeadEffect::Send(id, message) => {
                     self.check_none_is_revived(&message)?;
@@ -226,14 +238,46 @@ impl HeadServer {
             }
         }
         if withholds_verdicts {
-            self.check_has_cause_to_withhold(machines, env)?;
+            self.check_has_cause_to_withhold(machines, &oracle.history, env)?;
             env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
         }
         Ok(())
     }
 
+    /// The head may undo a verdict only if no member that it has not buried has heard it.
+    fn review_withdrawals(
+        &mut self,
+        records: &[RosterRecord],
+        machines: &Machines,
+        env: &mut Env,
+        oracle: &mut Oracle,
+    ) -> Checked {
+        for record in records {
+            let RosterRecord::Line(line @ Member { verdict: None, .. }) = record else { continue };
+            let back = line.peer.incarnation;
+            let is_its_verdict = |it: &RosterRecord| matches!(it, RosterRecord::Line(it) if it.verdict.is_some() && it.peer.incarnation == back);
+            if !self.folder.iter().any(is_its_verdict) {
+                continue;
+            }
+            let hearers = machines.running().filter(|it| it.core.has_heard_verdict_on(back));
+            let hearers: Vec<_> = hearers.map(|it| it.core.incarnation()).collect();
+            let is_unheard = hearers.iter().all(|it| self.buried.contains(it));
+            ensure!(
+                !self.buried.remove(&back) || is_unheard,
+                NoRevival,
+                None,
+                "{hearers:?} heard of {back:?}"
+            );
+            env.coverage.count("head: withdrew a verdict");
+            if hearers.is_empty() {
+                oracle.history.withdraw(back, env.now());
+            }
+        }
+        Ok(())
+    }
+
     /// Other checks are lenient while the head withholds its verdicts, so it must have cause all the while.
-    fn check_has_cause_to_withhold(&mut self, machines: &Machines, env: &Env) -> Checked {
+    fn check_has_cause_to_withhold(&mut self, machines: &Machines, history: &History, env: &Env) -> Checked {
         let is_missing = |peer: &Peer| {
             let sites = [Site::Head, Site::Node(peer.incarnation.node)];
             !machines.is_running(peer.incarnation.node)
@@ -242,7 +286,7 @@ impl HeadServer {
         let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
         let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
         let is_overloaded =
-            self.core.as_ref().is_some_and(Head::is_fleet_overloaded) && self.were_many_late(env);
+            self.core.as_ref().is_some_and(Head::is_fleet_overloaded) && self.were_many_late(history, env);
         if missing.len() > heard.len() || is_isolated || is_overloaded {
             self.last_in_minority = Some(env.now());
         }
@@ -255,10 +299,9 @@ impl HeadServer {
 
     /// Whether members on four machines, alive or since dead, could have been late enough to look like an overload. That
     /// lasts 6 s after the last of four late answers within 6 s. One that was cut off takes a moment to call again.
-    fn were_many_late(&self, env: &Env) -> bool {
+    fn were_many_late(&self, history: &History, env: &Env) -> bool {
         let since = env.ago(2 * VERDICT_AFTER + HEAD_SILENCE);
-        let machine_if_late = |record: &RosterRecord| {
-            let RosterRecord::Line(Member { peer, .. }) = record else { return None };
+        let machine_if_late = |Member { peer, .. }: &Member| {
             let site = Site::Node(peer.incarnation.node);
             // The head's own pause, outage or arrears make nobody late.
             let delays_it = |trouble| match trouble {
@@ -266,9 +309,25 @@ impl HeadServer {
                 Trouble::Behind(behind, _) => behind == site,
                 _ => trouble.parts(Site::Head, site),
             };
-            (env.troubles.end_of(delays_it) > since).then(|| peer.address.ip())
+            // Nothing that happens after its death makes it late.
+            let lived_until = history.stopped.get(&peer.incarnation.node).copied().unwrap_or(env.now());
+            (!env.troubles.total(since, lived_until, delays_it).is_zero()).then(|| peer.address.ip())
         };
-        self.folder.iter().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
+        self.admitted.values().filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4
+    }
+
+    /// A horizon is a verdict on each running member below it that has no line. That is judged like a saved one.
+    fn condemned_by_horizon(&self, machines: &Machines) -> Vec<Member> {
+        let Some(RosterRecord::Horizon(horizon)) = self.folder.last() else { return Vec::new() };
+        let has_line = |it: Incarnation| {
+            self.folder
+                .iter()
+                .any(|record| matches!(record, RosterRecord::Line(line) if line.peer.incarnation == it))
+        };
+        let running = machines.running().map(|it| it.core.incarnation());
+        let condemned = running.filter(|&it| horizon.covers(it) && !has_line(it));
+        let lines = condemned.filter_map(|it| self.admitted.get(&it));
+        lines.map(|line| Member { verdict: Some(Verdict::Silent), ..line.clone() }).collect()
     }
 
     /// Those that the folder has alive.

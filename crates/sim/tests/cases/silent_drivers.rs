@@ -449,12 +449,41 @@ fn a_withheld_output_is_not_used_if_another_attempt_was_stopped_part_way() {
     script.silence(Silence::Cut, 0, 9.0, 30.0).check(|report| saw(report, "task: run again", 2..=2));
 }
 
+#[test]
+fn a_task_that_has_returned_its_own_handle_too_outlasts_its_drivers_verdict() {
+    let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [10.0, 28.0, 50.0].map(|span| (how, span))) {
+        loses_nothing(returning_behind_two_silences(task.clone(), how, span));
+    }
+}
+
+#[test]
+fn so_does_one_that_has_returned_a_handle_of_its_childs() {
+    let child = task_on(2, [put(LARGE, &[])], value(SMALL, &[0]));
+    let task = task_on(1, [submit(child, &[], &[]), get(1), sleep(0.4)], value(SMALL, &[0, 2]));
+    for how in SILENCES {
+        loses_nothing(returning_behind_two_silences(task.clone(), how, 28.0));
+    }
+}
+
 /// What is left of K20.
 #[test]
 #[should_panic(expected = "\"task: run again\" in")]
-fn a_task_that_has_returned_its_own_handle_too_outlasts_its_drivers_verdict() {
+fn a_task_that_has_returned_a_third_drivers_handle_outlasts_its_drivers_verdict() {
+    let task = task_on(1, [Step::Load(0), sleep(0.5)], value(SMALL, &[0, 1]));
+    let third = [sleep(2.0), put(LARGE, &[]), publish(0), sleep(100.0)];
+    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0).driver(third));
+}
+
+#[test]
+fn a_withheld_output_is_not_used_if_the_worker_that_owns_a_handle_inside_it_has_died() {
     let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
-    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0));
+    for (at, death) in [(10.0, Fault::CrashWorker(1)), (28.0, crash(1, Plain)), (33.0, crash(1, Silent))] {
+        returning_behind_two_silences(task.clone(), Silence::Cut, 28.0).at(at, death).check(|report| {
+            saw(report, "task: run again", 1..=1);
+            saw(report, "error", ..1);
+        });
+    }
 }
 
 #[test]
@@ -566,4 +595,90 @@ fn a_dead_drivers_task_waits_until_its_submitter_hears_the_verdict() {
         .at(1.0, Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(1)), span: seconds(30.0) })
         .at(2.0, crash(0, Plain))
         .check(|report| assert!(report.exemptions.contains_key(&Exemption::TaskAwaitsVerdict)));
+}
+
+/// Each driver runs a chain on nodes 1 to 3, and keeps reading the other's value. The cut is round both of them.
+#[test]
+fn two_drivers_that_are_cut_off_together_repeat_no_work() {
+    let job = |other: usize| {
+        let meet = [put(SMALL, &[]), publish(0), sleep(0.5), Step::Load(other)];
+        let link = || Task::new([sleep(0.2)], vec![value(LARGE, &[])]);
+        let chain = (2..22).map(|place| submit(link(), &[place - 1][..usize::from(place > 2)], &[]));
+        let polls = (0..60).flat_map(|_| [Step::Peek(vec![Pick::At(1)], seconds(1.0)), sleep(0.2)]);
+        meet.into_iter().chain(chain).chain(polls).chain([get(21), sleep(10.0)]).collect::<Vec<_>>()
+    };
+    let mut second = job(0);
+    second.insert(0, sleep(0.3));
+    for span in [3.0, 7.0] {
+        let mut script = Script::new(3, job(1)).driver(second.clone());
+        for driver in [0, 4].map(Place::Node) {
+            for other in [Place::Head, Place::Node(1), Place::Node(2), Place::Node(3)] {
+                for (from, to) in [(Some(driver), Some(other)), (Some(other), Some(driver))] {
+                    script = script.at(2.5, Fault::Cut { from, to, span: seconds(span) });
+                }
+            }
+        }
+        loses_nothing(script);
+    }
+}
+
+/// The load gives up 6 s into the owner's silence. The owner lets go after that, while it is cut off or as it wakes.
+#[test]
+fn a_name_that_was_loaded_during_a_silence_outlasts_its_owners_handle() {
+    for (how, span) in SILENCES.into_iter().flat_map(|how| [12.0, 30.0].map(|span| (how, span))) {
+        let makers = [vec![put(LARGE, &[])], vec![submit(leaf(1), &[], &[]), finish(0)]];
+        for make in makers {
+            let owner = [make, vec![publish(0), sleep(12.0), release(0), sleep(80.0)]].concat();
+            let script = Script::new(2, [sleep(3.0), Step::Load(0), sleep(45.0), get(0)]).driver(owner);
+            script.silence(how, 3, 2.0, span).check(|report| {
+                saw(report, "hold: name's owner lost", 1..);
+                saw(report, "error", ..1);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_name_that_nobody_loaded_during_a_silence_is_freed_soon_after_it() {
+    for how in SILENCES {
+        let owner = [put(LARGE, &[]), publish(0), sleep(10.0), release(0), sleep(80.0)];
+        let script = Script::new(2, [sleep(23.0), Step::Load(0)]).driver(owner);
+        script.silence(how, 3, 2.0, 12.0).check(|report| saw(report, "hold: name refused", 1..));
+    }
+}
+
+#[test]
+fn a_task_that_polls_its_dead_drivers_handle_is_told_in_time() {
+    let is_told = |timeout: u64| {
+        let polls = (0..10 / timeout).map(|_| Step::Peek(vec![Pick::At(0)], seconds(timeout as f32)));
+        let steps: Vec<_> = [sleep(4.0)].into_iter().chain(polls).chain([sleep(60.0)]).collect();
+        let driver = [put(LARGE, &[]), submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]), get(1)];
+        let script = Script::new(2, [sleep(30.0)]).driver(driver).at(3.0, crash(3, Silent));
+        passes(&script.0).coverage.total("error") > 0
+    };
+    assert!(is_told(10));
+    assert!(is_told(1), "T8: every read for 10 s only timed out");
+}
+
+/// A worker of the driver in slot 3 publishes a result that needs the driver's value. The driver in slot 0 reads it for 10 s.
+fn reading_what_needs_another_jobs_driver(child: Step) -> Script {
+    let steps = [sleep(3.0), child, submit(leaf(2), &[1], &[]), publish(2), sleep(25.0), get(2)];
+    let parent = submit(task_on(1, steps, value(SMALL, &[])), &[], &[0]);
+    Script::new(2, [sleep(4.5), Step::Load(0), Step::Peek(vec![Pick::At(0)], seconds(9.0)), release(0)])
+        .driver([put(LARGE, &[]), parent, get(1)])
+}
+
+#[test]
+fn another_job_is_told_in_time_that_a_workers_task_needs_its_silent_drivers_value() {
+    let no_head = Fault::CrashHead { manner: Plain, restart_after: seconds(15.0), folder: Folder::Current };
+    let reader = task_on(2, [get(0)], value(SMALL, &[]));
+    for (child, reads) in [(submit(leaf(2), &[0], &[]), 0), (submit(reader, &[], &[0]), 1)] {
+        let script = || reading_what_needs_another_jobs_driver(child.clone());
+        let (dead, paused) =
+            (|| script().at(2.0, crash(3, Silent)), script().silence(Silence::Stall, 3, 2.0, 14.0));
+        for script in [dead(), dead().at(2.0, no_head), paused] {
+            script.check(|report| saw(report, "error", 1 + reads..=1 + reads));
+        }
+        script().silence(Silence::Stall, 3, 2.0, 7.0).check(|report| saw(report, "error", ..1));
+    }
 }

@@ -174,9 +174,8 @@ fn a_drivers_grace_period_is_spent_on_disk_if_it_follows_a_holders_slack() {
         .check(|report| saw(report, "disk: spilled", 1..));
 }
 
-/// Open: S13. The old folder may lack the driver. Its verdict is then only in the horizon, which the oracle does not read.
+/// The old folder may lack the driver. Its verdict is then only in the horizon.
 #[test]
-#[should_panic(expected = "is killed for no reason")]
 fn a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon() {
     let no_head =
         Fault::CrashHead { manner: Manner::Plain, restart_after: seconds(3.0), folder: Folder::Old };
@@ -189,9 +188,8 @@ fn a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon() {
         .check(|_| {});
 }
 
-/// Open: S13. With odd seeds the first of the late members is forgotten by the time that the fourth answers.
+/// With odd seeds the first of the late members is forgotten by the time that the fourth answers.
 #[test]
-#[should_panic(expected = "the head withholds verdicts")]
 fn a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload() {
     let pause = |slot| Fault::Pause(Place::Node(slot), seconds(2.0));
     for start in [2.0, 2.5, 3.0, 3.5] {
@@ -270,4 +268,73 @@ fn stalls_of_half_the_fleet_that_recur_every_few_seconds_stop_repeating_work() {
         }
     }
     script.check(|report| saw(report, "task: run again", ..=24));
+}
+
+/// The driver in slot 6 has a long task, and the head is cut off from 7 s to 25 s. The driver in slot 0 ends at 40 s.
+fn driver_while_the_head_is_cut_off(then: impl Into<Vec<Step>>) -> Script {
+    let long = submit(task_on(1, [sleep(45.0)], value(SMALL, &[])), &[], &[]);
+    let (head, span) = (Some(Place::Head), seconds(18.0));
+    Script::new(5, then)
+        .driver([put(SMALL, &[]), publish(0), long, get(1)])
+        .at(7.0, Fault::Cut { from: head, to: None, span })
+        .at(7.0, Fault::Cut { from: None, to: head, span })
+}
+
+/// Its goodbye to the head was lost in the cut. Only a verdict lets the other job's task, which needs the whole node, start.
+#[test]
+fn a_driver_that_was_killed_while_the_head_was_cut_off_has_its_verdict_soon_after() {
+    let mut whole_node = leaf(1);
+    whole_node.needs.cpu *= 2;
+    let killed = Fault::CrashNode { slot: 6, manner: Manner::Plain, restart_after: seconds(200.0) };
+    driver_while_the_head_is_cut_off([sleep(26.0), submit(whole_node, &[], &[]), finish(0)])
+        .at(10.0, killed)
+        .check(|report| assert!(report.took < seconds(40.0), "{:?}", report.took));
+}
+
+#[test]
+fn a_live_driver_keeps_its_grace_period_if_a_firewall_refuses_it_as_the_head_comes_back() {
+    for at in [12.0, 18.0, 24.0, 28.0] {
+        driver_while_the_head_is_cut_off([sleep(1.0)])
+            .at(at, Fault::Reject(6, seconds(15.0)))
+            .check(|report| saw(report, "verdict", ..1));
+    }
+}
+
+/// The cut lasts from 3 s to 33 s, and the read begins at 5 s. The head hears both ends.
+#[test]
+fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_died() {
+    let lender = task_on(1, [put(LARGE, &[])], value(SMALL, &[0]));
+    let script = || {
+        let script = Script::new(2, [submit(lender.clone(), &[], &[]), get(0), sleep(5.0), get(1)]);
+        partition(script, &[Place::Node(0)], &[Place::Node(1)], 30.0)
+    };
+    for dies_at in [4.0, 20.0] {
+        script().at(dies_at, Fault::CrashWorker(1)).check(|report| {
+            saw(report, "error: owner lost", 1..);
+            assert!(report.took < seconds(dies_at + 6.0), "{:?}", report.took);
+            assert!(!report.exemptions.contains_key(&tenure_sim::Exemption::OwnersNodeUnreachable));
+        });
+    }
+    script().check(|report| saw(report, "error", ..1));
+}
+
+/// The head fails just after it has saved its verdict. Node 1 is then given a task, whose worker returns a handle of its own.
+#[test]
+fn a_verdict_that_nobody_heard_does_not_take_what_the_node_has_made_since() {
+    let (head, span) = (Some(Place::Head), seconds(40.0));
+    let stops = Fault::CrashHead { manner: Manner::Silent, restart_after: span, folder: Folder::Current };
+    let cuts = [Fault::Cut { from: head, to: None, span }, Fault::Cut { from: None, to: head, span }];
+    let lender = submit(task_on(1, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    for (seed, faults) in (0..4).flat_map(|seed| [(seed, vec![stops]), (seed, cuts.to_vec())]) {
+        let mut plan = node_returns_while_the_head_is_away().0;
+        plan.nodes[0].driver = Some([sleep(15.0), lender.clone(), get(0), sleep(50.0), get(1)].into());
+        plan.seed = seed;
+        let story = tenure_sim::replay(&plan).story;
+        let line = story.all().find(|line| line.contains("verdict on")).expect("there is a verdict");
+        let at = Duration::from_secs_f64(line.split_whitespace().next().unwrap().parse().unwrap());
+        plan.faults.extend(faults.into_iter().map(|fault| (at + Duration::from_micros(2), fault)));
+        let report = passes(&plan);
+        saw(&report, "head: withdrew a verdict", 1..=1);
+        saw(&report, "error", ..1);
+    }
 }

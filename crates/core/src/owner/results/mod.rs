@@ -5,6 +5,7 @@
 
 mod containers;
 mod cycles;
+mod names;
 mod replicated;
 mod retained;
 mod values;
@@ -39,6 +40,7 @@ pub(super) struct Results {
     parking: Timers<Seq>,
     retained: Retained,
     cycles: Cycles,
+    names: names::Names,
     /// Spreads readers over the copies of a popular result.
     rotation: usize,
 }
@@ -66,6 +68,7 @@ impl Results {
             parking: Timers::default(),
             retained: Retained::default(),
             cycles: Cycles::default(),
+            names: names::Names::default(),
             rotation: 0,
         }
     }
@@ -174,6 +177,7 @@ impl Results {
                 break seq;
             }
         };
+        self.keep_if_named(seq, services.cx.now);
         before(seq, self, &mut services.cx);
         self.release_inner(seq, services);
         let task = self.task_of(seq);
@@ -203,6 +207,7 @@ impl Results {
             let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
             let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
             if !services.store.park(copy, &mut services.cx) {
+                self.on_not_parked(seq, services.cx.now);
                 self.parking.push(services.cx.now + PARK_AFTER, seq);
             }
         }
