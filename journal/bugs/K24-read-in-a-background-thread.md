@@ -33,3 +33,19 @@ In `tests/bugs/test_checked.py`: `does_not_lend_a_running`, which was expected t
 If no CPU is free, the child of a task that waits for its reading thread starts 1 to 32 ms later, by reasoning. If the task polls, it starts one more
 poll later, and if it spins or waits through a pipe, 4 s later. Such a worker has one more thread, which wakes every 1 to 16 ms. A worker has two new requests to its node.
 Two tasks that each read 300 children in turn through a thread took 0.74 s and not 0.32 s.
+
+## Review
+
+Fourteen programs were run before and after the fix, on an overloaded machine: recursion through thread pools, `asyncio.to_thread`, joblib's threads, a prefetching
+queue, pipes and named resources. None hung.
+
+One had two running holders of one licence, where it had one before. The task had lent it, and then one of its threads computed, so the node no longer held
+back the answers of the others. A task now stays blocked while a borrower has its named resources. The test is `beside_a_borrower_because`.
+
+If the child needs what its parent holds, and the parent works or sleeps meanwhile, the child now has to wait. That is the purpose, and these are its costs:
+
+- A thread's `get(timeout=3)` times out where it succeeded, if its task computes or is in one `sleep` for that long, and no other CPU is free.
+- Sixteen holders of one licence that each computed between short waits for a thread took 40 s and not 8 s. Three tasks that waited through a pipe took 14 s and not 1 s.
+
+Lending after 4 s still breaks the promise that no more tasks run than there are CPUs. Nothing tells a task that spins on a flag from one that works, and a hang is worse.
+`does_not_lend_a_computing` shows it, and is expected to fail.

@@ -912,3 +912,56 @@ def test_a_task_that_waits_for_its_reading_thread_lends_what_it_holds(site, way)
         report(run(parent))
         """)
     assert driver.read() == 1, driver.output()
+
+
+def test_a_reading_thread_does_not_go_on_beside_a_borrower_because_another_thread_has_computed(site):
+    site.add_nodes(cpus=3, resources={"licence": 1})
+    driver = site.start("""
+        import concurrent.futures
+        began, computed = sys.argv[1] + "/began", sys.argv[1] + "/computed"
+
+        def await_file(path):
+            while not os.path.exists(path): time.sleep(0.05)
+
+        @tenure.remote(resources={"licence": 1})
+        def borrower():
+            open(began, "w").close()
+            await_file(computed)
+            time.sleep(1)
+            return time.monotonic()
+
+        def compute(end):
+            while time.monotonic() < end: pass
+
+        def parent():
+            other = tenure.remote(num_cpus=0)(await_file).remote(computed)
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                ended = pool.submit(tenure.get, borrower.remote())
+                went_on = pool.submit(lambda: tenure.get(other) or time.monotonic())
+                await_file(began)
+                compute(time.monotonic() + 0.3)
+                open(computed, "w").close()
+                compute(time.monotonic() + 0.3)
+            return went_on.result() > ended.result()
+
+        report(run(parent, resources={"licence": 1}))
+        """)
+    assert driver.read() is True, driver.output()
+
+
+@pytest.mark.xfail(reason="K24", raises=AssertionError)
+def test_a_long_read_in_a_background_thread_does_not_lend_a_computing_tasks_cpu(site):
+    site.add_nodes(cpus=1)
+    driver = site.start("""
+        import threading
+
+        def parent():
+            began, child = time.monotonic(), tenure.remote(lambda: time.monotonic()).remote()
+            reader = threading.Thread(target=tenure.get, args=[child])
+            reader.start()
+            while reader.is_alive() and time.monotonic() < began + 30: pass
+            return time.monotonic() < tenure.get(child)
+
+        report(run(parent, timeout=60))
+        """)
+    assert driver.read() is True, "two tasks ran at once on one CPU"

@@ -76,13 +76,16 @@ impl Runner {
     }
 
     pub fn on_meanwhile(&mut self, process: ProcessId, doing: Meanwhile, cx: &mut Context) {
-        let Some(worker) = self.pool.get_mut(process).filter(|it| it.running().is_some()) else { return };
-        let Worker { side_reads: side, reads, resumed, .. } = worker;
+        let Some(worker) = self.pool.get(process).filter(|it| it.running().is_some()) else { return };
+        // While a borrower has the task's named resources, its other threads' answers must still be held.
+        let needs = worker.grant.as_ref().map(|it| &it.needs);
+        let can_take_back = needs.is_none_or(|it| it.named.is_empty() || self.pool.is_lent(it));
+        let Worker { side_reads: side, reads, resumed, .. } = self.pool.worker(process);
         side.meanwhile = doing;
         side.note_if_overdue(cx.now);
         if side.block_the_task() {
             self.block_on_side_reads(process, cx);
-        } else if !reads.is_empty() {
+        } else if can_take_back && !reads.is_empty() {
             reads.retain(|&request| !side.contains(request));
             if reads.is_empty() {
                 *resumed = cx.now;
