@@ -46,3 +46,13 @@ in a result to any part of a global would have to be found and redirected. Pass 
 
 A task is also refused if it calls the method only before its change, or if it does not run the code that makes the change and the maker did.
 A task that gets a result of the script's classes looks through their methods, and takes fingerprints of the globals in question.
+
+## Review of the refusal
+
+A task was refused for setting `MARKET["seed"]` while the method read only `MARKET["rate"]`, and likewise with attributes. Only the entries that a method names are now compared,
+if it uses the global in no other way. The test is "another entry than a result's method reads". A scikit-learn estimator, a class's counter and a new column in a global frame were not refused.
+
+Two programs that were right are still refused. In one the task fills a cache that the method only consults with `get`. In the other it calls `statistics.mean`, and the result
+has an unused method `mean` that reads what the task has changed. The error says what to do.
+
+The old program of the case `W39` is the first in `a_results_method_has_missed_its_change`. It raises, and does not give the value of one process.

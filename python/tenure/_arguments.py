@@ -79,7 +79,8 @@ class Script:
         changed.difference_update(*(globals_changed_by(it.__code__) for it in called))
         for function in called:
             for name in changed.intersection(cloudpickle._extract_code_globals(function.__code__)):
-                own, theirs = self.namespace.get(name), function.__globals__.get(name)
+                keys = _keys_read(function.__code__, name)
+                own, theirs = (_parts(it.get(name), keys) for it in (self.namespace, function.__globals__))
                 if _globals.fingerprint_of(own) != _globals.fingerprint_of(theirs):
                     raise RuntimeError(
                         f"This task changes the script's {name!r}, but {function.__qualname__} came with "
@@ -145,6 +146,29 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
     holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _start_of(it) in stores)
     inner = (globals_changed_by(it) for it in code.co_consts if type(it) is CodeType)
     return frozenset(uses.assigned).union(uses.filled, holders, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
+    """`None` unless the code uses that global only as in `MARKET["rate"]` or `MARKET.rate`."""
+    if any(type(it) is CodeType and name in _names_in(it) for it in code.co_consts):
+        return None
+    steps, keys = list(dis.get_instructions(code)), []
+    for step, key, last in zip(steps, steps[1:], [*steps[2:], steps[-1]], strict=False):
+        if (step.opname, step.argval) == ("LOAD_GLOBAL", name):
+            if key.opname != "LOAD_ATTR" and (key.opname, last.opname) != ("LOAD_CONST", "BINARY_SUBSCR"):
+                return None
+            keys.append(key.argval)
+    return tuple(keys)
+
+
+def _parts(value: object, keys: tuple[object, ...] | None) -> object:
+    table = value if type(value) is dict else getattr(value, "__dict__", {})
+    return (
+        [table[key] for key in keys]
+        if keys and all(type(it) is str and it in table for it in keys)
+        else value
+    )
 
 
 def _methods_of(cls: type) -> Iterator[tuple[str, FunctionType]]:
