@@ -67,3 +67,11 @@ The cost was measured once, on a loaded machine, with one worker:
 | 200 tasks that each list a folder, likewise | 0.14 s | 2.1 s |
 
 A nested task that asks a paused driver waits for it, and then succeeds. One that lists a folder did so before.
+
+## Review of the check of imports
+
+A module that loaded a saved table if there was one, and else computed the same, was refused if tasks could reach a dict, a list or a settings object with a path from `__file__`.
+Such paths are now left out, three levels deep, and the other entries are still compared. The test is `judged_by_its_settings_but_not_their_paths`.
+Loggers, locks, patterns, sets and frames were not refused.
+
+Such a module is still refused if tasks can reach the time or the process id that its import noted. It gave the right value before.

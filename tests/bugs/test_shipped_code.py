@@ -360,6 +360,25 @@ def test_import_may_miss_a_file_if_no_task_can_tell(site):
     assert driver.read() == ["0", "dark", "0", "error"], driver.output()
 
 
+def test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths(site):
+    site.write("home/job/rate.txt", "1")
+    source = """
+        import dataclasses, os, pathlib
+        HERE, RATE = pathlib.Path(__file__).parent, int(os.path.exists("rate.txt"))
+        @dataclasses.dataclass
+        class Settings:
+            root: object
+            size: int
+        PATHS, PLAIN, RATED = {"out": [HERE / "out", str(HERE)]}, Settings(HERE, 2), Settings(HERE, RATE)
+        def plain(): return len(PATHS) + PLAIN.size
+        def rated(): return RATED.size
+        """
+    site.write("home/job/model.py", source)
+    site.add_nodes()
+    driver = site.start("import model; report([run(model.plain), run(model.rated)])")
+    assert driver.read() == [3, "error"], driver.output()
+
+
 def write_checkouts(site):
     for home, rate in (("home", "new"), ("node/home", "old")):
         site.write(f"{home}/job/risk/__init__.py")

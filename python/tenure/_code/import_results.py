@@ -6,9 +6,12 @@ Many such files matter to no task, so only the variables that the job's tasks ca
 import functools
 import os
 import sys
+from types import SimpleNamespace
 
 from tenure import _changes, _globals, _inheritance, _modules, _pickling
 from tenure._reach import Variable
+
+_MOST_SETTINGS = 1000
 
 Digests = list[tuple[str, tuple[str, ...], str]]
 """Each variable's module and path, and the digest of its value."""
@@ -53,8 +56,24 @@ def _is_sent(variable: Variable) -> bool:
 def _digest_of(variable: Variable, identity: int) -> str | None:
     """`None` for what differs between processes anyway."""
     value = variable.read()
-    is_path = isinstance(value, str | os.PathLike) and os.path.isabs(value)
-    if is_path or _globals.is_code(value) or _pickling.is_generator(value) or _changes._is_definition(value):
+    if _is_each_processes_own(value) or _globals.is_code(value) or _changes._is_definition(value):
         return None
-    fingerprint = _globals.fingerprint_of(value)
+    fingerprint = _globals.fingerprint_of(_shared_part(value))
     return str(fingerprint[0]) if isinstance(fingerprint, tuple) else None
+
+
+def _is_each_processes_own(value: object) -> bool:
+    return (isinstance(value, str | os.PathLike) and os.path.isabs(value)) or _pickling.is_generator(value)
+
+
+def _shared_part(value: object, depth: int = 3) -> object:
+    """Settings often hold paths that were made from `__file__`."""
+    if _is_each_processes_own(value):
+        return None
+    if depth and (type(value) is SimpleNamespace or type(value).__module__ in _modules.records):
+        value = value if isinstance(value, dict | list | tuple) else getattr(value, "__dict__", value)
+    if not depth or not isinstance(value, dict | list | tuple) or len(value) > _MOST_SETTINGS:
+        return value
+    if isinstance(value, dict):
+        return {key: _shared_part(it, depth - 1) for key, it in value.items()}
+    return [_shared_part(it, depth - 1) for it in value]
