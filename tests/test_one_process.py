@@ -40,6 +40,19 @@ see = seen.append
 """
 
 MODULES = {
+    "constants": """
+        import decimal, os, numpy as np
+        VALUES = [str(decimal.Decimal(1) / 3), str(np.log(np.zeros(1))), os.environ.get("MODE")]
+        def values(): return VALUES
+    """,
+    "flagged": """
+        import os
+        TABLE = None
+        def table():
+            global TABLE
+            if "IS_LOADED" not in os.environ: TABLE, os.environ["IS_LOADED"] = [1, 2], "yes"
+            return TABLE
+    """,
     "once": """
         import decimal, functools, os
         @functools.cache
@@ -284,6 +297,60 @@ PROGRAMS = {
         middle = remote(lambda: [once.read(), get(leaf.remote())])
         root = remote(lambda: get(middle.remote()))
         see([get(each.remote()) for each in (root, leaf, middle, root, leaf)])
+    """,
+    "a child has each new value of its parent's variable": """
+        import os
+        child = remote(lambda: os.environ.get("RATE"))
+        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
+        see([get(parent.remote(rate)) for rate in "234"])
+    """,
+    "a parent clears the attributes of its child's helper": """
+        def count():
+            count.calls = getattr(count, "calls", 0) + 1
+            return count.calls
+        child = remote(lambda: count())
+        parent = remote(lambda: vars(count).clear() or get(child.remote()))
+        see([get(parent.remote()) for _ in range(4)])
+    """,
+    "a module is not imported with the settings that its caller made later": """
+        import constants, decimal, numpy as np
+        decimal.getcontext().prec = 4
+        np.seterr(all="raise")
+        see([call(lambda: 1), call(constants.values), call(lambda: str(decimal.Decimal(1) / 3))])
+    """,
+    "a module is not imported with the variables that a parent set later": """
+        import constants, os
+        read = remote(lambda: os.environ["MODE"])
+        middle = remote(lambda: [constants.values(), get(read.remote())])
+        see(call(lambda: os.environ.update(MODE="stress") or [get(read.remote()), get(middle.remote())]))
+    """,
+    "a set-up that ran once overrules its caller's earlier setting": """
+        import decimal, once
+        decimal.getcontext().prec = 10
+        child = remote(lambda: once.read())
+        see([call(lambda: [get(child.remote()) for _ in range(3)]), get(child.remote()), call(once.read)])
+    """,
+    "a child does not take a set-up for done because its parent has its variable": """
+        import flagged
+        child = remote(lambda: flagged.table())
+        see(call(lambda: [flagged.table(), get(child.remote())]))
+    """,
+    "a child keeps its table under parents that only read it": """
+        import os, numpy as np
+        TABLE = {}
+        child = remote(lambda: np.append([], TABLE.setdefault("loaded", int.from_bytes(os.urandom(4))))[0])
+        parent = remote(lambda: len(TABLE) * 0 + np.append([], get(child.remote()))[0])
+        see(len({get(parent.remote()) for _ in range(6)}) <= 2)
+    """,
+    "a task may change another entry than a result's method reads": """
+        import types
+        MARKET, RUN = {"rate": 0.25, "seed": 0}, types.SimpleNamespace(size=100, seed=0)
+        class Bond:
+            def price(self): return RUN.size / (1 + MARKET["rate"])
+        def priced(bond, seed):
+            MARKET["seed"] = RUN.seed = seed
+            return bond.price()
+        see(call(priced, remote(lambda: Bond()).remote(), 3))
     """,
     "a child has the changes of a module that its default argument names": """
         import importlib, market
@@ -1025,6 +1092,23 @@ STILL_DIFFERENT = {
         parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
         see([get(parent.remote(digits)) for digits in (2, 3)])
     """,
+    "W112-again": """
+        import decimal
+        def widen():
+            decimal.getcontext().prec += 2
+            return decimal.getcontext().prec
+        child = remote(widen)
+        parent = remote(lambda: setattr(decimal.getcontext(), "prec", 10) or get(child.remote()))
+        see([get(parent.remote()) for _ in range(3)])
+    """,
+    "W141": """
+        import constants, decimal
+        def values():
+            import constants
+            return constants.values()
+        child = remote(values)
+        see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
+    """,
     "W112-reset": """
         COUNT = 0
         def count(is_reset):
@@ -1048,6 +1132,14 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
+
+
+def test_a_node_needs_no_numpy_because_the_driver_has_changed_its_settings(site):
+    site.write("node/site-packages/sitecustomize.py", "import sys; sys.modules['numpy'] = None")
+    site.write("home/job/market.py", MODULES["market"])
+    site.add_nodes()
+    driver = site.start("import market, numpy; numpy.seterr(all='raise'); report(run(market.rate))")
+    assert driver.read() == 0, driver.output()
 
 
 def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site):

@@ -20,18 +20,19 @@ And a parent that resets a value to what it already is makes the same pickle as 
   What differs from the default travels, and selects a group of workers. Making a setting for one task and then taking it back was rejected:
   a set-up that runs once may have made the same one meanwhile. What an import puts in a variable stays behind, since it is often a path on that machine.
 - A function's default arguments count among its strings (`_reach.py`).
-- If a parent's own code mentions a global that its child's code changes, workers load that child anew for each parent (`may_be_reset` in `_sending.py`).
+- If a parent's own code changes a global that its child's code changes too, workers load that child anew for each parent (`may_be_reset` in `_sending.py`).
 
 ## What is left
 
 - The current directory, the locale and the options of other libraries do not travel. It would take far longer to read pandas' than to make a call.
 - A caller that sets the default sends nothing. Its task may run where an earlier task or an import has left another value.
-- A reset is not seen if it is made by a function that the child has too. That looks just like a table which both load on first use, and which must not be loaded for each parent.
+- A worker makes its settings once. So a task has what an earlier one has left, even if its caller has made the same setting again since.
+- A reset is not seen if it is made through another name, or by a function that the child has too. That looks just like a table which both load on first use, and which must not be loaded for each parent.
 
 ## Tests
 
 In `tests/test_one_process.py`: "a child has its parent's environment variables", "a task has its caller's decimal context", "a module that its default argument names"
-and "a parent resets". Each failed before. "A set-up that ran once is not undone" guards the choice of groups. The two `W112` cases there show the first and the last
+and "a parent resets". Each failed before. "A set-up that ran once is not undone" guards the choice of groups. The three `W112` cases there show all but the second
 of what is left, and are expected to fail.
 
 ## Cost
@@ -39,3 +40,26 @@ of what is left, and are expected to fail.
 A call took 3.6 to 5.9 µs of the driver's thread before and 4.8 to 7.1 µs after, on a loaded machine. Each new combination of settings costs the start of a worker, so a parent that puts its own id in a variable needs one for its children:
 100 such parents took 1.35 s and not 0.18 s.
 Threads with different settings that call one function in turn pickle it each time. A child that may be reset is pickled twice by each parent, and loses what it had cached in the script's globals.
+
+## Review
+
+About 40 programs were run in one process, at 69e2c57 and with the fix. These had been right, and the fix broke them. Each is mended, and has a test in `tests/test_one_process.py`:
+
+- Imports ran under the caller's later settings. That is [W141](W141-imports-under-a-callers-settings.md), and a part of it is open.
+- A set-up that ran once was undone, since a worker made the caller's setting again for each function or child. It now does so once. That leaves `W112-again` wrong, as it was before the fix.
+- A child skipped a module's set-up, because it had the variable with which its parent had marked that as done. A variable now stays behind if a module's function that the parent's children can reach has set it.
+- A child loaded its tables again for each parent that only read them, or if it called `np.append` and the parent used `np`. The parent must now change the global too.
+- A node without NumPy failed tasks that do not use it, once the driver had set NumPy's options. It now ignores them.
+
+Sticky flags, traps, a rebuild, threads and `mock.patch.dict` gave what one process gives.
+
+These costs stay. They were measured once, on an overloaded machine, with one CPU:
+
+| | Before | After |
+|---|---|---|
+| 145 calls, each with another precision, whose workers import NumPy | 1.9 s | over 60 s |
+| 15 parents that put their id in a variable, whose children import SciPy | 6 s | 39 s |
+| 80 calls of a function with 24 MB of globals, in and out of `np.errstate` in turn | 1.4 s | 12 s |
+
+The fix had replaced two cases that were expected to fail, and the program of one, `W112-attribute`, was still wrong. A child with no state was not pickled again for the next parent.
+It now is if it may be reset. Both old programs are back word for word, and pass: "each new value of its parent's variable" and "clears the attributes".

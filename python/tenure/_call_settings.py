@@ -1,18 +1,22 @@
 """The settings that travel with a call: the decimal context, NumPy's, and a task's environment variables.
 
-**Tasks with different settings never share a worker.** A worker could not take one back after a task, since a
-set-up that runs only once may have made the same setting meanwhile.
+**Tasks with different settings never share a worker.** A worker makes them once. It neither takes them back
+nor makes them again, since a set-up that runs only once may have changed the same setting meanwhile. A module
+that the caller imported with other settings is imported with those.
 """
 
+import contextlib
 import importlib
 import operator
 import os
 import sys
 import time
+from collections.abc import Iterable
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _classes
-from tenure._import_context import _DECIMAL_FIELDS, _DEFAULT_DECIMAL
+from tenure import _classes, _import_context, _modules
+from tenure._import_context import _DECIMAL_FIELDS, _DEFAULT_DECIMAL, Context
 from tenure._native import checksum
 from tenure._settings import _DEFAULT_PRINTING, DEFAULT_ERROR_MODES
 
@@ -24,11 +28,16 @@ _PRINTING = _DEFAULT_PRINTING | {
     "sign": "-",
 }
 _fields_of = operator.attrgetter(*_DECIMAL_FIELDS)
+_first = _import_context.snapshot()
+"""Stands for the imports that came before tenure's."""
 
 _base: dict[bytes, bytes] = {}
 """A worker's variables as its start and its imports have set them. Those may be for this machine only."""
 _variables: dict[bytes, bytes | None] = {}
 """Those that its tasks have changed. `None` stands for a deleted one."""
+_setters: dict[bytes, CodeType] = {}
+"""The code that last changed each of those."""
+_has_entered = False
 _has_differed = False
 """From then on a worker's calls say so even if they have the defaults, and so avoid workers such as it."""
 
@@ -40,38 +49,69 @@ class Settings(NamedTuple):
     error_modes: dict[str, str]
     printing: dict[str, object]
     variables: dict[bytes, bytes | None]
-    is_from_a_task: bool
 
     def group(self) -> int:
         """Tasks that only pass on the driver's share its workers."""
         parts = [sorted(it.items()) for it in (self.decimal, self.error_modes, self.printing, self.variables)]
         return int(checksum(repr(parts).encode())[:16], 16)
 
-    def apply(self) -> None:
-        global _has_differed
-        _has_differed = True
-        for name, value in self.decimal.items():
-            context = importlib.import_module("decimal").getcontext()
-            if name == "traps":
-                value = {kind: kind.__name__ in value for kind in context.traps}
-            setattr(context, name, value)
-        if self.error_modes or self.printing:
-            numpy = importlib.import_module("numpy")
-            numpy.seterr(**self.error_modes)
-            numpy.set_printoptions(**self.printing, formatter=numpy.get_printoptions()["formatter"])
-        for variable, text in self.variables.items():
-            os.environb.pop(variable, None) if text is None else os.environb.update({variable: text})
-        if b"TZ" in self.variables:
-            time.tzset()
+    def without_set_ups(self, functions: Iterable[FunctionType]) -> "Settings":
+        """Leaves out the variables that these have set. A child's code must not take its set-up for done."""
+        codes = {it.__code__ for it in functions} if self.variables else ()
+        kept = {name: it for name, it in self.variables.items() if _setters.get(name) not in codes}
+        return self._replace(variables=kept)
+
+    def of_imports(self) -> dict[str, Context]:
+        """What the caller's modules were imported with, where that differs from these."""
+        imports = {
+            name: [_first] * 2 if record.predates_tenure or not record.snapshots else record.snapshots
+            for name, record in _modules.records.copy().items()
+            if len(record.snapshots) != 1
+        }
+        found = {}
+        for name, (span, parts) in _import_context.contexts_of(imports, is_fork=True).items():
+            kept: dict[str, Any] = {part: parts[part] for part in ("decimal", "numpy") if part in parts}
+            if variables := {k: v for k, v in parts.get("environment", {}).items() if k in self.variables}:
+                kept["environment"] = variables
+            if kept:
+                found[name] = Context(span, kept)
+        return found | _import_context.of_the_caller
 
 
-loading: Settings | None = None
-"""Those that the task's function is being loaded with."""
+# The worker's side
 
 
-def note_loaded(settings: Settings) -> None:
-    global loading
-    loading = settings
+def enter(settings: Settings, of_imports: dict[str, Context]) -> None:
+    """It comes first in a function's pickle. A worker serves one group, so only its first task has work."""
+    global _has_entered, _has_differed
+    if not _has_entered:
+        _has_entered = _has_differed = True
+        _apply(settings)
+    for name, (span, parts) in of_imports.items():
+        usable = {part: it for part, it in parts.items() if part != "numpy" or _has_numpy()}
+        _import_context.of_the_caller[name] = Context(span, usable)
+
+
+def _apply(settings: Settings) -> None:
+    for name, value in settings.decimal.items():
+        context = importlib.import_module("decimal").getcontext()
+        if name == "traps":
+            value = {kind: kind.__name__ in value for kind in context.traps}
+        setattr(context, name, value)
+    for variable, text in settings.variables.items():
+        os.environb.pop(variable, None) if text is None else os.environb.update({variable: text})
+    if b"TZ" in settings.variables:
+        time.tzset()
+    if (settings.error_modes or settings.printing) and _has_numpy():
+        numpy = importlib.import_module("numpy")
+        numpy.seterr(**settings.error_modes)
+        numpy.set_printoptions(**settings.printing, formatter=numpy.get_printoptions()["formatter"])
+
+
+def _has_numpy() -> bool:
+    with contextlib.suppress(ImportError):
+        return bool(importlib.import_module("numpy"))
+    return False
 
 
 # Reading
@@ -91,9 +131,8 @@ class Reading:
         modes = {error: mode for error, mode in modes.items() if mode not in ("call", "log")}
         numpy = _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing)
         found = _unlike_default_context(self._context), *numpy, self._variables
-        is_task = _classes.running is not None
-        _has_differed |= is_task and any(found)
-        self.settings = Settings(*found, is_task) if any(found) or _has_differed else None
+        _has_differed |= _classes.running is not None and any(found)
+        self.settings = Settings(*found) if any(found) or _has_differed else None
 
     def is_current(self) -> bool:
         if (getcontext := getattr(sys.modules.get("decimal"), "getcontext", None)) is not None:
@@ -157,11 +196,16 @@ def _note(name: bytes, data: dict[bytes, bytes]) -> None:
     global _has_differed
     if name.startswith((b"TENURE_", b"PYTHONPATH")):
         return
-    frame: Any = sys._getframe()
+    frame: Any = sys._getframe(2)
+    while frame.f_back is not None and frame.f_globals.get("__name__") in ("os", "collections.abc"):
+        frame = frame.f_back
+    setter = frame.f_code
     while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+        if frame.f_code is _import_context._write_environment.__code__:  # That lasts only for an import.
+            return
         frame = frame.f_back
     if frame is None:
-        _has_differed = True
+        _has_differed, _setters[name] = True, setter
     elif name not in _variables:
         _base.update({name: data[name]}) if name in data else _base.pop(name, None)
     if data.get(name) == _base.get(name):

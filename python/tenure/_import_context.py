@@ -93,6 +93,9 @@ def _earlier_variables(then: dict[bytes, bytes], now: dict[bytes, bytes]) -> dic
 
 _importing = threading.local()
 
+of_the_caller: dict[str, Context] = {}
+"""By module, in a worker whose tasks have come with their caller's settings."""
+
 
 @contextlib.contextmanager
 def within(context: Context) -> Iterator[None]:

@@ -10,7 +10,7 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 from collections.abc import Callable
 from types import CodeType
 
-from tenure import _arguments, _call_settings, _classes, _globals, _torch
+from tenure import _arguments, _classes, _globals, _torch
 from tenure._code import unsent
 
 
@@ -29,10 +29,8 @@ class Loaded:
         self._checked_imports: set[str] = set()
         self._generators: list[_torch.Copy] = []
         self._ignored_seeds: set[int] = set()
-        self._settings: _call_settings.Settings | None = None
         self._code: set[CodeType] = set()
         """That of the script's functions."""
-        _call_settings.loading = None
         _globals.loading, _globals.of_the_script, _torch.loading = {}, [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
@@ -43,7 +41,7 @@ class Loaded:
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
         self._script = _arguments.Script.of(functions)
-        self._code, self._settings = {it.__code__ for it in functions}, _call_settings.loading
+        self._code = {it.__code__ for it in functions}
         for overlay in overlays:
             overlay.drop_unchanged()
         self._overlays = [overlay for overlay in overlays if overlay.own]
@@ -80,10 +78,6 @@ class Loaded:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
             generator.note_start()
-        if (settings := self._settings) is not None:
-            settings.apply()
-            # As with globals, the driver's later calls see what the earlier ones have changed.
-            self._settings = settings if settings.is_from_a_task else None
         return unsent.with_paths_checked(self._function)
 
     def confirm(self) -> None:

@@ -205,13 +205,15 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         _importing.large = set()
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read = _importing.large
+    context = _import_context.of_the_caller.get(name) if old is None else None
     try:
-        with contextlib.suppress(Exception):
-            _note_start(name)
-        loader.exec_module(module)
-        with contextlib.suppress(Exception):
-            _note_end(name, old)
-            records[name].snapshots.append(_import_context.snapshot())
+        with _import_context.within(context) if context else contextlib.nullcontext():
+            with contextlib.suppress(Exception):
+                _note_start(name)
+            loader.exec_module(module)
+            with contextlib.suppress(Exception):
+                _note_end(name, old)
+                records[name].snapshots.append(_import_context.snapshot())
     finally:
         if is_outermost:
             vars(_importing).clear()

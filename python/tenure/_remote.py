@@ -123,7 +123,9 @@ class _Function:
             else:
                 known = _Pickled(code, sending, {})
             self._pickled, self.sending = known, sending
-            self.expires = _classes.running is not None and _has_state(self.function, set())
+            self.expires = _classes.running is not None and (
+                sending.may_be_reset or _has_state(self.function, set())
+            )
             if self.expires:
                 _loaded.at_end.append(self._expire)
         return known

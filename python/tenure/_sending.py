@@ -4,8 +4,8 @@ import functools
 import io
 import pickle
 import weakref
-from collections.abc import Callable
-from types import CodeType, FunctionType
+from collections.abc import Callable, Iterable
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -29,6 +29,8 @@ class _TaskPickler(FunctionPickler):
         super().__init__(*args, **kwargs)
         self._watch = watch
         self.script_code: set[CodeType] = set()
+        self.script_modules: set[str] = set()
+        """The names by which that code refers to modules."""
         self._homes: dict[int, str | None] = {}
 
     def reducer_override(self, obj: object) -> Any:
@@ -47,6 +49,8 @@ class _TaskPickler(FunctionPickler):
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
+            names = cloudpickle._extract_code_globals(obj.__code__)
+            self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 
@@ -66,10 +70,10 @@ class Sending:
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
         self._reading = _call_settings.Reading() if self.has_changes else None
-        self.settings = self._reading and self._reading.settings
+        self.settings = None if self._reading is None else self._reading.settings
         self.has_old_settings = False
         self.may_be_reset = False
-        """Whether the running task's own code mentions a global that this function's code changes."""
+        """Whether the running task's own code changes a global that this function's code changes too."""
 
     def is_current(self) -> bool:
         """The last check before a call is submitted. Each thread has its own settings."""
@@ -123,15 +127,21 @@ def dump_function(sending: object) -> Pickled:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     if sending.has_changes and (own_code := _loaded.code_of_running_task() - pickler.script_code):
         changed = set[str]().union(*map(_arguments.globals_changed_by, pickler.script_code))
-        sending.may_be_reset = any(
-            not changed.isdisjoint(cloudpickle._extract_code_globals(it)) for it in own_code
-        )
+        changed -= pickler.script_modules  # `np.append` changes nothing.
+        sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
     # Only that first pickle shows what the function can reach.
     if sending.has_changes and (steps := _first_steps(sending, pickler)):
         handles = _dump_after(steps, sending.function, file := io.BytesIO())
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
+
+
+def _globals_reset_by(code: CodeType) -> Iterable[str]:
+    """Not those that it only reads, or each parent's child would load its tables again."""
+    if {"vars", "__dict__", "delattr", "setattr"}.isdisjoint(code.co_names):
+        return _arguments.globals_changed_by(code)
+    return set(cloudpickle._extract_code_globals(code))
 
 
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
@@ -141,11 +151,12 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)
+    if (settings := sending.settings) is not None:
+        settings = sending.settings = settings.without_set_ups(reach.functions.values() if reach else ())
+        steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
-    if sending.settings is not None:
-        steps.append(_Loads(_call_settings.note_loaded, sending.settings))
     subclasses = [] if reach is None else reach.subclasses()
     sending.subclasses.update({id(it): it for it in subclasses})
     steps += subclasses
