@@ -116,6 +116,29 @@ def test_a_task_that_seeds_pytorch_does_not_draw_from_a_copy_in_an_argument_or_i
     assert [driver.read() for _ in expected] == expected, driver.output()
 
 
+def test_a_task_that_seeds_pytorch_does_not_draw_from_the_default_generator_as_its_argument(site):
+    install_torch(site)
+    site.add_nodes()
+    driver = site.start("""
+        import torch
+        report(run(lambda it: torch.manual_seed(5) and it.draw(), torch.default_generator) in (6, "error"))
+        """)
+    assert driver.read() is True, driver.output()
+
+
+def test_a_pools_call_is_not_refused_for_what_an_earlier_one_drew_before_it_raised(site):
+    install_torch(site)
+    site.add_nodes()
+    driver = site.start("""
+        import torch
+        kept = torch.manual_seed(0)
+        calls = [lambda: kept.draw(), lambda: torch.manual_seed(4) and kept.draw() / 0, lambda: 5]
+        with tenure.Executor(1) as pool:
+            report([outcome(pool.submit(it).result) for it in calls])
+        """)
+    assert driver.read() == [1, "error", 5], driver.output()
+
+
 def test_a_task_finds_a_subclass_that_was_defined_after_its_functions_first_call(site):
     site.add_nodes()
     driver = site.start("""

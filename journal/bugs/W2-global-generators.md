@@ -46,3 +46,10 @@ Such a task reads the generator's state twice more.
 
 Still open: the generators of other libraries, which nothing marks as global, and a task that sets the very seed which another function has left in its worker.
 That changes nothing that can be seen. `test_the_remainder_of_a_bug_is_gone[W2]` now shows that case, and is expected to fail.
+
+## Review of arguments and pools
+
+Eight programs were run before and after, with the stand-in only. A pool's call was refused for what an earlier call had drawn before it raised. That is fixed, with one more read of the state
+in each call, and the test is `drew_before_it_raised`. A task that draws from such an argument and only then seeds PyTorch was right, and is now refused: the order cannot be seen.
+
+The old program of the case `W2` is kept, and passes: `default_generator_as_its_argument`.

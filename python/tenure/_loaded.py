@@ -122,7 +122,7 @@ def begin(lineage: int) -> None:
     global is_worker
     is_worker, _classes.running = True, _classes.Task(lineage)
     unsent.begin_task()
-    _torch.loading = []
+    _torch.begin_task()
 
 
 def end() -> None:

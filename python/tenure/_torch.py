@@ -31,6 +31,14 @@ def _load(generator: object) -> object:
     return generator
 
 
+def begin_task() -> None:
+    """An earlier task that raised was never confirmed. What it drew must not count against this one."""
+    global loading
+    loading = []
+    for each in _kept:
+        each.note_state()
+
+
 def confirm_others(ignored_seeds: set[int]) -> None:
     """A seed counts for as long as these live, since a pool's initializer may have set it."""
     if loading or _kept:
@@ -51,7 +59,11 @@ class Copy:
 
     def note_start(self) -> None:
         self._workers_seed = _global_generator().initial_seed()
-        self._seed, self._state = self._generator.initial_seed(), self._generator.get_state().tolist()
+        self._seed = self._generator.initial_seed()
+        self.note_state()
+
+    def note_state(self) -> None:
+        self._state = self._generator.get_state().tolist()
 
     def confirm(self, ignored_seeds: set[int]) -> None:
         """A seed stays ignored, since a later task that sets it again changes nothing that can be seen."""
