@@ -39,3 +39,8 @@ None.
 
 An independent attack found that a task hung if it held `flock` on the folder itself. The wait for that lock now ends after 5 s, which such a task
 pays once for each file. The test is `has_locked_a_folder`.
+
+## Review of resolved paths
+
+pandas could not write to such a file's resolved path before, and now can. One program has become an error: `tarfile` now tries to read the file when it packs the package's folder.
+It used to store a link in place of the data, so the error stays.

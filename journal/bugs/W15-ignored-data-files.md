@@ -44,3 +44,7 @@ The test is `task_does_not_get_a_wrong_size` in `tests/test_sent_state.py`, whic
 
 Native code and the entries of `os.scandir` ask the kernel themselves, and get the placeholder's size. A sparse file would have the right one, but root could
 read its zeros, which is worse. In a `working_dir` the worker does not know the driver's path. `listing_does_not_give_a_wrong_size` is expected to fail.
+
+## Review of the size
+
+`copytree`, `copy`, a rotating log, `importlib.resources`, `unlink`, `touch` and `getmtime` in a forked child gave the same answers before and after. Nothing was changed.

@@ -60,3 +60,10 @@ One refusal stays: a cache that an earlier job left in the node's checkout, if t
 The error says to keep it in a hidden folder.
 
 200 tasks that each read an equal file took 1.4 s and not 0.04 s, on one worker, while the driver ran Python.
+
+## Review of arguments as reads
+
+With an old checkout on the node, these were unchanged: an output path that pandas or Arrow writes, a folder, an equal file, strings that are no valid path, a task that yields, and a new database.
+
+Three programs that were right are now refused, each given the path of a file that differs between the checkouts. One only takes its base name, one writes beside it, and one
+opens it as a log and logs nothing. None can be told from native code that reads it, so the rule stays. 1,000 tasks that were given an equal file's path took 1.9 s and not 0.5 s.
