@@ -211,15 +211,17 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
+    context = _import_context.of_the_caller.get(name) if old is None else None
     try:
-        with contextlib.suppress(Exception):
-            _note_start(name)
-        loader.exec_module(module)
-        with contextlib.suppress(Exception):
-            _note_end(name, old)
-            records[name].snapshots.append(_import_context.snapshot())
-            if _open_files.written_by_imports != files_before and _may_write_natively(name):
-                _open_files.written_by_imports &= files_before
+        with _import_context.within(context) if context else contextlib.nullcontext():
+            with contextlib.suppress(Exception):
+                _note_start(name)
+            loader.exec_module(module)
+            with contextlib.suppress(Exception):
+                _note_end(name, old)
+                records[name].snapshots.append(_import_context.snapshot())
+                if _open_files.written_by_imports != files_before and _may_write_natively(name):
+                    _open_files.written_by_imports &= files_before
     finally:
         if is_outermost:
             _importing.stack.close()
