@@ -403,15 +403,10 @@ STILL_DIFFERENT = {
         """,
         "import case; case.check()" + IN_A_POOL,
     ),
-    "W86-decimal": (
-        """
-        import decimal
-        STATE = {"is_ready": False}
-        def check():
-            if not STATE["is_ready"]: decimal.getcontext().prec = 5; STATE["is_ready"] = True
-            return str(decimal.Decimal(1) / 3) == "0.33333"
-        """,
-        SET_UP,
+    "W181": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
+        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
+        "import case; case.CURVE[0] = 1" + IN_A_POOL,
     ),
     "W131": (
         "import random\nclass Stream: numbers, used = [random.random() for _ in range(9)], 0\n"
@@ -441,6 +436,18 @@ STILL_DIFFERENT = {
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
     driver = start(site, program, case=case, effect=EFFECT, data="PRICES = None")
+    assert driver.read() is True, driver.output()
+
+
+def test_a_task_has_the_precision_of_a_set_up_that_the_driver_has_run(site):
+    case = """
+        import decimal
+        STATE = {"is_ready": False}
+        def check():
+            if not STATE["is_ready"]: decimal.getcontext().prec = 5; STATE["is_ready"] = True
+            return str(decimal.Decimal(1) / 3) == "0.33333"
+        """
+    driver = start(site, SET_UP, case=case)
     assert driver.read() is True, driver.output()
 
 
@@ -800,6 +807,12 @@ def test_a_task_agrees_with_one_process_about(site, what):
     modules["package/early"] = "from .config import RATE"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
+
+
+def test_a_changed_array_keeps_the_attributes_that_it_shares_in_a_pool(site):
+    case = CURVE_CLASS + "CURVE.fees = FEES = {}\ndef check(): return CURVE.fees is FEES"
+    driver = start(site, "import case; case.CURVE[:] = 2" + IN_A_POOL, case=case)
+    assert driver.read() is True, driver.output()
 
 
 def test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class(site):

@@ -23,3 +23,9 @@ The six cases after "an array of the job's own class that is resized" in `tests/
 ## Cost
 
 Such an array is now read as often as a plain one is. Its attributes are pickled twice when it has changed.
+
+## Review
+
+Tasks kept the attributes that such an array shares with other variables. A pool's worker replaced them by copies, where they had been right. It now keeps those that are equal.
+What is left is true of plain arrays too, and so now of these. In a pool, an array that is also inside a dict becomes two ([W181](W181-array-in-two-variables.md)).
+A buffer that both the driver's loop and its tasks fill costs a worker for each call ([W88](W88-a-worker-for-each-call.md)).

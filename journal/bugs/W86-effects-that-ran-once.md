@@ -15,9 +15,12 @@ None. Flags that are globals or class attributes are recognised ([W81](W81-state
 ([K10](K10-marks-of-one-process.md)). A dict cannot be told from data, and leaving an instance's flag behind would have its loader
 fill the driver's table a second time. Use a global flag or `functools.cache`, or do the set-up at import.
 
+A task still skips the set-up, but it now has the settings that travel with a call, such as the precision of `decimal` ([W112](W112-what-a-child-misses.md)).
+
 ## Tests
 
-`test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail, as are `W86-pool` and `W86-decimal` in `tests/test_sent_state.py`.
+`test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail, as is `W86-pool` in `tests/test_sent_state.py`.
+`test_a_task_has_the_precision_of_a_set_up_that_the_driver_has_run` there passes.
 `tests/test_set_ups.py` has programs that a fix must leave right.
 
 ## Cost
@@ -56,6 +59,5 @@ programs like the eight above stayed right. An independent review then wrote pro
 | Sets `decimal`'s precision | A module that the driver had imported earlier computed its constant as 0.0027778 in the worker. |
 | Reads an argument or a file, loops, makes a folder or shares its cache (nine) | The function raised in every task, though no result depended on the set-up. |
 
-A list of known calls, and no other call in their arguments, would mend the first two rows, but would leave out every other library, and would not mend the third or the sixth. We did not build that. What is
-left to try is to run no code again, and to send the caller's own settings of the libraries that `_settings.py` can read, as a pool does. Each import in the worker would then
-need the settings of its own time (`_import_context.py`), and each thread of the driver has its own.
+A list of known calls, and no other call in their arguments, would mend the first two rows, but would leave out every other library, and would not mend the third or the sixth. We did not build that. To run no
+code again, and to send the caller's own settings, has since been done for `decimal`, NumPy, pandas and scikit-learn. It has not been tried for other libraries.

@@ -17,7 +17,17 @@ from collections.abc import Callable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure import _import_context, _import_reads, _loaders, _modules, _native, _pickling, _reach, _replay
+from tenure import (
+    _globals,
+    _import_context,
+    _import_reads,
+    _loaders,
+    _modules,
+    _native,
+    _pickling,
+    _reach,
+    _replay,
+)
 from tenure._modules import Record, Variable
 from tenure._summaries import numbers_of, registry_of
 from tenure._writable import Reducer
@@ -467,7 +477,9 @@ def _refill(own: Any, value: Any) -> bool:
     elif _pickling.is_jobs_array(own):
         if (numbers := numbers_of(own)) is None or not _refill(numbers, numbers_of(value)):
             return False
-        vars(own).update(vars(value))
+        for name, it in vars(value).items():  # Others may share an attribute that has not changed.
+            if name not in vars(own) or _pickling.is_token(it) or not _globals.are_equal(it, vars(own)[name]):
+                vars(own)[name] = it
     elif kind is getattr(sys.modules.get("numpy.random"), "Generator", None):
         own.bit_generator.state = value.bit_generator.state
     elif kind.__name__ in ("Random", "RandomState"):
