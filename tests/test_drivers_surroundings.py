@@ -11,7 +11,17 @@ def call(function, *args): return tenure.get(tenure.remote(function).remote(*arg
 seen = []
 """
 
+SET_UP = """
+import mimetypes, os
+def kind():
+    if not os.environ.get("READY"): mimetypes.add_type("a/b", ".ab"); os.environ["READY"] = "1"
+    return mimetypes.guess_type("x.ab")[0]
+def trace(number): os.environ["TRACE"] = str(number)
+"""
+
 MODULES = {
+    "set_up": SET_UP,
+    "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
     "early": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
     "late": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
     "sets": "import os; os.environ['SCENARIO'] = 'own'",
@@ -71,7 +81,7 @@ PROGRAMS = {
         """,
         [["own", "own"], ["own", "base"], "up"],
     ),
-    "so does a node's, until a change after init": (
+    "so does a node's": (
         """
         def both(): return [[read("ACCEPTANCE_NODE"), read()], call(lambda: read("ACCEPTANCE_NODE"))]
         os.environ.update(ACCEPTANCE_NODE="mine", SCENARIO="up")
@@ -80,9 +90,9 @@ PROGRAMS = {
         os.environ["ACCEPTANCE_NODE"] = "mine"
         seen.append(call(both))
         """,
-        [[["n0", "up"], "n0"], [["mine", "up"], "mine"]],
+        [[["n0", "up"], "n0"], [["n0", "up"], "n0"]],
     ),
-    "env_vars wins until the next change": (
+    "so does env_vars": (
         """
         os.environ["SCENARIO"] = "up"
         import early
@@ -91,7 +101,7 @@ PROGRAMS = {
         os.environ["SCENARIO"] = "down"
         seen.append(call(lambda: [early.SEEN, read()]))
         """,
-        [["job", "job"], ["job", "down"]],
+        [["job", "job"], ["job", "job"]],
     ),
     "what is for one process or machine stays, and needs no new worker": (
         """
@@ -104,6 +114,102 @@ PROGRAMS = {
         seen.append(call(lambda: process and [read("PROCESS"), os.getpid()]) == [str(worker), worker])
         """,
         [True],
+    ),
+    "a node's value outlasts one that is set back": (
+        """
+        from unittest import mock
+        tenure.init()
+        with mock.patch.dict(os.environ, ACCEPTANCE_NODE="mine"):
+            import early
+        seen.append(call(read, "ACCEPTANCE_NODE"))
+        """,
+        ["n0"],
+    ),
+    "a module's function may set one": (
+        """
+        import helper
+        seen += [helper.choose(name) or call(read) for name in ("up", "down")]
+        """,
+        ["up", "down"],
+    ),
+    "a set-up that notes itself in a variable runs again": (
+        """
+        from unittest import mock
+        import set_up
+        set_up.kind()
+        with mock.patch.dict(os.environ, SCENARIO="up"):
+            seen.append(call(set_up.kind))
+        seen.append(call(set_up.kind))
+        """,
+        ["a/b", "a/b"],
+    ),
+    "so does the script's": (SET_UP + "seen += [kind(), call(kind)]\n", ["a/b", "a/b"]),
+    "what a library sets stays, and so does a proxy": (
+        """
+        import library
+        worker = call(os.getpid)
+        library.kind(), library.trace(1), os.environ.update(https_proxy="http://127.0.0.1:1")
+        seen += call(lambda: [library.kind(), os.getpid() == worker])
+        """,
+        ["a/b", True],
+    ),
+    "a thread keeps an inherited variable during another's import": (
+        """
+        import pathlib, threading
+        pathlib.Path("waits.py").write_text("import sys; getattr(sys, 'turn', int)()")
+        __import__("importlib").invalidate_caches()
+        import waits
+        os.environ["SCENARIO"] = "up"
+        tenure.init("local", num_cpus=1)
+        def beside_an_import():
+            barrier, found = threading.Barrier(2), []
+            threading.Thread(target=lambda: [barrier.wait(), found.append(read()), barrier.wait()]).start()
+            sys.turn = lambda: [barrier.wait(), barrier.wait()]
+            import waits
+            return found
+        seen += call(beside_an_import)
+        """,
+        ["up"],
+    ),
+    "a secret that the driver inherits and deletes is not sent": (
+        """
+        import early
+        from tenure import _sending
+        secret = os.environb.pop(b"ACCEPTANCE_NODE")
+        seen.append(b"C%c%s" % (len(secret), secret) in _sending.dump_function(_sending.Sending(read))[0])
+        """,
+        [False],
+    ),
+    "W182-path": (
+        """
+        os.mkdir("../cache")
+        os.environ["CACHE"] = os.path.abspath("../cache")
+        seen.append(call(lambda: os.path.isdir(os.environ.get("CACHE", "/"))))
+        """,
+        [True],
+    ),
+    "W182-workers": (
+        """
+        seen.append(len({os.environ.update(STEP=step) or call(os.getpid) for step in "123"}))
+        """,
+        [1],
+    ),
+    "W182-mark": (
+        """
+        import library
+        library.kind()
+        os.environ["READY"] = "yes"
+        seen.append(call(lambda: library.kind()))
+        """,
+        ["a/b"],
+    ),
+    "W169-helper": (
+        """
+        import helper
+        helper.choose("up")
+        seen.append(call(lambda: helper.choose and read()))
+        """,
+        ["up"],
     ),
     "an import's traceback is as usual": (
         """
@@ -142,12 +248,15 @@ PROGRAMS = {
 }
 
 
-@pytest.mark.parametrize("name", PROGRAMS)
+@pytest.mark.parametrize(
+    "name", [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in PROGRAMS]
+)
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():
         site.write(f"home/job/{module}.py", source)
     for side in ("driver", "node"):
         site.write(f"{side}/site-packages/fails.py", "raise KeyError")
+        site.write(f"{side}/site-packages/library.py", SET_UP)
     site.add_nodes()
     program, expected = PROGRAMS[name]
     driver = site.start(START + textwrap.dedent(program) + "report(seen)")

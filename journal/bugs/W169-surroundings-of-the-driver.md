@@ -15,10 +15,10 @@ Each of these gave another answer in a task than in one process, with no error:
 
 ## Fix
 
-The variables that the driver changes outside an import travel with each call (`_environment.py`), and each set of values has its own workers. A worker sets them
+The variables that the job's own code changes in the driver, outside an import, travel with each call (`_environment.py`), and each set of values has its own workers. A worker sets them
 before it loads the function. A module that the driver has imported sees, during its import in a worker, the values that it saw in the driver. Otherwise one that was
-imported before the change would be wrong, where it had been right. Variables of one machine or process stay behind, by a list of names. A node's own variables and `env_vars` win
-over what was set before `init`. The options of pandas and scikit-learn travel too, and a worker makes them once it has the library (`_library_options.py`).
+imported before the change would be wrong, where it had been right. Variables of one machine or process stay behind, by a list of names. A node's own variables and `env_vars` win,
+unless the driver had the same value at its start or at `init`. The options of pandas and scikit-learn travel too, and a worker makes them once it has the library (`_library_options.py`).
 A script's `sys.argv` is that at `init`.
 
 These are still open, and no fix was built:
@@ -26,6 +26,7 @@ These are still open, and no fix was built:
 - `os.chdir`. A node often lacks the new directory. An error there would refuse programs whose tasks read no files. To follow only where it exists would make the answer depend on the node.
 - An option that is a function, such as `display.float_format`, and the settings of other libraries.
 - A variable that a module sets as it is imported, if the task does not import that module. It may be a path on one machine.
+- A variable that an installed library sets, or a function that tasks can call too. It may mark a set-up as done.
 - A variable that is set before `import tenure`, unless the script's top level names it. Nobody saw whether a library set it. For the same reason a module that was
   imported by then sees the node's value.
 
@@ -33,10 +34,26 @@ Use `runtime_env`, pass the value as an argument, or make the setting in the tas
 
 ## Tests
 
-`tests/test_drivers_surroundings.py`. The `W169` cases in `tests/test_one_process.py` are expected to fail.
+`tests/test_drivers_surroundings.py`. The `W169` cases there and in `tests/test_one_process.py` are expected to fail.
 
 ## Cost
 
 Each new value costs the start of a worker, so a driver that sets a variable to something new before each call has a worker for each. Once a variable has changed, a function's pickle has the
 names of the driver's modules: 9 KB with pandas, scikit-learn, SciPy and Dask. With those imported, a call's check of all its settings took 4 µs.
-A variable that the program sets now reaches the nodes, also if it is a secret. One that it sets after `init` overrules a node's own.
+A variable that the program sets now reaches the nodes, also if it is a secret. See [W182](W182-variables-for-the-driver-alone.md).
+
+## Review
+
+The first version broke 13 of 17 programs that a reviewer wrote about variables and options. It was narrowed:
+
+| The program | With the first version | Now |
+|---|---|---|
+| A set-up notes in a variable that it has run (three programs) | Tasks skipped it, with no error. | The variable stays behind. |
+| A node or `env_vars` has its own value, and the driver calls `setdefault`, assigns or uses `patch.dict` (four) | Tasks had the driver's. | They keep their own. Two tests had expected the driver's, and now expect this. |
+| A library sets a variable before each call | 20 calls took 20 workers. | It stays behind. |
+| A thread reads a variable that a local cluster has inherited, while another imports | It was missing for that time. | Beside threads, an import sees the node's value of such a variable. |
+| The driver deletes a secret that it has inherited | It was sent, as the value at earlier imports. | Only a checksum is sent. |
+| The driver sets a proxy | Nodes had it. | It stays behind. |
+
+The other two remain, as [W182](W182-variables-for-the-driver-alone.md). A thread can still see the older value of a variable that the node lacked, during another's import.
+After a task that succeeded and one that failed, a secret that the script had set was in no log, no file of the cluster's and not in `tenure status`. It is in each function's pickle, like a global.

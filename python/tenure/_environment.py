@@ -1,7 +1,8 @@
 """The environment variables that the driver's program has changed, which its tasks get too.
 
 **A module that the driver has imported sees in a worker the values that it saw there**, and cannot overrule
-later ones. What an import sets does not travel, since it may be for that machine, and a worker imports too.
+later ones. What an import or an installed library sets does not travel, since it may be for that machine or
+process, and a worker runs that code too. A node that has its own value keeps it.
 """
 
 import functools
@@ -10,11 +11,14 @@ import re
 import sys
 import threading
 import time
+import typing
 import zlib
 from collections.abc import Callable, Container, Iterable
+from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _call_settings
+from tenure import _call_settings, _classes
+from tenure._native import checksum
 from tenure._surroundings import _inherited_variables
 
 Values = dict[bytes, bytes | None]
@@ -23,7 +27,9 @@ Values = dict[bytes, bytes | None]
 _OF_ONE_PROCESS = re.compile(
     rb"(TENURE_|RAY_|PYTHON|PYTEST_|LD_|XDG_|OMP_|KMP_|GOMP_|MALLOC_|CONDA_).*|.*(_THREADS|_VISIBLE_DEVICES)"
     rb"|PATH|HOME|USER|HOSTNAME|PWD|DISPLAY|TMPDIR|TEMP|TMP|VIRTUAL_ENV|JAX_PLATFORMS|JAX_PLATFORM_NAME"
+    rb"|(?i:(https?|ftp|all|no)_proxy)|SSH_AUTH_SOCK|MPLBACKEND|OPENBLAS_CORETYPE|ATEN_CPU_CAPABILITY"
 )
+_SETS_FOR_ITS_CALLER = sys.stdlib_module_names | {"dotenv", "_pytest"}
 _data: dict[bytes, bytes] = vars(os.environ)["_data"]
 
 
@@ -31,8 +37,8 @@ class History(NamedTuple):
     now: Values
     imports: list[tuple[bytes, Values]]
     """The compressed names of modules, with the values at their imports. A missing one is the node's."""
-    from_before_init: frozenset[bytes]
-    """For these a node's own value wins."""
+    shared: dict[bytes, tuple[str, ...]]
+    """Checksums of the driver's values at its start and at `init`. Any other is a node's own, and stays."""
     version: int
     """What a task has set in its worker lasts until the driver makes another change."""
 
@@ -47,6 +53,20 @@ def _frames() -> Iterable[Any]:
 # The driver's side
 
 
+def _setter() -> CodeType | None:
+    """The job's code that is changing a variable. `None` if an import or an installed library is."""
+    frames = list(_frames())
+    if any(it.f_code.co_filename.startswith("<frozen importlib.") for it in frames):
+        return None
+    for frame in frames:
+        module = str(frame.f_globals.get("__name__"))
+        if module == "__main__" or _classes.is_of_the_job(module):
+            return typing.cast(CodeType, frame.f_code)
+        if module != __name__ and module.partition(".")[0] not in _SETS_FOR_ITS_CALLER:
+            break
+    return None
+
+
 class _Recorder:
     def __init__(self) -> None:
         self.is_on = True
@@ -57,7 +77,11 @@ class _Recorder:
         """These travel even once they are changed back, as an import has seen them."""
         self._at_init: set[bytes] = set()
         """So do these, which a cluster that was started here has inherited."""
-        self._from_before_init: set[bytes] = set()
+        self._inherited = {os.fsencode(name): os.fsencode(it) for name, it in _inherited_variables().items()}
+        self._values_at_init: dict[bytes, bytes] = {}
+        self.setters: dict[bytes, CodeType] = {}
+        self._last_set: dict[bytes, bytes] = {}
+        """`patch.dict` deletes each variable and sets it again, which must not make it the setter."""
         self._seen: set[str] = set()
         self._module_count = 0
         self._imports: list[tuple[bytes, Values]] = []
@@ -97,12 +121,12 @@ class _Recorder:
             return change()
         self._note_imports()
         change()
-        is_import = any(it.f_code.co_filename.startswith("<frozen importlib.") for it in _frames())
-        if not is_import:
-            self._from_before_init.discard(name)
-        if is_import and name not in self._changed:
+        if (setter := _setter()) is None and name not in self._changed:
             self._base[name] = _data.get(name)
-        elif _data.get(name) == self._base.get(name) and name not in self._pinned | self._at_init:
+            return None
+        if setter is not None and name in _data and _data[name] != self._last_set.get(name):
+            self.setters[name], self._last_set[name] = setter, _data[name]
+        if _data.get(name) == self._base.get(name) and name not in self._pinned | self._at_init:
             self._changed.pop(name, None)
         else:
             self._changed[name] = _data.get(name)
@@ -118,19 +142,25 @@ class _Recorder:
             self._changed.pop(name, None)
             self._pinned.discard(name)
             self._leave_to_the_node(name)
-        self._at_init, self._from_before_init = set(self._changed), set(self._changed)
+        self._at_init, self._values_at_init = set(self._changed), dict(_data)
         self._version += 1
 
     def history(self) -> History | None:
         if (version := self._version) != self._summarized:
             now = self._changed.copy()
             imports = [
-                (modules, {it: then.get(it) for it in now if then.get(it) != _THE_NODES})
+                (modules, {it: then.get(it) for it in now if not self._is_the_nodes(it, then.get(it))})
                 for modules, then in (self._imports.copy() if now else ())
             ]
-            self._history = History(now, imports, frozenset(self._from_before_init), version) if now else None
+            tables = self._inherited, self._values_at_init
+            shared = {name: tuple(checksum(it[name]) for it in tables if name in it) for name in now}
+            self._history = History(now, imports, shared, version) if now else None
             self._summarized = version
         return self._history
+
+    def _is_the_nodes(self, name: bytes, value: bytes | None) -> bool:
+        """What the driver has inherited is never sent. It may be a secret that the program has deleted."""
+        return value == _THE_NODES or value == self._inherited.get(name, _THE_NODES)
 
 
 _THE_NODES = b"\0"
@@ -162,6 +192,14 @@ def history() -> History | None:
     return _recorder.history() if _recorder.is_on else _adopted
 
 
+def without_set_ups(sent: History | None, codes: Container[CodeType]) -> History | None:
+    """Leaves out the variables that these have set. A task's code must not take its set-up for done."""
+    if sent is None:
+        return None
+    now = {name: it for name, it in sent.now.items() if _recorder.setters.get(name) not in codes}
+    return sent._replace(now=now) if now else None
+
+
 # The worker's side
 
 _adopted: History | None = None
@@ -187,8 +225,8 @@ def adopt(sent: History, parents: Container[bytes]) -> None:
     _adopted = sent
     for modules, values in sent.imports:
         _at_import.update(dict.fromkeys(zlib.decompress(modules).decode().split(), values))
-    own = {name: _nodes[name] for name in sent.from_before_init if name in _nodes}
-    _write({name: own.get(name, it) for name, it in sent.now.items() if name not in parents})
+    own = {name for name in sent.now if name in _nodes and checksum(_nodes[name]) not in sent.shared[name]}
+    _write({name: it for name, it in sent.now.items() if name not in parents and name not in own})
 
 
 def _load(load: Callable[[Any], object], spec: Any) -> object:
@@ -197,6 +235,8 @@ def _load(load: Callable[[Any], object], spec: Any) -> object:
     outer = getattr(_importing, "names", None)
     # What the task has set for itself stays.
     names = [name for name, it in _adopted.now.items() if _data.get(name) == it] if outer is None else outer
+    if outer is None and threading.active_count() > 1:  # The others would see the swap.
+        names = [it for it in names if _data.get(it) != _nodes.get(it)]
     before = {it: _data.get(it) for it in names}
     during = {it: then.get(it, _nodes.get(it)) for it in names}
     _importing.names = names

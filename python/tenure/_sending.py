@@ -77,7 +77,10 @@ class _Surroundings:
     def __init__(self) -> None:
         self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
         self.options = _library_options.of_this_thread()
-        parts = sorted(self.history.now.items() if self.history else ()), sorted(self.options.items())
+        self.group = 0
+
+    def note_sent(self, history: _environment.History | None) -> None:
+        parts = sorted(history.now.items() if history else ()), sorted(self.options.items())
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
 
     def is_current(self) -> bool:
@@ -188,14 +191,21 @@ def _globals_reset_by(code: CodeType) -> Iterable[str]:
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
     steps: list[object] = []
-    if (history := sending.surroundings.history) is not None:
-        steps.append(_Loads(_environment.adopt, history, sorted(getattr(sending.settings, "variables", ()))))
     reach = None
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)
+    functions = reach.functions.values() if reach else ()
     if (settings := sending.settings) is not None:
-        settings = sending.settings = settings.without_set_ups(reach.functions.values() if reach else ())
+        settings = sending.settings = settings.without_set_ups(functions)
+    if (history := sending.surroundings.history) is not None:
+        history = _environment.without_set_ups(
+            history, pickler.script_code | {it.__code__ for it in functions}
+        )
+    sending.surroundings.note_sent(history)
+    if history is not None:
+        steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
+    if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
