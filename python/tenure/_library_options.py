@@ -75,6 +75,6 @@ def _make(library: str) -> None:
     module = sys.modules[library]
     for key in [it for it in _waiting.copy() if it[0] == library]:
         name, value = key[1], _waiting.pop(key)
-        # The node may lack the option, or what it names. The driver has been told of a deprecated one.
-        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        # The node's version may lack the option. The driver has been told of a deprecated one.
+        with contextlib.suppress(KeyError, TypeError), warnings.catch_warnings(action="ignore"):
             module.set_option(name, value) if library == "pandas" else module.set_config(**{name: value})
