@@ -8,12 +8,13 @@ one process they have one namespace. So the functions of the call's own argument
 import builtins
 import dis
 import functools
+import itertools
 import math
 import sys
 import weakref
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -74,7 +75,7 @@ class Script:
         callers = own_code - {it.__code__ for _, it in methods} if methods else ()
         if not (changed := set[str]().union(*map(globals_changed_by, callers))):
             return
-        called = _with_helpers(methods, {"__call__"}.union(*map(_names_in, callers)))
+        called = _with_helpers(methods, {"__call__"}.union(*map(self._attributes_in, callers)))
         # What they change themselves is their own, such as a table that they load on first use.
         changed.difference_update(*(globals_changed_by(it.__code__) for it in called))
         for function in called:
@@ -87,6 +88,16 @@ class Script:
                         "another task's result, and has that task's value. Pass it as an argument, or put it "
                         "in a module with the class."
                     )
+
+    def _attributes_in(self, code: CodeType) -> set[str]:
+        """Not those of modules, since `statistics.mean` calls no result's `mean`."""
+        names = set[str]().union(*(self._attributes_in(it) for it in code.co_consts if type(it) is CodeType))
+        for last, step in itertools.pairwise(dis.get_instructions(code)):
+            is_global = last.opname == "LOAD_GLOBAL" and not step.is_jump_target
+            is_module = is_global and type(self.namespace.get(last.argval)) is ModuleType
+            if step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "STORE_ATTR") and not is_module:
+                names.add(step.argval)
+        return names
 
     def admit(self, function: FunctionType, values: _globals.Namespace, time: int) -> None:
         if others := values.keys() - self._names:
