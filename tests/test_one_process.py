@@ -335,6 +335,32 @@ PROGRAMS = {
         child = remote(lambda: flagged.table())
         see(call(lambda: [flagged.table(), get(child.remote())]))
     """,
+    "a child does not take the script's set-up for done": """
+        import mimetypes, os
+        def kind():
+            if "IS_READY" not in os.environ:
+                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            return mimetypes.guess_type("a.trades")[0]
+        child = remote(kind)
+        see(call(lambda: [kind(), get(child.remote())]))
+    """,
+    "a child does not take the set-up of its argument for done": """
+        import flagged
+        child = remote(lambda function: function())
+        see(call(lambda: [flagged.table(), get(child.remote(flagged.table))]))
+    """,
+    "a task may use a module's function with the name of a result's method": """
+        import statistics
+        MARKET = {"rate": 0}
+        class Book:
+            sizes = [1, 2, 3]
+            def mean(self): return MARKET["rate"]
+            def sum(self): return MARKET["rate"]
+        def total(book):
+            MARKET["rate"] = 1
+            return statistics.mean(book.sizes) + sum(book.sizes)
+        see(call(total, remote(lambda: Book()).remote()))
+    """,
     "a child keeps its table under parents that only read it": """
         import os, numpy as np
         TABLE = {}
@@ -1062,6 +1088,24 @@ STILL_DIFFERENT = {
             return price
         see(call(stressed, remote(lambda: Bond()).remote()))
     """,
+    "W39-cache": """
+        CACHE = {}
+        class Bond:
+            def price(self, size): return CACHE.get(size) or size * 2
+        def priced(bond):
+            CACHE[3] = 6
+            return bond.price(3)
+        see(call(priced, remote(lambda: Bond()).remote()))
+    """,
+    "W39-name": """
+        import numpy as np
+        MARKET = {"rate": 0}
+        class Book:
+            sizes = [1, 2, 3]
+            def mean(self): return MARKET["rate"]
+        book = remote(lambda: Book()).remote()
+        see(call(lambda it: MARKET.update(rate=1) or np.array(it.sizes).mean(), book))
+    """,
     "W42": """
         import config
         config.curve().extend([0.5, bytes(17 << 20)])
@@ -1109,6 +1153,29 @@ STILL_DIFFERENT = {
         child = remote(values)
         see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
     """,
+    "W112-workers": """
+        import os
+        child = remote(lambda: os.getpid())
+        parent = remote(lambda number: os.environ.update(RUN=str(number)) or get(child.remote()))
+        see(len({get(parent.remote(number)) for number in range(4)}) <= 2)
+    """,
+    "W112-flag": """
+        import mimetypes, os
+        def kind():
+            if "IS_READY" not in os.environ:
+                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            return mimetypes.guess_type("a.trades")[0]
+        child = remote(lambda function: function())
+        see(call(lambda: [kind(), get(child.remote(kind))]))
+    """,
+    "W112-recursion": """
+        import os
+        @remote
+        def node(is_root):
+            if is_root: os.environ["MODE"] = "stress"
+            return get(node.remote(False)) if is_root else os.getenv("MODE")
+        see(get(node.remote(True)))
+    """,
     "W112-reset": """
         COUNT = 0
         def count(is_reset):
@@ -1127,11 +1194,52 @@ STILL_DIFFERENT = {
 }
 
 
+ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
+
+
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+    "bug",
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT))
+        for it in STILL_DIFFERENT
+    ],
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
+
+
+def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_then(site):
+    third = "import decimal\nTHIRD = str(decimal.Decimal(1) / 3)\n"
+    sources = {
+        "early": third + "import numpy\nnumpy.log(numpy.zeros(1))",
+        "wide/__init__": "import decimal; decimal.getcontext().prec = 30",
+        "wide/table": third,
+        "late": third,
+    }
+    for name, source in sources.items():
+        for machine in ("driver", "node"):
+            site.write(f"{machine}/site-packages/{name}.py", source)
+    site.add_nodes()
+    driver = site.start("""
+        import decimal, early, numpy, wide.table
+        numpy.seterr(all="raise")
+        decimal.getcontext().prec = 4
+        import late
+        report(run(lambda: [early.THIRD, wide.table.THIRD, late.THIRD, str(decimal.Decimal(1) / 3)]))
+        """)
+    assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
+
+
+def test_a_script_may_set_the_default_decimal_context_after_an_import_of_tenure_and_a_call(site):
+    site.write("driver/site-packages/sitecustomize.py", "import decimal")
+    site.add_nodes()
+    driver = site.start("""
+        import decimal
+        run(lambda: 1)
+        decimal.DefaultContext.prec = 4
+        report(str(decimal.Decimal(1) / 3))
+        """)
+    assert driver.read() == "0.3333", driver.output()
 
 
 def test_a_node_needs_no_numpy_because_the_driver_has_changed_its_settings(site):

@@ -32,7 +32,7 @@ And a parent that resets a value to what it already is makes the same pickle as 
 ## Tests
 
 In `tests/test_one_process.py`: "a child has its parent's environment variables", "a task has its caller's decimal context", "a module that its default argument names"
-and "a parent resets". Each failed before. "A set-up that ran once is not undone" guards the choice of groups. The three `W112` cases there show all but the second
+and "a parent resets". Each failed before. "A set-up that ran once is not undone" guards the choice of groups. The `W112` cases there show all but the second
 of what is left, and are expected to fail.
 
 ## Cost
@@ -63,3 +63,7 @@ These costs stay. They were measured once, on an overloaded machine, with one CP
 
 The fix had replaced two cases that were expected to fail, and the program of one, `W112-attribute`, was still wrong. A child with no state was not pickled again for the next parent.
 It now is if it may be reset. Both old programs are back word for word, and pass: "each new value of its parent's variable" and "clears the attributes".
+
+A second review found [W142](W142-default-decimal-context.md), and two more children that skipped a set-up: one of the script's, and one in a module's function that was an argument.
+Both are mended. In return a recursive task's variable no longer reaches its children, as at 69e2c57 (`W112-recursion`). Two regressions stay, as expected failures: a set-up in a function of the script's
+that is an argument (`W112-flag`; by reasoning also a library's), and a worker for each new value (`W112-workers`). The fix stays, since a task that ignores its script's precision is more common, and silent.

@@ -14,12 +14,14 @@ A worker had the caller's settings before it imported what the caller had import
 
 A function that is sent with settings also says what each of its caller's modules was imported with, where that differs (`of_imports` in `_call_settings.py`).
 The worker imports it with those, as a pool's worker does. A parent passes on what it was told.
+An installed package gets the decimal context and NumPy's error modes with which the caller last imported one of its modules.
 
 ## What is left
 
 - A parent makes the setting, and its child imports, inside a function, a module that the driver has imported and the parent has not. Nothing tells the child's worker
   whether one process would have imported it by then. Importing every such module with the defaults would be wrong where the import really is the first.
-- Installed packages have no such record, so they are imported with the caller's settings. SciPy, pandas and scikit-learn imported well under `all="raise"`.
+- By reasoning: an installed package has one record for all its modules, and one imported before tenure has that of tenure's import. So it gets a setting that
+  came before either. It also gets a parent's variables.
 
 W112's fix stays, since it was worse that no task had the precision which its script had set.
 
@@ -30,3 +32,8 @@ W112's fix stays, since it was worse that no task had the precision which its sc
 ## Cost
 
 By reasoning: a pass over the caller's modules each time that a function is pickled with settings.
+
+## Review
+
+An installed package still gave `0.3333`, or could not be imported under `all="raise"`. The reviewer mended that, and nobody has attacked the mend. Its test is `an_installed_package_is_imported_with`.
+pandas, SciPy and scikit-learn gave what one process gives. Each import of an installed module now reads the two settings.

@@ -12,7 +12,7 @@ import os
 import sys
 import time
 from collections.abc import Iterable
-from types import CodeType, FunctionType
+from types import CodeType
 from typing import Any, NamedTuple
 
 from tenure import _classes, _import_context, _modules
@@ -55,9 +55,9 @@ class Settings(NamedTuple):
         parts = [sorted(it.items()) for it in (self.decimal, self.error_modes, self.printing, self.variables)]
         return int(checksum(repr(parts).encode())[:16], 16)
 
-    def without_set_ups(self, functions: Iterable[FunctionType]) -> "Settings":
-        """Leaves out the variables that these have set. A child's code must not take its set-up for done."""
-        codes = {it.__code__ for it in functions} if self.variables else ()
+    def without_set_ups(self, code: Iterable[CodeType]) -> "Settings":
+        """Leaves out the variables that this code has set. A child must not take its set-up for done."""
+        codes = set(code) if self.variables else ()
         kept = {name: it for name, it in self.variables.items() if _setters.get(name) not in codes}
         return self._replace(variables=kept)
 
@@ -75,6 +75,11 @@ class Settings(NamedTuple):
                 kept["environment"] = variables
             if kept:
                 found[name] = Context(span, kept)
+        now = _import_context.arithmetic()
+        for name in sys.modules.copy().keys() - _modules.records.keys() - _modules._ALWAYS_IMPORTED_ALIKE:
+            then = _import_context.of_packages.get(name, _first.parts)
+            if "." not in name and (kept := {it: then[it] for it in now if then[it] != now[it]}):
+                found[name] = Context(range(0), kept)
         return found | _import_context.of_the_caller
 
 
@@ -122,8 +127,8 @@ class Reading:
 
     def __init__(self) -> None:
         global _has_differed
-        getcontext = getattr(sys.modules.get("decimal"), "getcontext", None)
-        self._context = getcontext and getcontext().copy()  # Its traps must not outlive it.
+        context = _import_context.decimal_context()
+        self._context = context and context.copy()  # Its traps must not outlive it.
         self._decimal = self._context and (_fields_of(self._context), self._context.traps)
         self._numpy, self._variables = _state_of_numpy(), _variables.copy()
         self._options = _options_of_numpy()
@@ -135,10 +140,9 @@ class Reading:
         self.settings = Settings(*found) if any(found) or _has_differed else None
 
     def is_current(self) -> bool:
-        if (getcontext := getattr(sys.modules.get("decimal"), "getcontext", None)) is not None:
-            context = getcontext()
-            if (_fields_of(context), context.traps) != self._decimal:
-                return False
+        context = _import_context.decimal_context()
+        if context is not None and (_fields_of(context), context.traps) != self._decimal:
+            return False
         if (numpy := _state_of_numpy()) != self._numpy:
             if _options_of_numpy() != self._options:
                 return False

@@ -6,6 +6,7 @@ later one: a module's `seed(0)` would undo the initializer's, and all workers wo
 """
 
 import contextlib
+import contextvars
 import importlib
 import itertools
 import os
@@ -56,6 +57,19 @@ def snapshot() -> Snapshot:
     return Snapshot(next(_numbers), parts)
 
 
+of_packages: dict[str, dict[str, Any]] = {}
+"""What the latest import of each installed package, or of one of its modules, began with."""
+
+
+def arithmetic() -> dict[str, Any]:
+    """The parts that travel with a call."""
+    parts = {"decimal": _DEFAULT_DECIMAL, "numpy": _settings.DEFAULT_ERROR_MODES}
+    for name in parts.keys() & sys.modules.keys():
+        with contextlib.suppress(Exception):  # Its library is being imported.
+            parts[name] = _PARTS[name][0]()
+    return parts
+
+
 def contexts_of(imports: dict[str, list[Snapshot]], *, is_fork: bool) -> dict[str, Context]:
     """The imports are in the order in which they began, each with its first and last snapshot."""
     now, found = snapshot().parts, dict[str, Context]()
@@ -94,7 +108,11 @@ def _earlier_variables(then: dict[bytes, bytes], now: dict[bytes, bytes]) -> dic
 _importing = threading.local()
 
 of_the_caller: dict[str, Context] = {}
-"""By module, in a worker whose tasks have come with their caller's settings."""
+"""By module or installed package, in a worker whose tasks have come with their caller's settings."""
+
+
+def is_within_one() -> bool:
+    return any(value is not None for _, value in vars(_importing).values())
 
 
 @contextlib.contextmanager
@@ -123,8 +141,14 @@ def within(context: Context) -> Iterator[None]:
 # The parts
 
 
+def decimal_context() -> Any:
+    """A thread's first `getcontext` copies `DefaultContext` for good. The program may yet change that."""
+    getcontext = getattr(sys.modules.get("decimal"), "getcontext", None)
+    return getcontext and contextvars.copy_context().run(getcontext)
+
+
 def _read_decimal() -> object:
-    context = sys.modules["decimal"].getcontext()
+    context = decimal_context()
     traps = sorted(kind.__name__ for kind, is_set in context.traps.items() if is_set)
     return [getattr(context, name) for name in _DECIMAL_FIELDS], traps
 

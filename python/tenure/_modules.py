@@ -122,6 +122,8 @@ _importing = threading.local()
 
 # Watching imports
 
+_ALWAYS_IMPORTED_ALIKE = sys.stdlib_module_names | {"__main__", "numpy", "tenure"}
+
 
 class Finder:
     """It leaves the finding to the others, and adapts what they find."""
@@ -155,6 +157,14 @@ class _Watcher(Finder):
     def adapt(self, spec: ModuleSpec) -> None:
         if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
             vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
+        elif isinstance(spec.loader, SourceFileLoader):
+            package = spec.name.partition(".")[0]
+            if package in _import_context.of_the_caller:
+                vars(spec.loader).setdefault(
+                    "exec_module", functools.partial(_execute_installed, spec.loader)
+                )
+            elif package not in _ALWAYS_IMPORTED_ALIKE:
+                _import_context.of_packages[package] = _import_context.arithmetic()
 
 
 _watcher = _Watcher()
@@ -193,6 +203,14 @@ def _is_users(spec: ModuleSpec) -> bool:
     origin = spec.origin if isinstance(spec.origin, str) else ""
     is_sent = spec.name.partition(".")[0] not in local.NEVER_SENT
     return is_sent and origin.endswith(".py") and local.is_local(os.path.dirname(origin))
+
+
+def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
+    """An inner import goes on with what the outer one has, since that may have changed it."""
+    vars(loader).pop("exec_module", None)
+    context = _import_context.of_the_caller[loader.name.partition(".")[0]]
+    with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
+        loader.exec_module(module)
 
 
 def _execute(loader: SourceFileLoader, module: ModuleType) -> None:

@@ -88,6 +88,9 @@ class Sending:
             return True
         if (caller := _changes.caller) is None:
             return self.changes is _changes.inherited
+        settings = self.settings
+        if settings and settings.variables and settings.without_set_ups(_code_reached_by(caller)) != settings:
+            return False
         if self.unreached and any(map(caller.reach.is_reached, self.unreached)):
             return False
         if "__subclasses__" in caller.reach.names and any(
@@ -144,6 +147,10 @@ def _globals_reset_by(code: CodeType) -> Iterable[str]:
     return set(cloudpickle._extract_code_globals(code))
 
 
+def _code_reached_by(caller: _changes.Caller | None) -> list[CodeType]:
+    return [] if caller is None else [it.__code__ for it in list(caller.reach.functions.values())]
+
+
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
     steps: list[object] = []
@@ -152,7 +159,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)
     if (settings := sending.settings) is not None:
-        settings = sending.settings = settings.without_set_ups(reach.functions.values() if reach else ())
+        settings = settings.without_set_ups(_code_reached_by(caller)).without_set_ups(pickler.script_code)
+        sending.settings = settings
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
