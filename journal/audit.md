@@ -752,6 +752,9 @@ These were read by somebody who did not make them.
 | `was_running_when_its_node_was_cut_off`, `writes_its_file_in_parts` | The same faults, limits and checks, with `creat` for `open`. Python's `open` is tested under both faults by `a_silent_nodes_attempt`, which is stricter: the file may never be short. |
 | `comes_back_after_its_task_has_returned` | The same, with `creat`. Its nested form had lost its test with Python's `open`, so `opens_its_file_in_python` was added. |
 | `a_repeat_that_dies` | Stricter: four more endings, and the same check. A third run is the only way to pass. The simulator's oracle did not change. |
+| The expected failure for W2 | As strict. It now seeds the worker first, which is the case that is still open. The old program must pass, with the same check: `default_generator_as_its_argument`. |
+| `a_known_difference_from_one_process_is_gone[W39]` | **Looser** for the old program: it had to give one process's value, and now must raise, in `a_results_method_has_missed_its_change`. That rejects the wrong number. The new case, which sets the value back, still demands the right value. W39 stays open. |
+| `…is_gone[W112-variable]`, `[W112-attribute]` | As strict. Both programs are back word for word, with the same comparison, and must pass: "each new value of its parent's variable" and "clears the attributes". The second had been dropped while it still failed. |
 
 ### The oracle's change for K11
 

@@ -237,6 +237,19 @@ def test_a_task_may_write_a_file_that_git_ignores_by_its_resolved_path(site):
     assert driver.read() == ["scratch.out", "own", 3], driver.output()
 
 
+@pytest.mark.xfail(reason="W15", raises=AssertionError, strict=True)
+def test_a_task_may_pack_its_package_beside_a_file_that_git_ignores(site):
+    source = """
+        import io, os, tarfile
+        def write():
+            with tarfile.open(fileobj=io.BytesIO(), mode="w") as archive:
+                archive.add(os.path.dirname(__file__), "package")
+                return "package/__init__.py" in archive.getnames()
+        """
+    driver = with_ignored_files(site, source, ["scratch"])
+    assert driver.read() is True, driver.output()
+
+
 @pytest.mark.xfail(reason="W15")
 def test_a_listing_does_not_give_a_wrong_size_for_a_file_that_git_ignores(site):
     source = """

@@ -49,3 +49,6 @@ If the child needs what its parent holds, and the parent works or sleeps meanwhi
 
 Lending after 4 s still breaks the promise that no more tasks run than there are CPUs. Nothing tells a task that spins on a flag from one that works, and a hang is worse.
 `does_not_lend_a_computing` shows it, and is expected to fail.
+
+A second review kept those costs. A task that waits on a pipe may be running a subprocess that uses its CPU or its licence, so lending there would bring the bug back.
+`keeps_the_only_cpu` shows the timeouts, and is expected to fail. Three holders of one licence that each read four children through threads took 6.5 s, against 5.5 s at 69e2c57.

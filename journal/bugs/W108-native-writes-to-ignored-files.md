@@ -44,3 +44,5 @@ pays once for each file. The test is `has_locked_a_folder`.
 
 pandas could not write to such a file's resolved path before, and now can. One program has become an error: `tarfile` now tries to read the file when it packs the package's folder.
 It used to store a link in place of the data, so the error stays.
+
+A second review agreed. `may_pack_its_package` shows the error, and is expected to fail under [W15](W15-ignored-data-files.md).

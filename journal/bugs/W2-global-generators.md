@@ -53,3 +53,5 @@ Eight programs were run before and after, with the stand-in only. A pool's call 
 in each call, and the test is `drew_before_it_raised`. A task that draws from such an argument and only then seeds PyTorch was right, and is now refused: the order cannot be seen.
 
 The old program of the case `W2` is kept, and passes: `default_generator_as_its_argument`.
+
+A second reviewer read the mend for a pool's call that raised, ran its tests, and found no fault.

@@ -56,3 +56,6 @@ Two programs that were right are still refused. In one the task fills a cache th
 has an unused method `mean` that reads what the task has changed. The error says what to do.
 
 The old program of the case `W39` is the first in `a_results_method_has_missed_its_change`. It raises, and does not give the value of one process.
+
+A second review narrowed the names that count as calls to attributes of anything but a module, so `statistics.mean` and the built-in `sum` are no longer refused.
+`array.mean()` still is (`W39-name`), and so is the cache (`W39-cache`), which looks just like a table of overrides. Both are expected to fail. The refusal stays, since the old answer was silently wrong.

@@ -75,3 +75,6 @@ Such paths are now left out, three levels deep, and the other entries are still 
 Loggers, locks, patterns, sets and frames were not refused.
 
 Such a module is still refused if tasks can reach the time or the process id that its import noted. It gave the right value before.
+
+A second review left that refusal: a time looks just like a valuation date that defaults to now because its file is missing. `may_note_the_time` is expected to fail.
+By reasoning, the comparison no longer sees a setting whose only difference is an absolute path.

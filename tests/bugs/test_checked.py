@@ -949,7 +949,7 @@ def test_a_reading_thread_does_not_go_on_beside_a_borrower_because_another_threa
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="K24", raises=AssertionError)
+@pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
 def test_a_long_read_in_a_background_thread_does_not_lend_a_computing_tasks_cpu(site):
     site.add_nodes(cpus=1)
     driver = site.start("""
@@ -965,3 +965,22 @@ def test_a_long_read_in_a_background_thread_does_not_lend_a_computing_tasks_cpu(
         report(run(parent, timeout=60))
         """)
     assert driver.read() is True, "two tasks ran at once on one CPU"
+
+
+@pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("wait", ["time.sleep(5)", "os.read(reader, 1)"])
+def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_cpu(site, wait):
+    site.add_nodes(cpus=1)
+    driver = site.start(f"""
+        import concurrent.futures
+
+        def parent():
+            ref, (reader, writer) = tenure.remote(lambda: 1).remote(), os.pipe()
+            future = concurrent.futures.ThreadPoolExecutor().submit(tenure.get, ref, timeout=3)
+            future.add_done_callback(lambda _: os.write(writer, b"x"))
+            {wait}
+            return future.result()
+
+        report(run(parent))
+        """)
+    assert driver.read() == 1, driver.output()

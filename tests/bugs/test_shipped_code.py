@@ -379,6 +379,20 @@ def test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths
     assert driver.read() == [3, "error"], driver.output()
 
 
+@pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
+def test_import_that_misses_a_saved_table_may_note_the_time(site):
+    site.write("home/job/table.txt", "7")
+    source = """
+        import os, time
+        LOADED, TABLE = time.time(), int(open("table.txt").read()) if os.path.exists("table.txt") else 7
+        def value(): return LOADED and TABLE
+        """
+    site.write("home/job/model.py", source)
+    site.add_nodes()
+    driver = site.start("import model; report(run(model.value))")
+    assert driver.read() == 7, driver.output()
+
+
 def write_checkouts(site):
     for home, rate in (("home", "new"), ("node/home", "old")):
         site.write(f"{home}/job/risk/__init__.py")
