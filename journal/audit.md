@@ -771,6 +771,9 @@ These were read by somebody who did not make them.
 | `a_known_difference_from_the_standard_pool_is_gone[W5-slice]` | Stricter: the same array and slice, and the error must be the one about slices. |
 | `…[W91]`, `[W96]`, `[W4d]` again, `W101-pickle`, `W101-string`, the case `W82`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. |
 | The fixture of `agrees_with_one_process` | As strict. It had turned `RATE = 0` into an assignment of a tuple for every case. That line is back, with `TABLE` on its own. |
+| The expected failure for W2 | As strict. It now seeds the worker first, which is the case that is still open. The old program must pass, with the same check: `default_generator_as_its_argument`. |
+| `a_known_difference_from_one_process_is_gone[W39]` | **Looser** for the old program: it had to give one process's value, and now must raise, in `a_results_method_has_missed_its_change`. That rejects the wrong number. The new case, which sets the value back, still demands the right value. W39 stays open. |
+| `…is_gone[W112-variable]`, `[W112-attribute]` | As strict. Both programs are back word for word, with the same comparison, and must pass: "each new value of its parent's variable" and "clears the attributes". The second had been dropped while it still failed. |
 
 ### The oracle's change for K11
 

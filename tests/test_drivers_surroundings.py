@@ -143,6 +143,15 @@ PROGRAMS = {
         """,
         ["a/b", "a/b"],
     ),
+    "also one that only an argument leads to": (
+        """
+        import set_up
+        task = tenure.remote(lambda function: function())
+        set_up.kind()
+        seen += [tenure.get(task.remote(it), timeout=60) for it in (int, set_up.kind)]
+        """,
+        [0, "a/b"],
+    ),
     "so does the script's": (SET_UP + "seen += [kind(), call(kind)]\n", ["a/b", "a/b"]),
     "what a library sets stays, and so does a proxy": (
         """
@@ -203,6 +212,7 @@ PROGRAMS = {
         """,
         ["a/b"],
     ),
+    "W182-argument": (SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n", ["a/b", "a/b"]),
     "W169-helper": (
         """
         import helper

@@ -5,7 +5,7 @@
 In the review of [W169](W169-surroundings-of-the-driver.md). Each of these was right before that fix:
 
 - The script sets a variable to a folder on its own machine. Tasks had used a default, and now look for that folder.
-- The script itself notes in a variable that a set-up has run, and a function that tasks call skips it for that reason.
+- The script itself notes in a variable that a set-up has run, and a function that tasks call skips it for that reason. So it is if the set-up is a function of the script's that is only in an argument.
 - The script sets a new value before each call, and no task reads it. 20 calls took 20 workers and 5 s, where they had taken one worker and 1 s.
 
 ## Cause

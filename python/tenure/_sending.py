@@ -77,11 +77,14 @@ class _Surroundings:
     def __init__(self) -> None:
         self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
         self.options = _library_options.of_this_thread()
-        self.group = 0
+        self.group, self.sent = 0, self.history
 
-    def note_sent(self, history: _environment.History | None) -> None:
+    def choose(self, code: set[CodeType]) -> _environment.History | None:
+        """What to send to tasks that can run this code."""
+        history = self.sent = _environment.without_set_ups(self.history, code)
         parts = sorted(history.now.items() if history else ()), sorted(self.options.items())
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
+        return history
 
     def is_current(self) -> bool:
         return _environment.history() is self.history and _library_options.state() == self._libraries
@@ -123,6 +126,12 @@ class Sending:
             return True
         if (caller := _changes.caller) is None:
             return self.changes is _changes.inherited
+        settings = self.settings
+        if settings and settings.variables and settings.without_set_ups(_code_reached_by(caller)) != settings:
+            return False
+        sent = self.surroundings.sent
+        if sent and _environment.without_set_ups(sent, _code_reached_by(caller)) != sent:
+            return False
         if self.unreached and any(map(caller.reach.is_reached, self.unreached)):
             return False
         if "__subclasses__" in caller.reach.names and any(
@@ -188,6 +197,10 @@ def _globals_reset_by(code: CodeType) -> Iterable[str]:
     return set(cloudpickle._extract_code_globals(code))
 
 
+def _code_reached_by(caller: _changes.Caller | None) -> list[CodeType]:
+    return [] if caller is None else [it.__code__ for it in list(caller.reach.functions.values())]
+
+
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
     steps: list[object] = []
@@ -195,15 +208,10 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)
-    functions = reach.functions.values() if reach else ()
+    code = {*_code_reached_by(caller), *pickler.script_code}
     if (settings := sending.settings) is not None:
-        settings = sending.settings = settings.without_set_ups(functions)
-    if (history := sending.surroundings.history) is not None:
-        history = _environment.without_set_ups(
-            history, pickler.script_code | {it.__code__ for it in functions}
-        )
-    sending.surroundings.note_sent(history)
-    if history is not None:
+        settings = sending.settings = settings.without_set_ups(code)
+    if (history := sending.surroundings.choose(code)) is not None:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
