@@ -779,6 +779,9 @@ These were read by somebody who did not make them.
 | `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` | As strict. It has the same faults and checks, and its owner lets go before the load. The old script required the loss that is K13. It is kept, and now requires the value. |
 | `a_name_that_is_loaded_behind_a_long_cut…`, for K13's expected failure | Stricter: the same script, a third length of cut, and no error at all. The new expected failure is a case that is still open. |
 | `polls_its_dead_drivers_handle`, `cannot_reach_a_live_node`, `its_own_handle_too`, for T8's, T11's and K20's | As strict or stricter: the same scripts must now pass, the last two with more timings of their faults. T11's no longer tries a cut of 5 s. |
+| The expected failure for W2 | As strict. It now seeds the worker first, which is the case that is still open. The old program must pass, with the same check: `default_generator_as_its_argument`. |
+| `a_known_difference_from_one_process_is_gone[W39]` | **Looser** for the old program: it had to give one process's value, and now must raise, in `a_results_method_has_missed_its_change`. That rejects the wrong number. The new case, which sets the value back, still demands the right value. W39 stays open. |
+| `…is_gone[W112-variable]`, `[W112-attribute]` | As strict. Both programs are back word for word, with the same comparison, and must pass: "each new value of its parent's variable" and "clears the attributes". The second had been dropped while it still failed. |
 
 ### The oracle's change for K11
 

@@ -40,6 +40,19 @@ see = seen.append
 """
 
 MODULES = {
+    "constants": """
+        import decimal, os, numpy as np
+        VALUES = [str(decimal.Decimal(1) / 3), str(np.log(np.zeros(1))), os.environ.get("MODE")]
+        def values(): return VALUES
+    """,
+    "flagged": """
+        import os
+        TABLE = None
+        def table():
+            global TABLE
+            if "IS_LOADED" not in os.environ: TABLE, os.environ["IS_LOADED"] = [1, 2], "yes"
+            return TABLE
+    """,
     "once": """
         import decimal, functools, os
         @functools.cache
@@ -258,6 +271,12 @@ MODULES = {
 }
 
 PROGRAMS = {
+    "a child has its parent's options of pandas": """
+        import pandas
+        child = remote(lambda: pandas.get_option("display.precision"))
+        parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
+        see([get(parent.remote(digits)) for digits in (2, 3)])
+    """,
     "a type that the script registers between calls": """
         @functools.singledispatch
         def value(of): return -1
@@ -298,6 +317,86 @@ PROGRAMS = {
         middle = remote(lambda: [once.read(), get(leaf.remote())])
         root = remote(lambda: get(middle.remote()))
         see([get(each.remote()) for each in (root, leaf, middle, root, leaf)])
+    """,
+    "a child has each new value of its parent's variable": """
+        import os
+        child = remote(lambda: os.environ.get("RATE"))
+        parent = remote(lambda rate: os.environ.update(RATE=rate) or get(child.remote()))
+        see([get(parent.remote(rate)) for rate in "234"])
+    """,
+    "a parent clears the attributes of its child's helper": """
+        def count():
+            count.calls = getattr(count, "calls", 0) + 1
+            return count.calls
+        child = remote(lambda: count())
+        parent = remote(lambda: vars(count).clear() or get(child.remote()))
+        see([get(parent.remote()) for _ in range(4)])
+    """,
+    "a module is not imported with the settings that its caller made later": """
+        import constants, decimal, numpy as np
+        decimal.getcontext().prec = 4
+        np.seterr(all="raise")
+        see([call(lambda: 1), call(constants.values), call(lambda: str(decimal.Decimal(1) / 3))])
+    """,
+    "a module is not imported with the variables that a parent set later": """
+        import constants, os
+        read = remote(lambda: os.environ["MODE"])
+        middle = remote(lambda: [constants.values(), get(read.remote())])
+        see(call(lambda: os.environ.update(MODE="stress") or [get(read.remote()), get(middle.remote())]))
+    """,
+    "a set-up that ran once overrules its caller's earlier setting": """
+        import decimal, once
+        decimal.getcontext().prec = 10
+        child = remote(lambda: once.read())
+        see([call(lambda: [get(child.remote()) for _ in range(3)]), get(child.remote()), call(once.read)])
+    """,
+    "a child does not take a set-up for done because its parent has its variable": """
+        import flagged
+        child = remote(lambda: flagged.table())
+        see(call(lambda: [flagged.table(), get(child.remote())]))
+    """,
+    "a child does not take the script's set-up for done": """
+        import mimetypes, os
+        def kind():
+            if "IS_READY" not in os.environ:
+                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            return mimetypes.guess_type("a.trades")[0]
+        child = remote(kind)
+        see(call(lambda: [kind(), get(child.remote())]))
+    """,
+    "a child does not take the set-up of its argument for done": """
+        import flagged
+        child = remote(lambda function: function())
+        see(call(lambda: [flagged.table(), get(child.remote(flagged.table))]))
+    """,
+    "a task may use a module's function with the name of a result's method": """
+        import statistics
+        MARKET = {"rate": 0}
+        class Book:
+            sizes = [1, 2, 3]
+            def mean(self): return MARKET["rate"]
+            def sum(self): return MARKET["rate"]
+        def total(book):
+            MARKET["rate"] = 1
+            return statistics.mean(book.sizes) + sum(book.sizes)
+        see(call(total, remote(lambda: Book()).remote()))
+    """,
+    "a child keeps its table under parents that only read it": """
+        import os, numpy as np
+        TABLE = {}
+        child = remote(lambda: np.append([], TABLE.setdefault("loaded", int.from_bytes(os.urandom(4))))[0])
+        parent = remote(lambda: len(TABLE) * 0 + np.append([], get(child.remote()))[0])
+        see(len({get(parent.remote()) for _ in range(6)}) <= 2)
+    """,
+    "a task may change another entry than a result's method reads": """
+        import types
+        MARKET, RUN = {"rate": 0.25, "seed": 0}, types.SimpleNamespace(size=100, seed=0)
+        class Bond:
+            def price(self): return RUN.size / (1 + MARKET["rate"])
+        def priced(bond, seed):
+            MARKET["seed"] = RUN.seed = seed
+            return bond.price()
+        see(call(priced, remote(lambda: Bond()).remote(), 3))
     """,
     "a child has the changes of a module that its default argument names": """
         import importlib, market
@@ -1198,6 +1297,24 @@ STILL_DIFFERENT = {
             return price
         see(call(stressed, remote(lambda: Bond()).remote()))
     """,
+    "W39-cache": """
+        CACHE = {}
+        class Bond:
+            def price(self, size): return CACHE.get(size) or size * 2
+        def priced(bond):
+            CACHE[3] = 6
+            return bond.price(3)
+        see(call(priced, remote(lambda: Bond()).remote()))
+    """,
+    "W39-name": """
+        import numpy as np
+        MARKET = {"rate": 0}
+        class Book:
+            sizes = [1, 2, 3]
+            def mean(self): return MARKET["rate"]
+        book = remote(lambda: Book()).remote()
+        see(call(lambda it: MARKET.update(rate=1) or np.array(it.sizes).mean(), book))
+    """,
     "W42": """
         import config
         config.curve().extend([0.5, bytes(17 << 20)])
@@ -1237,11 +1354,51 @@ STILL_DIFFERENT = {
         types()
         see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
-    "W112-options": """
-        import pandas
-        child = remote(lambda: pandas.get_option("display.precision"))
-        parent = remote(lambda digits: pandas.set_option("display.precision", digits) or get(child.remote()))
-        see([get(parent.remote(digits)) for digits in (2, 3)])
+    "W112-directory": """
+        import os
+        child = remote(lambda: os.getcwd())
+        parent = remote(lambda folder: os.chdir(folder) or get(child.remote()))
+        see([get(parent.remote(folder)) for folder in ("/usr", "/etc")])
+    """,
+    "W112-again": """
+        import decimal
+        def widen():
+            decimal.getcontext().prec += 2
+            return decimal.getcontext().prec
+        child = remote(widen)
+        parent = remote(lambda: setattr(decimal.getcontext(), "prec", 10) or get(child.remote()))
+        see([get(parent.remote()) for _ in range(3)])
+    """,
+    "W141": """
+        import constants, decimal
+        def values():
+            import constants
+            return constants.values()
+        child = remote(values)
+        see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
+    """,
+    "W112-workers": """
+        import os
+        child = remote(lambda: os.getpid())
+        parent = remote(lambda number: os.environ.update(RUN=str(number)) or get(child.remote()))
+        see(len({get(parent.remote(number)) for number in range(4)}) <= 2)
+    """,
+    "W112-flag": """
+        import mimetypes, os
+        def kind():
+            if "IS_READY" not in os.environ:
+                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            return mimetypes.guess_type("a.trades")[0]
+        child = remote(lambda function: function())
+        see(call(lambda: [kind(), get(child.remote(kind))]))
+    """,
+    "W112-recursion": """
+        import os
+        @remote
+        def node(is_root):
+            if is_root: os.environ["MODE"] = "stress"
+            return get(node.remote(False)) if is_root else os.getenv("MODE")
+        see(get(node.remote(True)))
     """,
     "W112-reset": """
         COUNT = 0
@@ -1261,11 +1418,60 @@ STILL_DIFFERENT = {
 }
 
 
+ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
+
+
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+    "bug",
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT))
+        for it in STILL_DIFFERENT
+    ],
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
+
+
+def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_then(site):
+    third = "import decimal\nTHIRD = str(decimal.Decimal(1) / 3)\n"
+    sources = {
+        "early": third + "import numpy\nnumpy.log(numpy.zeros(1))",
+        "wide/__init__": "import decimal; decimal.getcontext().prec = 30",
+        "wide/table": third,
+        "late": third,
+    }
+    for name, source in sources.items():
+        for machine in ("driver", "node"):
+            site.write(f"{machine}/site-packages/{name}.py", source)
+    site.add_nodes()
+    driver = site.start("""
+        import decimal, early, numpy, wide.table
+        numpy.seterr(all="raise")
+        decimal.getcontext().prec = 4
+        import late
+        report(run(lambda: [early.THIRD, wide.table.THIRD, late.THIRD, str(decimal.Decimal(1) / 3)]))
+        """)
+    assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
+
+
+def test_a_script_may_set_the_default_decimal_context_after_an_import_of_tenure_and_a_call(site):
+    site.write("driver/site-packages/sitecustomize.py", "import decimal")
+    site.add_nodes()
+    driver = site.start("""
+        import decimal
+        run(lambda: 1)
+        decimal.DefaultContext.prec = 4
+        report(str(decimal.Decimal(1) / 3))
+        """)
+    assert driver.read() == "0.3333", driver.output()
+
+
+def test_a_node_needs_no_numpy_because_the_driver_has_changed_its_settings(site):
+    site.write("node/site-packages/sitecustomize.py", "import sys; sys.modules['numpy'] = None")
+    site.write("home/job/market.py", MODULES["market"])
+    site.add_nodes()
+    driver = site.start("import market, numpy; numpy.seterr(all='raise'); report(run(market.rate))")
+    assert driver.read() == 0, driver.output()
 
 
 def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site):
@@ -1398,9 +1604,10 @@ NOT_SENT_WITH_A_CALL = {
         LIMIT = 2
         see(call(lambda: globals().get("LIMIT", 0)))
     """,
-    "W169-variable": """
-        import os
-        os.environ["SCENARIO"] = "up"
+    "W169-import": """
+        import os, pathlib
+        pathlib.Path("scenario.py").write_text("import os; os.environ['SCENARIO'] = 'up'")
+        __import__("importlib").invalidate_caches(), __import__("scenario")
         see(call(lambda: os.environ.get("SCENARIO", "base")))
     """,
     "W169-directory": """
@@ -1410,7 +1617,7 @@ NOT_SENT_WITH_A_CALL = {
     """,
     "W169-library": """
         import pandas as pd
-        pd.set_option("display.precision", 2)
+        pd.set_option("display.float_format", "{:.2f}".format)
         see(call(lambda: pd.Series([1 / 3]).to_string()))
     """,
     "W170-object": """

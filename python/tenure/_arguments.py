@@ -8,12 +8,13 @@ one process they have one namespace. So the functions of the call's own argument
 import builtins
 import dis
 import functools
+import itertools
 import math
 import sys
 import weakref
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -76,18 +77,29 @@ class Script:
         callers = own_code - {it.__code__ for _, it in methods} if methods else ()
         if not (changed := set[str]().union(*map(globals_changed_by, callers))):
             return
-        called = _with_helpers(methods, {"__call__"}.union(*map(_names_in, callers)))
+        called = _with_helpers(methods, {"__call__"}.union(*map(self._attributes_in, callers)))
         # What they change themselves is their own, such as a table that they load on first use.
         changed.difference_update(*(globals_changed_by(it.__code__) for it in called))
         for function in called:
             for name in changed.intersection(cloudpickle._extract_code_globals(function.__code__)):
-                own, theirs = self.namespace.get(name), function.__globals__.get(name)
+                keys = _keys_read(function.__code__, name)
+                own, theirs = (_parts(it.get(name), keys) for it in (self.namespace, function.__globals__))
                 if _globals.fingerprint_of(own) != _globals.fingerprint_of(theirs):
                     raise RuntimeError(
                         f"This task changes the script's {name!r}, but {function.__qualname__} came with "
                         "another task's result, and has that task's value. Pass it as an argument, or put it "
                         "in a module with the class."
                     )
+
+    def _attributes_in(self, code: CodeType) -> set[str]:
+        """Not those of modules, since `statistics.mean` calls no result's `mean`."""
+        names = set[str]().union(*(self._attributes_in(it) for it in code.co_consts if type(it) is CodeType))
+        for last, step in itertools.pairwise(dis.get_instructions(code)):
+            is_global = last.opname == "LOAD_GLOBAL" and not step.is_jump_target
+            is_module = is_global and type(self.namespace.get(last.argval)) is ModuleType
+            if step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "STORE_ATTR") and not is_module:
+                names.add(step.argval)
+        return names
 
     def admit(self, function: FunctionType, values: _globals.Namespace, time: int) -> None:
         if others := values.keys() - self._names:
@@ -147,6 +159,29 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
     holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _start_of(it) in stores)
     inner = (globals_changed_by(it) for it in code.co_consts if type(it) is CodeType)
     return frozenset(uses.assigned).union(uses.filled, holders, *inner)
+
+
+@functools.lru_cache(maxsize=4096)
+def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
+    """`None` unless the code uses that global only as in `MARKET["rate"]` or `MARKET.rate`."""
+    if any(type(it) is CodeType and name in _names_in(it) for it in code.co_consts):
+        return None
+    steps, keys = list(dis.get_instructions(code)), []
+    for step, key, last in zip(steps, steps[1:], [*steps[2:], steps[-1]], strict=False):
+        if (step.opname, step.argval) == ("LOAD_GLOBAL", name):
+            if key.opname != "LOAD_ATTR" and (key.opname, last.opname) != ("LOAD_CONST", "BINARY_SUBSCR"):
+                return None
+            keys.append(key.argval)
+    return tuple(keys)
+
+
+def _parts(value: object, keys: tuple[object, ...] | None) -> object:
+    table = value if type(value) is dict else getattr(value, "__dict__", {})
+    return (
+        [table[key] for key in keys]
+        if keys and all(type(it) is str and it in table for it in keys)
+        else value
+    )
 
 
 def _methods_of(cls: type) -> Iterator[tuple[str, FunctionType]]:

@@ -6,6 +6,7 @@ later one: a module's `seed(0)` would undo the initializer's, and all workers wo
 """
 
 import contextlib
+import contextvars
 import importlib
 import itertools
 import os
@@ -70,6 +71,19 @@ def snapshot() -> Snapshot:
             value = read()
             parts[name] = _last[name] = _last[name] if name in _last and _last[name] == value else value
     return Snapshot(next(_numbers), parts)
+
+
+of_packages: dict[str, dict[str, Any]] = {}
+"""What the latest import of each installed package, or of one of its modules, began with."""
+
+
+def arithmetic() -> dict[str, Any]:
+    """The parts that travel with a call."""
+    parts = {"decimal": _DEFAULT_DECIMAL, "numpy": _settings.DEFAULT_ERROR_MODES}
+    for name in parts.keys() & sys.modules.keys():
+        with contextlib.suppress(Exception):  # Its library is being imported.
+            parts[name] = _PARTS[name][0]()
+    return parts
 
 
 def contexts_of(
@@ -157,6 +171,13 @@ def _earlier_variables(then: dict[bytes, bytes], now: dict[bytes, bytes]) -> dic
 
 _importing = threading.local()
 
+of_the_caller: dict[str, Context] = {}
+"""By module or installed package, in a worker whose tasks have come with their caller's settings."""
+
+
+def is_within_one() -> bool:
+    return any(it[1] is not None for part, it in vars(_importing).items() if part in _PARTS)
+
 
 @contextlib.contextmanager
 def within(context: Context) -> Iterator[None]:
@@ -223,8 +244,14 @@ def _setting_once(variable: _Variable, before: bytes | None) -> Iterator[None]:
 # The parts
 
 
+def decimal_context() -> Any:
+    """A thread's first `getcontext` copies `DefaultContext` for good. The program may yet change that."""
+    getcontext = getattr(sys.modules.get("decimal"), "getcontext", None)
+    return getcontext and contextvars.copy_context().run(getcontext)
+
+
 def _read_decimal() -> object:
-    context = sys.modules["decimal"].getcontext()
+    context = decimal_context()
     traps = sorted(kind.__name__ for kind, is_set in context.traps.items() if is_set)
     return [getattr(context, name) for name in _DECIMAL_FIELDS], traps
 

@@ -128,6 +128,8 @@ _importing = threading.local()
 
 # Watching imports
 
+_ALWAYS_IMPORTED_ALIKE = sys.stdlib_module_names | {"__main__", "numpy", "tenure"}
+
 
 class Finder:
     """It leaves the finding to the others, and adapts what they find."""
@@ -161,6 +163,14 @@ class _Watcher(Finder):
     def adapt(self, spec: ModuleSpec) -> None:
         if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
             vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
+        elif isinstance(spec.loader, SourceFileLoader):
+            package = spec.name.partition(".")[0]
+            if package in _import_context.of_the_caller:
+                vars(spec.loader).setdefault(
+                    "exec_module", functools.partial(_execute_installed, spec.loader)
+                )
+            elif package not in _ALWAYS_IMPORTED_ALIKE:
+                _import_context.of_packages[package] = _import_context.arithmetic()
 
 
 _watcher = _Watcher()
@@ -201,6 +211,14 @@ def _is_users(spec: ModuleSpec) -> bool:
     return is_sent and origin.endswith(".py") and local.is_local(os.path.dirname(origin))
 
 
+def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
+    """An inner import goes on with what the outer one has, since that may have changed it."""
+    vars(loader).pop("exec_module", None)
+    context = _import_context.of_the_caller[loader.name.partition(".")[0]]
+    with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
+        loader.exec_module(module)
+
+
 def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     vars(loader).pop("exec_module", None)
     if sys.modules.get(name := loader.name) is not module:  # It is somebody's private copy.
@@ -213,15 +231,17 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             _importing.stack.enter_context(_open_files.protecting(_open_files.of_driver))
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
+    context = _import_context.of_the_caller.get(name) if old is None else None
     try:
-        with contextlib.suppress(Exception):
-            _note_start(name)
-        loader.exec_module(module)
-        with contextlib.suppress(Exception):
-            _note_end(name, old)
-            records[name].snapshots.append(_import_context.snapshot())
-            if _open_files.written_by_imports != files_before and _may_write_natively(name):
-                _open_files.written_by_imports &= files_before
+        with _import_context.within(context) if context else contextlib.nullcontext():
+            with contextlib.suppress(Exception):
+                _note_start(name)
+            loader.exec_module(module)
+            with contextlib.suppress(Exception):
+                _note_end(name, old)
+                records[name].snapshots.append(_import_context.snapshot())
+                if _open_files.written_by_imports != files_before and _may_write_natively(name):
+                    _open_files.written_by_imports &= files_before
     finally:
         if is_outermost:
             _importing.stack.close()

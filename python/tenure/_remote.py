@@ -135,7 +135,9 @@ class _Function:
             else:
                 known = _Pickled(code, sending, {})
             self._pickled, self.sending = known, sending
-            self.expires = _classes.running is not None and _has_state(self.function, set())
+            self.expires = _classes.running is not None and (
+                sending.may_be_reset or _has_state(self.function, set())
+            )
             if self.expires:
                 _loaded.at_end.append(self._expire)
         return known
@@ -143,10 +145,11 @@ class _Function:
 
 def _with_group(options: Options, sending: Sending) -> Options:
     changes, settings = sending.changes, sending.settings
-    if changes is None and settings is None:
+    around = sending.surroundings.group if sending.has_changes else 0
+    if changes is None and settings is None and not around:
         return options
     grouped = GroupedOptions(*options)
-    grouped.group = (changes.group if changes else 0) ^ (settings.group() if settings else 0), False
+    grouped.group = (changes.group if changes else 0) ^ (settings.group() if settings else 0) ^ around, False
     return grouped
 
 

@@ -5,8 +5,8 @@ import io
 import operator
 import pickle
 import weakref
-from collections.abc import Callable
-from types import CodeType, FunctionType
+from collections.abc import Callable, Iterable
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -18,13 +18,15 @@ from tenure import (
     _changes,
     _classes,
     _contents,
+    _environment,
     _globals,
+    _library_options,
     _loaded,
     _put_globals,
     _wrappers,
 )
 from tenure._code import sender
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._put_trial import that_can_travel
 from tenure._watch import Watch, let_go_soon
@@ -42,6 +44,8 @@ class _TaskPickler(FunctionPickler):
         super().__init__(*args, **kwargs)
         self._watch = watch
         self.script_code: set[CodeType] = set()
+        self.script_modules: set[str] = set()
+        """The names by which that code refers to modules."""
         self._homes: dict[int, str | None] = {}
 
     def reducer_override(self, obj: object) -> Any:
@@ -62,8 +66,29 @@ class _TaskPickler(FunctionPickler):
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
+            names = cloudpickle._extract_code_globals(obj.__code__)
+            self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
+
+
+class _Surroundings:
+    """The driver's environment variables, and this thread's options of libraries."""
+
+    def __init__(self) -> None:
+        self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
+        self.options = _library_options.of_this_thread()
+        self.group, self.sent = 0, self.history
+
+    def choose(self, code: set[CodeType]) -> _environment.History | None:
+        """What to send to tasks that can run this code."""
+        history = self.sent = _environment.without_set_ups(self.history, code)
+        parts = sorted(history.now.items() if history else ()), sorted(self.options.items())
+        self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
+        return history
+
+    def is_current(self) -> bool:
+        return _environment.history() is self.history and _library_options.state() == self._libraries
 
 
 class Sending:
@@ -78,19 +103,20 @@ class Sending:
         self.caller: Callable[[], _changes.Caller | None] = lambda: None
         self.unreached: set[str] = set()
         """The modules whose objects it has copies of, since no task's code could reach them."""
+        self.surroundings = _Surroundings()
         self.subclasses: weakref.WeakValueDictionary[int, type] = weakref.WeakValueDictionary()
         """Those that it brings along for `__subclasses__` to find, by their ids."""
         self.has_changes = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, which has its own rules for what its workers inherit."""
         self._reading = _call_settings.Reading() if self.has_changes else None
-        self.settings = self._reading and self._reading.settings
+        self.settings = None if self._reading is None else self._reading.settings
         self.has_old_settings = False
         self.may_be_reset = False
-        """Whether the running task's own code mentions a global that this function's code changes."""
+        """Whether the running task's own code changes a global that this function's code changes too."""
 
     def is_current(self) -> bool:
         """The last check before a call is submitted. Each thread has its own settings."""
-        if self._reading is not None and not self._reading.is_current():
+        if self._reading is not None and not (self._reading.is_current() and self.surroundings.is_current()):
             self.has_old_settings = True
             return False
         return self.has_all_changes()
@@ -101,6 +127,12 @@ class Sending:
             return True
         if (caller := _changes.caller) is None:
             return self.changes is _changes.inherited
+        settings = self.settings
+        if settings and settings.variables and settings.without_set_ups(_code_reached_by(caller)) != settings:
+            return False
+        sent = self.surroundings.sent
+        if sent and _environment.without_set_ups(sent, _code_reached_by(caller)) != sent:
+            return False
         if self.unreached and any(map(caller.reach.is_reached, self.unreached)):
             return False
         if "__subclasses__" in caller.reach.names and any(
@@ -131,6 +163,8 @@ def dump_function(sending: object) -> Pickled:
     function = sending.function
     if sending.given and sending.has_changes:
         function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
+    if sending.has_changes and (options := sending.surroundings.options):
+        function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
     handles = dump(pickler, function)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
     if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):
@@ -147,15 +181,25 @@ def dump_function(sending: object) -> Pickled:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     if sending.has_changes and (own_code := _loaded.code_of_running_task() - pickler.script_code):
         changed = set[str]().union(*map(_arguments.globals_changed_by, pickler.script_code))
-        sending.may_be_reset = any(
-            not changed.isdisjoint(cloudpickle._extract_code_globals(it)) for it in own_code
-        )
+        changed -= pickler.script_modules  # `np.append` changes nothing.
+        sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
     # Only that first pickle shows what the function can reach.
     if sending.has_changes and (steps := _first_steps(sending, pickler)):
         handles = _dump_after(steps, function, file := io.BytesIO())
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
+
+
+def _globals_reset_by(code: CodeType) -> Iterable[str]:
+    """Not those that it only reads, or each parent's child would load its tables again."""
+    if {"vars", "__dict__", "delattr", "setattr"}.isdisjoint(code.co_names):
+        return _arguments.globals_changed_by(code)
+    return set(cloudpickle._extract_code_globals(code))
+
+
+def _code_reached_by(caller: _changes.Caller | None) -> list[CodeType]:
+    return [] if caller is None else [it.__code__ for it in list(caller.reach.functions.values())]
 
 
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
@@ -165,11 +209,16 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
         reach, sending.caller = caller.reach, weakref.ref(caller)
+    code = {*_code_reached_by(caller), *pickler.script_code}
+    if (settings := sending.settings) is not None:
+        settings = sending.settings = settings.without_set_ups(code)
+    if (history := sending.surroundings.choose(code)) is not None:
+        steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
+    if settings is not None:
+        steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
-    if sending.settings is not None:
-        steps.append(_Loads(_call_settings.note_loaded, sending.settings))
     subclasses = [] if reach is None else reach.subclasses()
     sending.subclasses.update({id(it): it for it in subclasses})
     steps += subclasses

@@ -360,6 +360,39 @@ def test_import_may_miss_a_file_if_no_task_can_tell(site):
     assert driver.read() == ["0", "dark", "0", "error"], driver.output()
 
 
+def test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths(site):
+    site.write("home/job/rate.txt", "1")
+    source = """
+        import dataclasses, os, pathlib
+        HERE, RATE = pathlib.Path(__file__).parent, int(os.path.exists("rate.txt"))
+        @dataclasses.dataclass
+        class Settings:
+            root: object
+            size: int
+        PATHS, PLAIN, RATED = {"out": [HERE / "out", str(HERE)]}, Settings(HERE, 2), Settings(HERE, RATE)
+        def plain(): return len(PATHS) + PLAIN.size
+        def rated(): return RATED.size
+        """
+    site.write("home/job/model.py", source)
+    site.add_nodes()
+    driver = site.start("import model; report([run(model.plain), run(model.rated)])")
+    assert driver.read() == [3, "error"], driver.output()
+
+
+@pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
+def test_import_that_misses_a_saved_table_may_note_the_time(site):
+    site.write("home/job/table.txt", "7")
+    source = """
+        import os, time
+        LOADED, TABLE = time.time(), int(open("table.txt").read()) if os.path.exists("table.txt") else 7
+        def value(): return LOADED and TABLE
+        """
+    site.write("home/job/model.py", source)
+    site.add_nodes()
+    driver = site.start("import model; report(run(model.value))")
+    assert driver.read() == 7, driver.output()
+
+
 def write_checkouts(site):
     for home, rate in (("home", "new"), ("node/home", "old")):
         site.write(f"{home}/job/risk/__init__.py")

@@ -1,0 +1,288 @@
+"""Tasks have the environment variables and options that the driver's program has changed."""
+
+import textwrap
+
+import pytest
+
+START = """
+import os, tenure
+def read(name="SCENARIO"): return os.environ.get(name, "base")
+def call(function, *args): return tenure.get(tenure.remote(function).remote(*args), timeout=60)
+seen = []
+"""
+
+SET_UP = """
+import mimetypes, os
+def kind():
+    if not os.environ.get("READY"): mimetypes.add_type("a/b", ".ab"); os.environ["READY"] = "1"
+    return mimetypes.guess_type("x.ab")[0]
+def trace(number): os.environ["TRACE"] = str(number)
+"""
+
+MODULES = {
+    "set_up": SET_UP,
+    "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
+    "early": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
+    "late": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
+    "sets": "import os; os.environ['SCENARIO'] = 'own'",
+    "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
+    "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
+    "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
+}
+
+PROGRAMS = {
+    "each value, also in a child and a subprocess": (
+        """
+        import subprocess
+        def both(): return [call(read), subprocess.getoutput("echo ${SCENARIO:-base}")]
+        task, handles = tenure.remote(both), []
+        for os.environ["SCENARIO"] in ("up", "down", "up"):
+            handles.append(task.remote())
+        del os.environ["SCENARIO"]
+        seen += tenure.get([*handles, task.remote()], timeout=60)
+        """,
+        [["up", "up"], ["down", "down"], ["up", "up"], ["base", "base"]],
+    ),
+    "a module sees what it saw in the driver": (
+        """
+        import early
+        os.environ["SCENARIO"] = "up"
+        import late
+        def lazily():
+            import late, early
+            return [early.SEEN, late.SEEN, read()]
+        seen.append(call(lambda: [early.SEEN, late.SEEN, read()]))
+        os.environ["SCENARIO"] = "down"
+        seen.append(call(lazily))
+        del os.environ["SCENARIO"]
+        seen.append(call(lazily))
+        """,
+        [["base", "up", "up"], ["base", "up", "down"], ["base", "up", "base"]],
+    ),
+    "an import overrules no later value": (
+        """
+        import outer, early
+        os.environ["SCENARIO"] = "up"
+        import adds
+        seen.append(call(lambda: [outer.SEEN, early.SEEN, adds.SEEN, read()]))
+        """,
+        [["own", "own", "up+", "up+"]],
+    ),
+    "a task's own value wins": (
+        """
+        def parent(value):
+            os.environ.update(SCENARIO=value) if value else os.environ.pop("SCENARIO")
+            import late
+            return [late.SEEN, call(read)]
+        os.environ["SCENARIO"] = "up"
+        seen += [call(parent, "own"), call(parent, None)]
+        os.environ["SCENARIO"] = "up"
+        seen.append(call(read))
+        """,
+        [["own", "own"], ["own", "base"], "up"],
+    ),
+    "so does a node's": (
+        """
+        def both(): return [[read("ACCEPTANCE_NODE"), read()], call(lambda: read("ACCEPTANCE_NODE"))]
+        os.environ.update(ACCEPTANCE_NODE="mine", SCENARIO="up")
+        tenure.shutdown(), tenure.init()
+        seen.append(call(both))
+        os.environ["ACCEPTANCE_NODE"] = "mine"
+        seen.append(call(both))
+        """,
+        [[["n0", "up"], "n0"], [["n0", "up"], "n0"]],
+    ),
+    "so does env_vars": (
+        """
+        os.environ["SCENARIO"] = "up"
+        import early
+        tenure.shutdown(), tenure.init(runtime_env={"env_vars": {"SCENARIO": "job"}})
+        seen.append(call(lambda: [early.SEEN, read()]))
+        os.environ["SCENARIO"] = "down"
+        seen.append(call(lambda: [early.SEEN, read()]))
+        """,
+        [["job", "job"], ["job", "job"]],
+    ),
+    "what is for one process or machine stays, and needs no new worker": (
+        """
+        from unittest import mock
+        worker = call(os.getpid)
+        import process
+        os.environ.update(CUDA_VISIBLE_DEVICES="", OMP_NUM_THREADS="64", PYTEST_CURRENT_TEST="one", HOME="/x")
+        with mock.patch.dict(os.environ, SCENARIO="up"):
+            pass
+        seen.append(call(lambda: process and [read("PROCESS"), os.getpid()]) == [str(worker), worker])
+        """,
+        [True],
+    ),
+    "a node's value outlasts one that is set back": (
+        """
+        from unittest import mock
+        tenure.init()
+        with mock.patch.dict(os.environ, ACCEPTANCE_NODE="mine"):
+            import early
+        seen.append(call(read, "ACCEPTANCE_NODE"))
+        """,
+        ["n0"],
+    ),
+    "a module's function may set one": (
+        """
+        import helper
+        seen += [helper.choose(name) or call(read) for name in ("up", "down")]
+        """,
+        ["up", "down"],
+    ),
+    "a set-up that notes itself in a variable runs again": (
+        """
+        from unittest import mock
+        import set_up
+        set_up.kind()
+        with mock.patch.dict(os.environ, SCENARIO="up"):
+            seen.append(call(set_up.kind))
+        seen.append(call(set_up.kind))
+        """,
+        ["a/b", "a/b"],
+    ),
+    "also one that only an argument leads to": (
+        """
+        import set_up
+        task = tenure.remote(lambda function: function())
+        set_up.kind()
+        seen += [tenure.get(task.remote(it), timeout=60) for it in (int, set_up.kind)]
+        """,
+        [0, "a/b"],
+    ),
+    "so does the script's": (SET_UP + "seen += [kind(), call(kind)]\n", ["a/b", "a/b"]),
+    "what a library sets stays, and so does a proxy": (
+        """
+        import library
+        worker = call(os.getpid)
+        library.kind(), library.trace(1), os.environ.update(https_proxy="http://127.0.0.1:1")
+        seen += call(lambda: [library.kind(), os.getpid() == worker])
+        """,
+        ["a/b", True],
+    ),
+    "a thread keeps an inherited variable during another's import": (
+        """
+        import pathlib, threading
+        pathlib.Path("waits.py").write_text("import sys; getattr(sys, 'turn', int)()")
+        __import__("importlib").invalidate_caches()
+        import waits
+        os.environ["SCENARIO"] = "up"
+        tenure.init("local", num_cpus=1)
+        def beside_an_import():
+            barrier, found = threading.Barrier(2), []
+            threading.Thread(target=lambda: [barrier.wait(), found.append(read()), barrier.wait()]).start()
+            sys.turn = lambda: [barrier.wait(), barrier.wait()]
+            import waits
+            return found
+        seen += call(beside_an_import)
+        """,
+        ["up"],
+    ),
+    "a secret that the driver inherits and deletes is not sent": (
+        """
+        import early
+        from tenure import _sending
+        secret = os.environb.pop(b"ACCEPTANCE_NODE")
+        seen.append(b"C%c%s" % (len(secret), secret) in _sending.dump_function(_sending.Sending(read))[0])
+        """,
+        [False],
+    ),
+    "W182-path": (
+        """
+        os.mkdir("../cache")
+        os.environ["CACHE"] = os.path.abspath("../cache")
+        seen.append(call(lambda: os.path.isdir(os.environ.get("CACHE", "/"))))
+        """,
+        [True],
+    ),
+    "W182-workers": (
+        """
+        seen.append(len({os.environ.update(STEP=step) or call(os.getpid) for step in "123"}))
+        """,
+        [1],
+    ),
+    "W182-mark": (
+        """
+        import library
+        library.kind()
+        os.environ["READY"] = "yes"
+        seen.append(call(lambda: library.kind()))
+        """,
+        ["a/b"],
+    ),
+    "W182-argument": (SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n", ["a/b", "a/b"]),
+    "W169-helper": (
+        """
+        import helper
+        helper.choose("up")
+        seen.append(call(lambda: helper.choose and read()))
+        """,
+        ["up"],
+    ),
+    "an import's traceback is as usual": (
+        """
+        import traceback
+        def load():
+            try: import fails
+            except KeyError as error: return [it.name for it in traceback.extract_tb(error.__traceback__)]
+        os.environ["SCENARIO"] = "up"
+        seen += call(load)
+        """,
+        ["load", "<module>"],
+    ),
+    "the options of libraries": (
+        """
+        import pandas as pd, sklearn
+        task = tenure.remote(lambda: [pd.Series([1 / 3]).to_string(), sklearn.get_config()["assume_finite"]])
+        pd.set_option("display.float_format", None, "display.precision", 2)
+        with sklearn.config_context(assume_finite=True):
+            seen.append(tenure.get(task.remote(), timeout=60))
+        pd.reset_option("display.precision")
+        seen.append(tenure.get(task.remote(), timeout=60))
+        """,
+        [["0    0.33", True], ["0    0.333333", False]],
+    ),
+    "options wait for their library's import": (
+        """
+        import pandas as pd
+        pd.options.display.precision = 2
+        def child():
+            import pandas
+            return pandas.options.display.precision
+        seen.append(call(lambda: ["pandas" in sys.modules, call(child)]))
+        """,
+        [[False, 2]],
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in PROGRAMS]
+)
+def test_tasks_follow_the_driver(site, name):
+    for module, source in MODULES.items():
+        site.write(f"home/job/{module}.py", source)
+    for side in ("driver", "node"):
+        site.write(f"{side}/site-packages/fails.py", "raise KeyError")
+        site.write(f"{side}/site-packages/library.py", SET_UP)
+    site.add_nodes()
+    program, expected = PROGRAMS[name]
+    driver = site.start(START + textwrap.dedent(program) + "report(seen)")
+    assert driver.read() == expected, driver.output()
+
+
+def test_a_local_cluster_follows_variables_that_it_has_inherited(script):
+    program = script("""
+        import os
+        os.environ["FIRST"] = "1"
+        import tenure
+        os.environ["SECOND"] = "2"
+        tenure.init("local", num_cpus=1)
+        task = tenure.remote(lambda: [os.environ.get("FIRST"), os.environ.get("SECOND")])
+        before = tenure.get(task.remote())
+        del os.environ["FIRST"], os.environ["SECOND"]
+        print(before, tenure.get(task.remote()))
+        """)
+    assert "['1', '2'] [None, None]" in program.succeed()
