@@ -731,18 +731,18 @@ The leases came with no change to the oracle.
 
 ### Narrowed since
 
-Nobody else has checked these yet. They narrow rows of the table above, and the last two replace [changes that were undone](#four-changes-that-were-undone).
+Somebody who made none of these has read them. They narrow rows of the table above, and the last two replace [changes that were undone](#four-changes-that-were-undone).
 
-| Check | Now |
-|---|---|
-| A task that raises with retries left | One and the same run must have met the passing failure and failed. |
-| Another job's task fails for a suspended table | It must have been submitted before the table's node can have heard that the driver was back, unless that is dead. |
-| A task that raised for want of a value is not ready | That lasts 10 s, and grows to 30 s only with a quarter of the time since it first ran. |
-| `TaskAwaitsDisk`, for a full disk on the owner's node | The task must have run, or have a borrowed handle. |
-| `LoansOfSilentDriver`, for what descends from the driver's results | Only a task none of whose results has been read can be asleep. |
-| `NodeFailedTasks`, for an exclusion | It lasts 4 s, and not 60, for a task that can be a [trial](bugs/S20-excluded-node-that-had-recovered.md). |
-| A verdict that is only in a horizon | It is judged like a saved one, with the profile that a head had saved of that member. It was not judged at all. |
-| Late members of an overload | A forgotten member counts. But any member counts only for trouble before its death, where the dead used to count for any. |
+| Check | Now | Verdict |
+|---|---|---|
+| A task that raises with retries left | One and the same run must have met the passing failure and failed. | Stricter. |
+| Another job's task fails for a suspended table | It must have been submitted before the table's node can have heard that the driver was back, unless that is dead. | Stricter. |
+| A task that raised for want of a value is not ready | That lasts 10 s, and grows to 30 s only with a quarter of the time since it first ran. | Stricter. |
+| `TaskAwaitsDisk`, for a full disk on the owner's node | The task must have run, or have a borrowed handle. | Stricter. |
+| `LoansOfSilentDriver`, for what descends from the driver's results | Only a task none of whose results has been read can be asleep. | Stricter. |
+| `NodeFailedTasks`, for an exclusion | It lasts 4 s, and not 60, for a task that can be a [trial](bugs/S20-excluded-node-that-had-recovered.md). | Stricter. |
+| A verdict that is only in a horizon | It is judged like a saved one, with the profile that a head had saved of that member. It was not judged at all. | As strict. The verdict must pass the test for a false death, and a driver needs its 15 s. |
+| Late members of an overload | A forgotten member counts. But any member counts only for trouble before its death, where the dead used to count for any. | **Looser** in one way: it counted live members that only a lost folder had. **Narrowed** to those that the present folder has, or has buried. Nobody else has read that. |
 
 ### Later changes to tests
 
@@ -774,6 +774,15 @@ These were read by somebody who did not make them.
 | The expected failure for W2 | As strict. It now seeds the worker first, which is the case that is still open. The old program must pass, with the same check: `default_generator_as_its_argument`. |
 | `a_known_difference_from_one_process_is_gone[W39]` | **Looser** for the old program: it had to give one process's value, and now must raise, in `a_results_method_has_missed_its_change`. That rejects the wrong number. The new case, which sets the value back, still demands the right value. W39 stays open. |
 | `…is_gone[W112-variable]`, `[W112-attribute]` | As strict. Both programs are back word for word, with the same comparison, and must pass: "each new value of its parent's variable" and "clears the attributes". The second had been dropped while it still failed. |
+| `…does_not_pay_for_a_slow_import_twice`, moved to the `alone` stage (bf230686) | Accepted. Its check, times and workload are the same, it injects no fault, and `make test-python` still runs it. It is **looser** in one way: other tests no longer delay the neighbour's driver. That delay removed the test's premise, a node that another job keeps busy. The move is no fix: after a delay of 40 ms the node [still pays twice](slow-imports.md#a-test-that-failed-under-load), and no test shows that. |
+| The check's themes for etcd and disks, with D15, D16 and D21 (2ccc8cb2 to ccb8fd0b) | Accepted, but for the excuse in the next row. The earlier themes keep their faults, stores and limits, and the new rules only add checks. D15 counts cases that B1 already judges. No sample of memory is judged during a fault of the leader or of etcd, so D21's 30 s is checked only after one. Any fault of a node's disk excuses a repeat, as any fault of a node did, so `disks` says little about B10. |
+| Its excuse for a repeat after damage to a driver's disk | **Looser, and removed.** It covered every task of the job, even if nothing was on that disk, and `erase` too, which damages no value. A driver with no CPUs has only cached copies and values that cannot be rebuilt, so the damage should repeat no finished task. The four records of `owners_disks` have no such repeat. The record that it passed is now a forgery. |
+| The simulator's `NoRevival`, for K14's withdrawal of verdicts | **Looser, and undone.** It let a head revive an incarnation whose verdict a member had acted on, if that member had since stopped or had a verdict itself. It did not see what the status had shown. |
+| The election's oracle, for the same | **Looser, and undone.** It let a deposed head announce a verdict that etcd no longer had, and ignored a repeated write that saved one again. |
+| `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` | As strict. It has the same faults and checks, and its owner lets go before the load. The old script required the loss that is K13. It is kept, and now requires the value. |
+| `a_name_that_is_loaded_behind_a_long_cut…`, for K13's expected failure | Stricter: the same script, a third length of cut, and no error at all. The new expected failure is a case that is still open. |
+| `polls_its_dead_drivers_handle`, `cannot_reach_a_live_node`, `its_own_handle_too`, for T8's, T11's and K20's | As strict or stricter: the same scripts must now pass, the last two with more timings of their faults. T11's no longer tries a cut of 5 s. |
+| `tasks_follow_the_driver`: a node's variable and `env_vars` | The same programs. A later change in the driver now loses to both, as it did before W169's fix. Changed by that fix's reviewer, and not checked by another. |
 
 ### The oracle's change for K11
 

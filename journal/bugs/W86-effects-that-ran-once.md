@@ -20,7 +20,7 @@ A task still skips the set-up, but it now has the settings that travel with a ca
 ## Tests
 
 `test_a_task_runs_a_set_up_that_the_driver_has_run` is expected to fail, as is `W86-pool` in `tests/test_sent_state.py`.
-`test_a_task_has_the_precision_of_a_set_up_that_the_driver_has_run` there passes.
+A set-up of `decimal` is now right in a task, which has its caller's context. That is a case of `makes_what_the_callers_did_of`.
 `tests/test_set_ups.py` has programs that a fix must leave right.
 
 ## Cost

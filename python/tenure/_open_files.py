@@ -12,9 +12,10 @@ import io
 import os
 import re
 import stat
+import sys
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import IO, Any
 
 File = tuple[str, int]
@@ -38,6 +39,9 @@ NATIVE_WRITERS = {
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
 
+of_driver: Files = {}
+"""In a worker, the files that a driver with arguments had at `init`, or as it sent a module."""
+
 
 def of_this_process() -> Files:
     """They are regular files, and none of its standard streams."""
@@ -54,6 +58,15 @@ def of_this_process() -> Files:
             if number > 2 and is_written and stat.S_ISREG(status.st_mode) and status.st_nlink:
                 found[file] = _STILL_OPEN
     return found
+
+
+def at_risk_from_arguments() -> list[tuple[str, int, int]]:
+    """Workers have this process's command line, and a module may open a file that it names."""
+    return [(*file, time) for file, time in of_this_process().items()] if sys.argv[1:] else []
+
+
+def note_drivers(files: Iterable[tuple[str, int, int]]) -> None:
+    of_driver.update(((name, inode), time) for name, inode, time in files)
 
 
 def noting() -> contextlib.AbstractContextManager[None]:
@@ -96,6 +109,13 @@ def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) ->
         os.dup2(file.fileno(), scratch, inheritable=False)
 
 
+def _read_on_from(path: str, scratch: int) -> None:
+    """A reader that the import keeps must see later writes, and its locks must be on the real file."""
+    with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
+        file.seek(os.lseek(scratch, 0, os.SEEK_CUR))
+        os.dup2(file.fileno(), scratch, inheritable=False)
+
+
 def _path_of(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
 
@@ -116,6 +136,8 @@ class _Opened:
             path = os.path.realpath(os.fsdecode(file))
         except (OSError, TypeError, ValueError):  # It is a descriptor, or `open` has a better error.
             return real(file, mode, *args, **options)
+        if path in self._scratch_files and self._time_of(path) is None:  # The import has removed or moved it.
+            self._scratch_files.pop(path).close()
         if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
             if path in self._scratch_files:
                 self._scratch_files.pop(path).close()
@@ -136,6 +158,8 @@ class _Opened:
                 opened.flush()
                 if opened.writable():
                     _move_to(path, opened.fileno(), opened.readable(), self._time_of(path) == _STILL_OPEN)
+                else:
+                    _read_on_from(path, opened.fileno())
         for scratch in self._scratch_files.values():
             scratch.close()
 

@@ -3,7 +3,8 @@
 //! Whatever a task does, some thread must be given a CPU for it, if only to write a byte or to go back to sleep. So a
 //! worker has stalled only if the kernel's count of time has not moved for any thread. If that cannot be read, it has not.
 //!
-//! Nor has it while a subprocess is outside its process group. That one would outlive the kill, beside the next attempt.
+//! Nor has it while a subprocess that this task started is outside its process group. That one would outlive the kill,
+//! beside the next attempt.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -22,8 +23,14 @@ use super::usage;
 /// A stall is reported at one check, and its worker is killed at the next. This leaves time for the submitter's answer.
 const CONFIRM_AFTER: Duration = Duration::from_millis(500);
 
+/// So much of a stall is not reported. A task that only sleeps looks the same, and a sleep of 24 s must not be stopped.
+const MARGIN: Duration = Duration::from_millis(3_500);
+
 /// A longer gap between two checks may have been a pause of the whole machine, so it counts for only this much.
 const LONGEST_GAP: Duration = STALL_CHECK_EVERY.saturating_mul(2);
+
+/// A node hears that a task has begun a little after it has, so a subprocess of that task may seem older by this much.
+const START_MARGIN: Duration = Duration::from_secs(1);
 
 type Readings = FxHashMap<ProcessId, Reading>;
 
@@ -37,6 +44,7 @@ pub struct StallWatch {
 #[derive(Clone, Copy)]
 struct Reading {
     pid: u32,
+    task_age: Duration,
     own: u64,
     /// Finding the subprocesses is dear, so they are not read while the worker is plainly computing.
     subprocesses: Option<u64>,
@@ -54,11 +62,11 @@ impl StallWatch {
         self.next_check
     }
 
-    /// `watched` gives the workers that are in long tasks, with their pids.
+    /// `watched` gives the workers that are in long tasks, with their pids and the ages of those tasks.
     pub fn poll(
         &mut self,
         now: Instant,
-        watched: impl Iterator<Item = (ProcessId, u32)>,
+        watched: impl Iterator<Item = (ProcessId, u32, Duration)>,
         cx: &mut Context,
         events: &mut Vec<Event>,
     ) {
@@ -80,28 +88,32 @@ impl StallWatch {
         (self.reading, self.readings) = (None, readings.unwrap_or_default());
         let pauses = self.readings.values().filter_map(Reading::next_check_after);
         self.next_check = pauses.map(|pause| now + pause).fold(self.next_check, Instant::min);
-        let stalled = self.readings.iter().filter(|(_, reading)| !reading.still_for.is_zero());
-        events.extend(stalled.map(|(&process, reading)| Event::Stalled(process, reading.still_for)));
+        let stalled = self.readings.iter().filter(|(_, reading)| !reading.stall().is_zero());
+        events.extend(stalled.map(|(&process, reading)| Event::Stalled(process, reading.stall())));
     }
 }
 
 impl Reading {
+    fn stall(&self) -> Duration {
+        self.still_for.saturating_sub(MARGIN)
+    }
+
     /// Around the limit, the checks come sooner than usual.
     fn next_check_after(&self) -> Option<Duration> {
-        let is_needed = self.still_for < STALL_PATIENCE + STALL_CHECK_EVERY;
-        is_needed.then(|| STALL_PATIENCE.saturating_sub(self.still_for).max(CONFIRM_AFTER))
+        let is_needed = self.stall() < STALL_PATIENCE + STALL_CHECK_EVERY;
+        is_needed.then(|| STALL_PATIENCE.saturating_sub(self.stall()).max(CONFIRM_AFTER))
     }
 }
 
 /// Reading takes time on a loaded machine. So a stall counts from the end of its first reading to the start of its last.
-fn read(watched: &[(ProcessId, u32)], before: &Readings, clock: impl Fn() -> Instant) -> Readings {
+fn read(watched: &[(ProcessId, u32, Duration)], before: &Readings, clock: impl Fn() -> Instant) -> Readings {
     let began = clock();
-    let first = |pid| {
+    let first = |pid, task_age| {
         let own = fingerprint([pid])?;
-        Some(Reading { pid, own, subprocesses: None, still_for: Duration::ZERO, counted_to: began })
+        Some(Reading { pid, task_age, own, subprocesses: None, still_for: Duration::ZERO, counted_to: began })
     };
     let mut readings: Readings =
-        watched.iter().filter_map(|&(process, pid)| Some((process, first(pid)?))).collect();
+        watched.iter().filter_map(|&(process, pid, age)| Some((process, first(pid, age)?))).collect();
     let same_as_before =
         |process: &ProcessId, now: &Reading| before.get(process).filter(|it| it.own == now.own);
     let may_be_still = |(process, now): &(&ProcessId, &mut Reading)| {
@@ -112,7 +124,9 @@ fn read(watched: &[(ProcessId, u32)], before: &Readings, clock: impl Fn() -> Ins
     let families = if pids.is_empty() { FxHashMap::default() } else { usage::subprocesses(&pids) };
     for (process, reading) in still {
         let family = &families[&reading.pid];
-        if family.iter().any(|it| it.group() != reading.pid) {
+        let is_of_task =
+            |it: &usage::Process| it.age() <= reading.task_age + (clock() - began) + START_MARGIN;
+        if family.iter().any(|it| it.group() != reading.pid && is_of_task(it)) {
             continue;
         }
         reading.subprocesses = fingerprint(family.iter().map(usage::Process::pid));
@@ -191,7 +205,7 @@ mod tests {
 
         fn read_after(&mut self, gap: Duration) -> Reading {
             self.now += gap;
-            self.readings = read(&[(WORKER, self.cat.id())], &self.readings, || self.now);
+            self.readings = read(&[(WORKER, self.cat.id(), Duration::ZERO)], &self.readings, || self.now);
             self.readings[&WORKER]
         }
     }
@@ -213,10 +227,11 @@ mod tests {
                 let pause = reading.next_check_after().unwrap_or(Duration::MAX).min(STALL_CHECK_EVERY);
                 reading = watched.read_after(pause + lateness);
                 assert!(reading.still_for <= watched.now - began);
-                reports += u32::from(reading.still_for >= STALL_PATIENCE);
+                reports += u32::from(reading.stall() >= STALL_PATIENCE);
             }
             let took = watched.now - began;
-            assert!(took <= STALL_PATIENCE + 2 * (CONFIRM_AFTER + lateness), "{took:?}");
+            assert!(took >= Duration::from_secs(24), "a sleep of {took:?} would be stopped");
+            assert!(took <= STALL_PATIENCE + MARGIN + 2 * (CONFIRM_AFTER + lateness), "{took:?}");
         }
     }
 
