@@ -782,6 +782,7 @@ These were read by somebody who did not make them.
 | The expected failure for W2 | As strict. It now seeds the worker first, which is the case that is still open. The old program must pass, with the same check: `default_generator_as_its_argument`. |
 | `a_known_difference_from_one_process_is_gone[W39]` | **Looser** for the old program: it had to give one process's value, and now must raise, in `a_results_method_has_missed_its_change`. That rejects the wrong number. The new case, which sets the value back, still demands the right value. W39 stays open. |
 | `…is_gone[W112-variable]`, `[W112-attribute]` | As strict. Both programs are back word for word, with the same comparison, and must pass: "each new value of its parent's variable" and "clears the attributes". The second had been dropped while it still failed. |
+| `tasks_follow_the_driver`: a node's variable and `env_vars` | As strict. The same programs, with exact values. A later change in the driver now loses to both, as it did before W169's fix. |
 
 ### The oracle's change for K11
 
