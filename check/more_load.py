@@ -193,10 +193,7 @@ class More(Move):
                 scratch("claims/huge").unlink()
 
 
-SHARED = {
-    moves: load.LANES[moves]
-    for moves in ("chained nesting waiting", "licensed", "lend", "borrow", "keepsakes")
-}
+SHARED = {moves: load.LANES[moves] for moves in ("chained nesting waiting", "licensed", "lend", "borrow", "keepsakes")}
 LANES = {
     "programs": SHARED | {"neighbour": 0, "tree": 2, "holding": 1, "writing": 1, "sided": 1},
     "spilling": SHARED | {"hoard": 0.3, "hoard hoard": 3, "tree holding": 2, "writing sided": 1},
