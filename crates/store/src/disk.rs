@@ -58,10 +58,14 @@ impl Arena {
         let (Ok(disk), Ok(metadata)) = (fstatvfs(file), file.metadata()) else { return false };
         let own = metadata.blocks() * 512;
         let others = (disk.f_blocks.saturating_sub(disk.f_bfree) * disk.f_frsize).saturating_sub(own);
-        matches!(
-            error.kind(),
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge
-        ) && (others < disk.f_blocks * disk.f_frsize / 2 || own > free_at_start_bytes / 2)
+        match error.kind() {
+            io::ErrorKind::StorageFull => {
+                others < disk.f_blocks * disk.f_frsize / 2 || own > free_at_start_bytes / 2
+            }
+            // The disk's own figures say nothing of what has used up a limit.
+            io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => true,
+            _ => false,
+        }
     }
 
     /// Blocks for as long as the disk takes.
