@@ -2,7 +2,7 @@
 
 import pytest
 
-from .test_store import add_node
+from .test_store import UNSHARE, add_node
 
 
 @pytest.mark.xfail(reason="K40", strict=True)
@@ -59,6 +59,7 @@ def test_outputs_wait_for_a_disk_that_other_files_fill(site, size):
         report(outcome(lambda: sum(map(len, tenure.get(refs, timeout=30)))))
         """)
     assert driver.read(90) == 24_000_000, driver.output()[-500:]
+    assert "its disk refuses writes" in driver.output()
 
 
 @pytest.mark.parametrize(
@@ -83,3 +84,72 @@ def test_a_damaged_put_is_repaired_from_another_nodes_cached_copy(site, reader):
     first.kill()
     driver.go_on()
     assert driver.read() is True
+
+
+@pytest.mark.parametrize("store", ["put(bytes(5_000_000))", "bytes(5_000_000)"])
+def test_a_task_with_a_time_limit_does_not_spend_it_on_a_disk_that_other_files_fill(site, store):
+    """The full node is the only idle one at first."""
+    add_node(site, store_mib=16, disk_mib=64), add_node(site, store_mib=64)
+    driver = site.start(f"""
+        from tenure import put
+        run(os.system, "cat /dev/zero > {site.cluster.folder}/n0/filler", resources={{"n0": 1}})
+        held = [tenure.remote(resources={{"n0": 1}})(lambda: bytes(5_000_000)).remote() for _ in range(3)]
+        tenure.wait(held, num_returns=3, fetch_local=False)
+        busy = tenure.remote(resources={{"n1": 1}})(lambda: time.sleep(4)).remote()
+        time.sleep(1)
+        task = tenure.remote(max_retries=0, timeout=15)(lambda: {store})
+        report(outcome(lambda: bool(tenure.get(task.remote(), timeout=60))))
+        """)
+    assert driver.read() is True, driver.output()[-500:]
+
+
+def start_on_small_disk(site, script):
+    """Starts a driver whose `disk` has 200 MiB, of which other files take 110. Four values of 4 MiB fill its store."""
+    disk = site.write("disk/empty").parent
+    mount = f"mount -t tmpfs -o size=200m disk {disk} && head -c 110M /dev/zero > {disk}/old"
+    site.add_nodes()
+    prelude = f"""
+        import resource, threading
+        if "HAS_DISK" not in os.environ:
+            os.environ["HAS_DISK"] = os.environ["TMPDIR"] = "{disk}"
+            os.execvp("unshare", [*{UNSHARE}, "sh", "-c", '{mount} && exec "$@"', "sh", sys.executable, *sys.argv])
+        disk = "{disk}"
+        tenure.init(object_store_memory=20_000_000)
+        refs = [tenure.put(bytes([n]) * (4 << 20)) for n in range(4)]
+        """
+    return site.start(prelude + script)
+
+
+def test_a_put_that_waits_for_its_disk_says_so_and_lets_values_that_fit_go_first(site):
+    """Each of the small values used to wait for 3 s."""
+    script = """
+        os.system(f"cat /dev/zero > {disk}/filler")
+        large = threading.Thread(target=lambda: refs.append(tenure.put(bytes(8 << 20))))
+        large.start()
+        report("began")
+        pause()
+        began = time.monotonic()
+        refs += [tenure.put(bytes([n]) * 200_000) for n in range(10)]
+        report(time.monotonic() - began)
+        os.remove(f"{disk}/filler")
+        large.join()
+        report(len(refs))
+        """
+    driver = start_on_small_disk(site, script)
+    driver.read()
+    assert site.watch(lambda: "its disk refuses writes" in driver.output(), 30)
+    driver.go_on()
+    assert driver.read() < 15
+    assert driver.read() == 15
+    assert driver.output().count("its disk refuses writes") == 1
+
+
+def test_a_spill_file_that_has_reached_its_size_limit_is_not_waited_for(site):
+    script = """
+        resource.setrlimit(resource.RLIMIT_FSIZE, (20 << 20, 20 << 20))
+        outcome(lambda: [tenure.put(bytes([n]) * (4 << 20)) for n in range(10)])
+        report("ended")
+        """
+    driver = start_on_small_disk(site, script)
+    driver.read(30)
+    assert "both full of held results" in driver.output()

@@ -144,7 +144,7 @@ pub fn store_full(what_failed: &str, StoreFull { size, capacity, largest }: &Sto
     } else if largest.is_empty() {
         format!(
             "{what_failed}: it takes {size}, the store is full, and its disk refuses writes. That disk is failing, \
-             read-only or full of other files. The node's log has its error."
+             read-only or full of other files. Check the node's folder."
         )
     } else {
         format!(

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::EXPECTED_BACK_FOR;
+use tenure_core::timing::{DISK_OUTAGE_LIMIT, EXPECTED_BACK_FOR};
 use tenure_core::{NodeId, Printed, Reply, Warning};
 
 use crate::channel::{Channel, Topic};
@@ -33,6 +33,8 @@ pub struct Notices {
     unread: UnreadFailures,
     /// Every node whose workers submit tasks may report the same one.
     excluded: FxHashSet<NodeId>,
+    /// When each node's disk was last warned of. Every value that waits for it is reported.
+    disks: FxHashMap<NodeId, Instant>,
 }
 
 impl Notices {
@@ -140,6 +142,13 @@ impl Notices {
                  fails.",
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::DiskAtFault { node } => {
+                if self.disks.get(&node).is_some_and(|warned| warned.elapsed() < DISK_OUTAGE_LIMIT) {
+                    return String::new();
+                }
+                self.disks.insert(node, Instant::now());
+                disk_at_fault(node)
+            }
             Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
             Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),
             Warning::Excluded(exclusion) => format!(
@@ -155,6 +164,15 @@ impl Notices {
         };
         format!("tenure: warning: {text}\n")
     }
+}
+
+pub fn disk_at_fault(node: NodeId) -> String {
+    format!(
+        "the store of node {node} is full, and its disk refuses writes. That disk is failing, read-only or full of \
+         other files, which may be other nodes' spill files. What needs room there waits for up to {} s. Check \
+         the node's folder, which for a driver is in TMPDIR.",
+        DISK_OUTAGE_LIMIT.as_secs()
+    )
 }
 
 fn weight((text, _): &Line) -> usize {

@@ -1,7 +1,7 @@
 //! A process as the owner of results: it numbers them, and writes their values into the store.
 
 use std::collections::HashMap;
-use std::io;
+use std::io::{self, Write as _};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -21,6 +21,9 @@ use crate::handle::ObjectRef;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
+
+/// A driver says that it waits for its disk when it comes to this try at writing a value.
+const WARN_AT_TRY: u32 = 4;
 
 pub struct Session {
     pub channel: Arc<Channel>,
@@ -159,6 +162,14 @@ impl Session {
                     let full = StoreFull { size: extent.len, capacity: extent.len, largest: Vec::new() };
                     return Err(errors::for_want_of_room(py, error, &full));
                 }
+            }
+            // The node does not see these writes, so it gives no warning.
+            if is_driver && tries == WARN_AT_TRY {
+                let _ = writeln!(
+                    io::stderr(),
+                    "tenure: warning: {}",
+                    crate::notices::disk_at_fault(self.owner.node)
+                );
             }
             py.detach(|| thread::sleep(DISK_REST));
             py.check_signals()?;

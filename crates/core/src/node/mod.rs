@@ -485,6 +485,7 @@ impl Node {
         }
         self.park_for_silent_peers();
         self.warn_if_unanswered();
+        self.warn_of_disk();
         self.owners.tick(&mut self.services);
         let Services { cx, borrows, locator, placement, store, trees, .. } = &mut self.services;
         borrows.flush(cx);

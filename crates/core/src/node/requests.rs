@@ -51,7 +51,8 @@ impl Node {
                 owner.submit(call, template.clone(), depth, ancestry, services);
             }
             Request::Create { request, size } => {
-                services.store.create(process, request, size, &mut services.cx)
+                let is_timed = self.runner.is_timed(process, services.cx.now);
+                services.store.create(process, request, size, is_timed, &mut services.cx)
             }
             Request::Discard(extent) => {
                 if account.drafts.remove(&extent) {

@@ -1,4 +1,4 @@
-//! The warning that a task waits because every node that fits it is silent.
+//! The warnings that a task waits because every node that fits it is silent, and that a job waits for a disk.
 //!
 //! After a verdict, the task fits no live node and its driver is warned of that. But there may be no head to give one.
 
@@ -23,6 +23,13 @@ pub(super) struct Unanswered {
 }
 
 impl Node {
+    pub(super) fn warn_of_disk(&mut self) {
+        let Services { cx, prints, store, .. } = &mut self.services;
+        for job in store.take_unwarned(|process| self.owners.job_of(process)) {
+            prints.warn(job, Warning::DiskAtFault { node: cx.me.node }, cx);
+        }
+    }
+
     pub(super) fn warn_if_unanswered(&mut self) {
         let Self { services: Services { cx, placement, .. }, owners, unanswered, .. } = self;
         if cx.now < unanswered.review_at {

@@ -14,7 +14,7 @@ use crate::context::Services;
 use crate::timing::{DISK_OUTAGE_LIMIT, DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
     Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId, Seq,
-    Stop, StoreFull, Symptom, TaskSeq, Time,
+    Stop, StoreFull, Symptom, TaskSeq, Time, Warning,
 };
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
@@ -107,6 +107,9 @@ fn count(
     }
     if matches!(&outcome, Outcome::NoRoom(full) if full.is_disk_at_fault()) {
         let now = services.cx.now;
+        if books.tasks.run(seq).disk_fault_since.is_none() {
+            services.prints.warn(books.results.job, Warning::DiskAtFault { node: runner }, &mut services.cx);
+        }
         if now - *books.tasks.run(seq).disk_fault_since.get_or_insert(now) < DISK_OUTAGE_LIMIT {
             rest(books, seq, 1 + REST_DOUBLINGS, now);
             return None;

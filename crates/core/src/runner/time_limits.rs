@@ -22,6 +22,10 @@ impl Runner {
         }
     }
 
+    pub fn is_timed(&self, process: ProcessId, now: Time) -> bool {
+        self.pool.get(process).is_some_and(|worker| is_timed(worker, &self.slots, now))
+    }
+
     /// Call it on every tick, with the time since the last.
     pub fn enforce_time_limits(&mut self, gap: Duration, cx: &mut Context) {
         // If the whole machine was paused, so was the task, and a paused node must cost only time.

@@ -354,6 +354,10 @@ impl Arrivals {
         self.deliver(copy, into, shelf, cx);
     }
 
+    pub fn job_of(&self, copy: CopyId) -> Option<JobId> {
+        self.pending.get(&copy).map(|arrival| arrival.job)
+    }
+
     pub fn is_needed_here(&self, copy: CopyId) -> bool {
         self.pending.get(&copy).is_some_and(|arrival| arrival.takers.iter().any(Taker::needs_this_node))
     }

@@ -33,6 +33,8 @@ mod shelf;
 mod sources;
 mod space;
 
+use std::collections::BTreeSet;
+
 use archive::Archive;
 use arrivals::Arrivals;
 use audit::Audit;
@@ -168,8 +170,16 @@ impl Store {
     // Making copies
 
     /// [`Signal::Created`] follows, unless it is withdrawn.
-    pub fn create(&mut self, process: ProcessId, request: RequestId, size: u64, cx: &mut Context) {
-        self.room.apply(Applicant::new(size, Purpose::Create(process, request), cx.now));
+    pub fn create(
+        &mut self,
+        process: ProcessId,
+        request: RequestId,
+        size: u64,
+        is_timed: bool,
+        cx: &mut Context,
+    ) {
+        let applicant = Applicant::new(size, Purpose::Create(process, request), cx.now);
+        self.room.apply(Applicant { is_timed, ..applicant });
         self.admit(cx);
     }
 
@@ -517,6 +527,15 @@ impl Store {
         while let Some((purpose, extent)) = self.room.admit(&self.arrivals, &mut self.shelf, cx) {
             self.decide(purpose, extent, cx);
         }
+    }
+
+    /// The jobs that have begun to wait for a disk that is at fault, since this was last asked.
+    pub fn take_unwarned(&mut self, job_of: impl Fn(ProcessId) -> Option<JobId>) -> BTreeSet<JobId> {
+        let job = |purpose| match purpose {
+            Purpose::Create(process, _) => job_of(process),
+            Purpose::Download(copy) | Purpose::Restore(copy) => self.arrivals.job_of(copy),
+        };
+        self.room.unwarned.drain(..).filter_map(job).collect()
     }
 
     fn clear_disk_if_wanted(&mut self, cx: &mut Context) {

@@ -9,7 +9,7 @@
 //! out to be one, so those that are running are waited for.
 //!
 //! **A disk that is failing, read-only or full of other files is not full of held results.** An applicant waits much
-//! longer for it, unless another node can serve as well.
+//! longer for it, unless another node can serve as well. Meanwhile later applicants go first.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,17 +39,24 @@ pub(super) struct Applicant {
     pub first_applied: Time,
     /// It takes no other copy's place in shared memory, unless the disk is full.
     pub prefers_disk: bool,
+    /// Its task has a time limit, which a long wait for the disk would use up.
+    pub is_timed: bool,
 }
 
 impl Applicant {
     pub fn new(size: u64, purpose: Purpose, since: Time) -> Self {
-        Self { size, purpose, since, first_applied: since, prefers_disk: false }
+        Self { size, purpose, since, first_applied: since, prefers_disk: false, is_timed: false }
+    }
+
+    fn has_been_sent_back(&self) -> bool {
+        self.since > self.first_applied
     }
 
     /// Whether it is to go on waiting for a disk that is at fault.
     fn outwaits_fault(&self, arrivals: &Arrivals, now: Time) -> bool {
         let limit = match self.purpose {
             Purpose::Create(ProcessId::DRIVER, _) => DISK_OUTAGE_LIMIT,
+            Purpose::Create(..) if self.is_timed => return false,
             Purpose::Create(..) => WORKER_DISK_OUTAGE_LIMIT,
             Purpose::Download(copy) if arrivals.is_needed_here(copy) => DISK_OUTAGE_LIMIT,
             Purpose::Download(_) | Purpose::Restore(_) => return false,
@@ -70,11 +77,13 @@ pub(super) struct Room {
     pub budget: u64,
     line: VecDeque<Applicant>,
     last_spill: Option<Time>,
+    /// Those that have begun to wait for a disk that is at fault, and whose drivers have yet to be told.
+    pub unwarned: Vec<Purpose>,
 }
 
 impl Room {
     pub fn new(budget: u64) -> Self {
-        Self { budget, line: VecDeque::new(), last_spill: None }
+        Self { budget, line: VecDeque::new(), last_spill: None, unwarned: Vec::new() }
     }
 
     pub fn apply(&mut self, applicant: Applicant) {
@@ -130,12 +139,22 @@ impl Room {
                 Ok(shelf.extents.allocate_memory(size))
             } else if shelf.has_refused_since(since + PATIENCE) && !arrivals.is_downloading() {
                 if shelf.is_disk_at_fault && self.line[0].outwaits_fault(arrivals, cx.now) {
+                    if !self.line[0].has_been_sent_back() {
+                        self.unwarned.push(purpose);
+                    }
                     // It goes to the back, so that those behind it can be refused in time.
                     self.line[0].since = cx.now;
                     self.line.rotate_left(1);
                     continue;
                 }
                 Err(self.full(size, shelf))
+            } else if self.line[0].has_been_sent_back()
+                && let Some(later) = self.line.iter().position(|it| !it.has_been_sent_back())
+            {
+                // It may fit, and would otherwise wait for `PATIENCE` too, as would every other while the fault lasts.
+                let later = self.line.remove(later)?;
+                self.line.push_front(later);
+                continue;
             } else {
                 return None;
             };

@@ -157,6 +157,10 @@ pub enum Warning {
     LastTryWaits {
         task: String,
     },
+    /// The job waits for room on this node, whose disk is failing, read-only or full of other files.
+    DiskAtFault {
+        node: NodeId,
+    },
 }
 
 /// Why nodes cannot connect to a driver.
@@ -221,7 +225,7 @@ impl Warning {
                 _ => size_of::<Failure>(),
             },
             Self::Excluded(exclusion) => exclusion.task.len(),
-            Self::OutputDropped { .. } | Self::Unreachable(_) => 0,
+            Self::OutputDropped { .. } | Self::Unreachable(_) | Self::DiskAtFault { .. } => 0,
         }
     }
 }

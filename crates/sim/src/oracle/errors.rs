@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, DORMANCY, WORKER_DISK_OUTAGE_LIMIT};
+use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, DORMANCY};
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
 
 use super::audit::AFTERMATH;
@@ -173,7 +173,7 @@ impl Oracle {
             Cause::Corrupt => grant(Exemption::OnlyCopyDamaged, self.has_rotted_with(origin, origin.owner)),
             Cause::StoreFull(ref full) => {
                 let since = call.map_or(Time::default(), |call| call.submitted);
-                return self.no_room(Some(origin), failure.node, full, since, env);
+                return self.no_room(Some(origin), failure.node, full, since, DISK_OUTAGE_LIMIT, env);
             }
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
@@ -215,16 +215,16 @@ impl Oracle {
         self.history.plans.keys().copied().filter(|_| has_used_retries && is_repeat).find(is_untried)
     }
 
-    /// `since` is when the room was first wanted.
+    /// `since` is when the room was first wanted, and `limit` how long a disk that is at fault must be waited for.
     pub fn no_room(
         &self,
         result: Option<ResultId>,
         node: NodeId,
         full: &StoreFull,
         since: Time,
+        limit: Duration,
         env: &Env,
     ) -> Checked {
-        let limit = if result.is_some() { DISK_OUTAGE_LIMIT } else { WORKER_DISK_OUTAGE_LIMIT };
         let is_early = full.is_disk_at_fault() && env.now() - since < limit;
         let exemption = Exemption::first_of([
             (Exemption::ValueTooLarge, full.size > full.capacity),

@@ -1,5 +1,6 @@
 //! Exceptions that are values. One must be readable, and may be kept, while a result that failed with it is held.
 
+use tenure_core::timing::DISK_OUTAGE_LIMIT;
 use tenure_core::{Cause, Got, OwnerId, ResultId, Time};
 
 use super::Oracle;
@@ -22,7 +23,14 @@ impl Oracle {
         let is_allowed = match failure.cause {
             Cause::Corrupt => self.results[&exception].rotten_on.contains(&exception.owner.node),
             Cause::StoreFull(ref full) => {
-                return self.no_room(Some(exception), failure.node, full, Time::default(), env);
+                return self.no_room(
+                    Some(exception),
+                    failure.node,
+                    full,
+                    Time::default(),
+                    DISK_OUTAGE_LIMIT,
+                    env,
+                );
             }
             Cause::OwnerLost => {
                 self.may_be_told_lost(reader, exception, env)

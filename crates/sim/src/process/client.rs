@@ -37,6 +37,8 @@ pub struct Client {
     /// The latest stretch for which a task does nothing at all.
     pub stall: Range<Time>,
     pub is_in_task: bool,
+    /// Its running task has a time limit.
+    pub is_timed: bool,
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
@@ -54,6 +56,7 @@ impl Client {
             replies: VecDeque::new(),
             stall: Range::default(),
             is_in_task: false,
+            is_timed: false,
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),
@@ -73,7 +76,7 @@ impl Client {
 
     pub fn done(&mut self, ending: Ending, scene: &mut Scene) {
         scene.oracle.history.life_mut(self.id).said_done();
-        self.is_in_task = false;
+        (self.is_in_task, self.is_timed) = (false, false);
         self.send(Request::Done(ending), scene.env);
     }
 

@@ -211,6 +211,10 @@ impl Process {
                 scene.env.coverage.count("driver: warned that no node answers");
                 Ok(())
             }
+            Reply::Warn(Warning::DiskAtFault { .. }) => {
+                scene.env.coverage.count("driver: warned of a wait for a disk");
+                Ok(())
+            }
             Reply::Warn(Warning::Hung { .. }) => {
                 scene.env.coverage.count("driver: warned of a task that hung");
                 Ok(())

@@ -129,6 +129,7 @@ impl Worker {
         );
 
         if call.task.timeout.is_some() {
+            client.is_timed = true;
             client.send(Request::Began, scene.env);
         }
         let mut handles = client.unpack(&call.carried, Cover::Attempt, true, scene);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Part, Step};
+use tenure_sim::plan::{Fault, Part, Pick, Step};
 
 use crate::script::*;
 
@@ -101,6 +101,7 @@ fn a_put_waits_for_a_disk_that_is_at_fault() {
         script.at(0.0, fault).check(|report| {
             saw(report, "disk: full", 50..);
             saw(report, "get: values", 4..);
+            saw(report, "driver: warned of a wait for a disk", 1..=1);
         });
     }
 }
@@ -127,4 +128,13 @@ fn nothing_waits_for_ever_for_a_disk_that_stays_at_fault() {
     with_small_store(0, vec![put(LARGE, &[]); 3])
         .at(0.0, fault(0))
         .check(|report| saw(report, "get: values", 2..=2));
+}
+
+#[test]
+fn a_read_does_not_wait_for_ever_for_a_disk_that_stays_at_fault() {
+    let read = Step::Get((0..4).map(Pick::At).collect());
+    let steps = [vec![submit(leaf(1), &[], &[]); 4], vec![read]].concat();
+    with_small_store(0, steps)
+        .at(0.0, Fault::FailDisk(0, Duration::from_secs(500)))
+        .check(|report| saw(report, "error: store full", 1..));
 }

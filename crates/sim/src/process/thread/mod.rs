@@ -70,6 +70,8 @@ pub struct Thread {
     questions: Vec<(RequestId, Question)>,
     /// When it last asked for room.
     asked_for_room: Time,
+    /// For how long that request must wait for a disk that is at fault.
+    waits_for_disk: Duration,
     alarm: Alarm,
     round: Round,
 }
@@ -88,6 +90,7 @@ impl Thread {
             names_known: None,
             questions,
             asked_for_room: Time::default(),
+            waits_for_disk: Duration::ZERO,
             alarm,
             round: Round::Due,
         }

@@ -3,9 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_core::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
-    Cover, Extent, Got, INLINE_BYTES, Refusal, Reply, Request, RequestId, ResultId, SiteId, StoreFull, Time,
-    View,
+    Cover, Extent, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId, ResultId, SiteId,
+    StoreFull, Time, View,
 };
 
 use super::attempt::Abort;
@@ -71,6 +72,11 @@ impl Thread {
 
     pub(super) fn create(&mut self, size: u64, question: Question, client: &mut Client, env: &mut Env) {
         self.asked_for_room = env.now();
+        self.waits_for_disk = match client.id.process {
+            ProcessId::DRIVER => DISK_OUTAGE_LIMIT,
+            _ if client.is_timed => Duration::ZERO,
+            _ => WORKER_DISK_OUTAGE_LIMIT,
+        };
         self.questions.push((client.ask(|request| Request::Create { request, size }, env), question));
     }
 
@@ -261,9 +267,14 @@ impl Thread {
     ) -> Checked {
         match room {
             Ok(extent) => client.begin_write(extent, scene.store)?,
-            Err(ref full) => {
-                scene.oracle.no_room(None, client.id.node, full, self.asked_for_room, scene.env)?
-            }
+            Err(ref full) => scene.oracle.no_room(
+                None,
+                client.id.node,
+                full,
+                self.asked_for_room,
+                self.waits_for_disk,
+                scene.env,
+            )?,
         }
         match (question, room) {
             (Question::RoomForPut(value), Ok(extent)) => self.put(&value, Some(extent), client, scene),
