@@ -773,6 +773,11 @@ These were read by somebody who did not make them.
 | The fixture of `agrees_with_one_process` | As strict. It had turned `RATE = 0` into an assignment of a tuple for every case. That line is back, with `TABLE` on its own. |
 | The check's themes for etcd and disks, with D15, D16 and D21 (2ccc8cb2 to ccb8fd0b) | Accepted, but for the excuse in the next row. The earlier themes keep their faults, stores and limits, and the new rules only add checks. D15 counts cases that B1 already judges. No sample of memory is judged during a fault of the leader or of etcd, so D21's 30 s is checked only after one. Any fault of a node's disk excuses a repeat, as any fault of a node did, so `disks` says little about B10. |
 | Its excuse for a repeat after damage to a driver's disk | **Looser, and removed.** It covered every task of the job, even if nothing was on that disk, and `erase` too, which damages no value. A driver with no CPUs has only cached copies and values that cannot be rebuilt, so the damage should repeat no finished task. The four records of `owners_disks` have no such repeat. The record that it passed is now a forgery. |
+| The judge's date for a worker's death after a drain (caa57bec) | Accepted, with a tightening. It moves that date earlier only once the drain's 30 s have run out, and B4's 10 s then start earlier too. But it also took a worker of the node's next life for dead. The worker must now end before the node exits, and that record is a forgery. |
+| D21's late `status` (01997914) | Accepted. The 10 s are the same, and the `status` must still begin after etcd's return. It does pass an answer that took 3 to 10 s, which used to be killed. No promise forbids that, and the documents allow a new head 3 s. That commit also reformatted `check/`, which changed no syntax tree and has been undone. |
+| `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
+| `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
+| The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
 
 ### The oracle's change for K11
 

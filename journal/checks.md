@@ -168,7 +168,7 @@ Two earlier themes were then run on seed 27106, to try the changed check. `head`
 task was owned by a worker whose node was stopping, 30 s after SIGTERM. The read was interrupted at 107.73 s, and that worker was seen to be dead at 107.87 s. But the judge dates such a
 worker's death by its node's exit, at 108.31 s, and allows 0.5 s. It is unchanged, since a correction would allow more and needs a second reader.
 
-A second reader then removed that excuse ([audit.md](audit.md#later-changes-to-tests)), and replaced both rules. **Those two replacements have not been reviewed.**
+A second reader then removed that excuse ([audit.md](audit.md#later-changes-to-tests)), and replaced both rules. A third reader has reviewed those two replacements there, and tightened the first.
 
 - **The interrupted read: the judge was wrong.** The node's log has it stopping 30.0 s after SIGTERM, before the interrupt. A worker that ends after those 30 s now counts as dead from its own end. One that ends
   earlier does not, since its node keeps its results. B4's 10 s start from the earlier time too. There are three new forged records, and the record of seed 27106 is clean.

@@ -20,3 +20,8 @@ At the first failed check, the restored bytes take the damaged copy's place, and
 ## Cost
 
 None.
+
+## Review
+
+Somebody who did not write it read it, and found no fault. The entry's one pin passes to the copy, which stays kept. An entry is found by the copy's checksum, so it cannot hold other bytes.
+The repair was not tried on real processes.

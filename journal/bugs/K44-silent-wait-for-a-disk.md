@@ -17,7 +17,7 @@ While the disk refuses, later applicants go ahead of those that have been sent t
 ## Tests
 
 `says_so_and_lets_values_that_fit_go_first` and `outputs_wait` in `tests/bugs/test_disks.py`, and `a_put_waits_for_a_disk_that_is_at_fault` in the simulator.
-A driver also warns if the disk grants room and then fails the write. That has no test.
+A driver also warns if the disk grants room and then fails the write. That was tried by hand, and has no test.
 
 ## Cost
 
