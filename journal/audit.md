@@ -783,6 +783,11 @@ These were read by somebody who did not make them.
 | `a_known_difference_from_one_process_is_gone[W39]` | **Looser** for the old program: it had to give one process's value, and now must raise, in `a_results_method_has_missed_its_change`. That rejects the wrong number. The new case, which sets the value back, still demands the right value. W39 stays open. |
 | `…is_gone[W112-variable]`, `[W112-attribute]` | As strict. Both programs are back word for word, with the same comparison, and must pass: "each new value of its parent's variable" and "clears the attributes". The second had been dropped while it still failed. |
 | `tasks_follow_the_driver`: a node's variable and `env_vars` | As strict. The same programs, with exact values. A later change in the driver now loses to both, as it did before W169's fix. |
+| The judge's date for a worker's death after a drain (caa57bec) | Accepted, with a tightening. It moves that date earlier only once the drain's 30 s have run out, and B4's 10 s then start earlier too. But it also took a worker of the node's next life for dead. The worker must now end before the node exits, and that record is a forgery. |
+| D21's late `status` (01997914) | Accepted. The 10 s are the same, and the `status` must still begin after etcd's return. It does pass an answer that took 3 to 10 s, which used to be killed. No promise forbids that, and the documents allow a new head 3 s. That commit also reformatted `check/`, which changed no syntax tree and has been undone. |
+| `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
+| `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
+| The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
 
 ### The oracle's change for K11
 
