@@ -176,6 +176,29 @@ A second reader then removed that excuse ([audit.md](audit.md#later-changes-to-t
   In that run a `status` took 2 to 2.7 s with a steady leader. Only three or four can have been asked while a head led in the gap, each soon after a takeover or a node's fault. A `status` now runs on for up to 10 s, and its answer counts
   for this rule alone. The limit is the same, and there are two new forged records. Seed 27103 was played again beside two builds, and was clean: a `status` answered within 5 s of that pause.
 
+## All twenty themes, and the fault scenarios, on seed 27111
+
+Each was run once at a3c2594e, side by side, by somebody who wrote none of the fixes. No judge was changed. They shared 32 cores with other work, at a load of 31 to 119, and the build had no link-time
+optimisation. Later commits were not checked, among them the reviews of the fixes to scheduling and to verdicts.
+
+With `--jobs 3`, all 40 fault scenarios passed.
+
+`check.py --seed 27111 --jobs 4`: 18 of 20 themes were clean, and **no read gave a wrong value**. All 49 promises were exercised, and 43 held in every theme. The judge caught its 92 forged records.
+26 provisional errors were not judged, since their readers died before they could read again.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 150 reads raised `ObjectLostError`: 126 of `put` values, and 24 of tasks that took one and so never ran. Each value belonged to one of the two drivers whose spill files had been truncated or corrupted. Full, read-only and erased disks caused no error. |
+| B10 in `head`, twice | [K50](bugs/K50-repeat-after-a-stall.md), which is new. Before any fault, a node stalled for over 1.2 s, and two tasks that had returned there ran again. The load was about 90, but why the node stalled was not found. |
+
+| Held | Cases |
+|---|---|
+| B | B2: 63,113; B3: 3,056; B4: 1,170; B6: 2; B7: 121; B8: 2; B9: 180; B11: 228 |
+| U | U2: 2,987 |
+| C | C1: 345; C2: 11,023; C4: 730; C5: 14,222; C6: 598; C7: 34; C8: 2,385; C9: 1; C11: 11,340; C12: 323; C13: 11,625; C14: 702; C15: 5,121; C17: 261; C18: 120; C20: 24,479; C21: 49,136; C28: 2,876; C30: 549 |
+| D | D1: 27,119; D2: 4,273; D3: 116; D4: 197,750; D5: 134; D6: 199; D8: 26,043; D9: 807; D10: 25,182; D15: 720; D16: 1,653; D21: 16; D29: 452,998 |
+| F | F1: 1,307; F2: 5,068 |
+
 ## The fault scenarios
 
 They are kept outside this repository. With seed 27012, at 5d608fb0 and a load of 18 to 62, 39 of 40 passed. `link_drops_large_packets` failed, with two

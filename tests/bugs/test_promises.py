@@ -1,11 +1,13 @@
 """Faults that check/check.py found, cut down."""
 
+import contextlib
 import json
 import subprocess
 import sys
 import textwrap
 import time
 
+import pytest
 from cluster import MIB, Cluster, Machine, program, wait_until
 from harness.sandbox import scratch
 from network import Network
@@ -178,3 +180,39 @@ def old_heartbeats_arrive(seconds):
             assert (now := stored()) < MIB, (
                 f"{since:.0f} s after every store was empty, status shows {now:,} bytes"
             )
+
+
+@pytest.mark.xfail(reason="K50", strict=True)
+def test_a_node_that_stalls_under_a_read_has_no_finished_task_run_again(sandboxed):
+    sandboxed(node_stalls_under_a_read, True)
+
+
+def node_stalls_under_a_read(is_stalled):
+    """The stall lasts until the read returns, or for 5 s, which is too short for a verdict."""
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        home, *hosts = (network.add_host() for _ in range(4))
+        for host in hosts:
+            cluster.add_node(store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
+        start_driver(cluster, home, "driver", """
+            @tenure.remote
+            def step():
+                with open(folder / "runs", "a") as runs:
+                    print(os.environ["ACCEPTANCE_NODE"], file=runs)
+                return bytes(2_000_000)
+
+            tenure.wait([result := step.remote()], fetch_local=False)
+            tell("finished")
+            hear("read")
+            tell("size", str(len(tenure.get(result))))
+        """)  # fmt: skip
+        hear("finished")
+        holder = cluster.nodes[int(hear("runs").split()[0].removeprefix("n"))]
+        if is_stalled:
+            holder.pause()
+        (scratch() / "read").touch()
+        with contextlib.suppress(TimeoutError):
+            hear("size", 5)
+        holder.resume()
+        assert hear("size") == "2000000"
+        runs = hear("runs").split()
+        assert len(runs) == 1, f"nothing was lost, but the task ran on {runs}"

@@ -1,0 +1,33 @@
+# K50: a node that stalls for over 1.2 s has finished tasks run again (open)
+
+**Open.** It costs time, and repeats a task's side effects. No value is wrong. docs/guarantees.md has it as a limit, but it breaks B10 of
+[the list of promises](../../check/PROMISES.md), since nothing was lost.
+
+## How it showed
+
+`check.py --seed 27111` at a3c2594e broke B10 twice in `head`, 2 s before that theme's first fault. Two tasks of one driver had returned on n4, and began again 3.0 and 3.6 s later.
+One ran again on n4 itself. The machine had 32 cores and a load of about 90, and four clusters were starting on it.
+
+## Cause
+
+The node stalled, and the driver took it for silent. A task there was reading a value every 0.2 s, which mostly took under 30 ms. Two of those reads in a row took 1.78 and 1.24 s.
+In the last 0.2 s of the second, the driver started that task again on another node. The two repeats followed within 0.4 s. A driver suspects a node after 1.2 s,
+and then passes over its copies and runs its work elsewhere. The logs do not record suspicion, so this is inferred from the times.
+
+**Why the node stalled was not found.** Its workers were writing 56 MiB into its fresh store. Such reads took a second or more at the start of all four themes that began together,
+and under 0.3 s at the start of the next eight, under a similar load. So the first use of memory may matter as well as the lack of CPU. The store commits memory with `MADV_COLLAPSE`, and later
+samples caught its threads waiting in the kernel, but the node's own thread only once in about 8,000. The system of 69e2c57b had such a read of 1.24 s too, with no repeat.
+
+## What has been tried
+
+No fix. To a driver, a stalled node looks like a dead one. Waiting for the head's verdict would remove the repeat, but would add about 5 s to each recovery from a silent death.
+It has not been tried whether a node stalls less without `MADV_COLLAPSE`, or whether a node that still has a result can answer a rebuild with it.
+
+## How to avoid it
+
+Leave a node's process some CPU. Make tasks safe to run twice.
+
+## Tests
+
+`stalls_under_a_read` in `tests/bugs/test_promises.py`, which is expected to fail. It makes the stall with a pause, so it shows the repeat and not the stall's cause.
+It passes without the pause, and fails in the same way with the system of 69e2c57b.
