@@ -231,7 +231,7 @@ mod tests {
             }
             let took = watched.now - began;
             assert!(took >= Duration::from_secs(24), "a sleep of {took:?} would be stopped");
-            assert!(took <= STALL_PATIENCE + MARGIN + 2 * (CONFIRM_AFTER + lateness), "{took:?}");
+            assert!(took <= Duration::from_millis(24_500) + 2 * lateness, "{took:?}");
         }
     }
 
