@@ -339,3 +339,25 @@ fn a_name_does_not_hold_up_a_drain_with_no_head() {
         .at(10.0, Fault::Drain { slot: 1, restart_after: Duration::from_secs(90) })
         .check(|report| saw(report, "drain: timed out", ..1));
 }
+
+/// The task's read, or its outcome, waits in the cut right behind its hold. The owner lets go after the load has returned.
+#[test]
+fn a_kept_name_is_listed_before_what_its_loader_sent_during_the_cut() {
+    let cut = |from, to| Fault::Cut {
+        from: Some(Place::Node(from)),
+        to: Some(Place::Node(to)),
+        span: Duration::from_secs(20),
+    };
+    for wait in [0.0, 8.0, 12.0] {
+        let load = || [sleep(3.0), Step::Load(0), sleep(wait)];
+        let reads = task_on(1, [&load()[..], &[get(0)]].concat(), value(SMALL, &[]));
+        for (loader, last) in [(reads, 1), (task_on(1, load(), value(SMALL, &[0])), 2)] {
+            let start = [put(LARGE, &[]), publish(0), submit(loader, &[], &[])];
+            let end = [sleep(18.0), release(0), sleep(30.0), get(1), get(last)];
+            without_a_head(Script::new(1, start.into_iter().chain(end)))
+                .at(2.0, cut(1, 0))
+                .at(2.0, cut(0, 1))
+                .check(|report| saw(report, "error: freed", ..1));
+        }
+    }
+}
