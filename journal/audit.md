@@ -742,7 +742,7 @@ Somebody who made none of these has read them. They narrow rows of the table abo
 | `LoansOfSilentDriver`, for what descends from the driver's results | Only a task none of whose results has been read can be asleep. | Stricter. |
 | `NodeFailedTasks`, for an exclusion | It lasts 4 s, and not 60, for a task that can be a [trial](bugs/S20-excluded-node-that-had-recovered.md). | Stricter. |
 | A verdict that is only in a horizon | It is judged like a saved one, with the profile that a head had saved of that member. It was not judged at all. | As strict. The verdict must pass the test for a false death, and a driver needs its 15 s. |
-| Late members of an overload | A forgotten member counts. But any member counts only for trouble before its death, where the dead used to count for any. | **Looser** in one way: it counted live members that only a lost folder had. **Narrowed** to those that the present folder has, or has buried. Nobody else has read that. |
+| Late members of an overload | A forgotten member counts. But any member counts only for trouble before its death, where the dead used to count for any. | **Looser** in one way: it counted live members that only a lost folder had. **Narrowed** to those that the present folder has, or has buried. A second reader found that narrowing (2ded016c) stricter: each member that it counts was once admitted, and so was counted before. |
 
 ### Later changes to tests
 
@@ -777,6 +777,9 @@ These were read by somebody who did not make them.
 | The simulator's `NoRevival`, for K14's withdrawal of verdicts | **Looser, and undone.** It let a head revive an incarnation whose verdict a member had acted on, if that member had since stopped or had a verdict itself. It did not see what the status had shown. |
 | The election's oracle, for the same | **Looser, and undone.** It let a deposed head announce a verdict that etcd no longer had, and ignored a repeated write that saved one again. |
 | `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` | As strict. It has the same faults and checks, and its owner lets go before the load. The old script required the loss that is K13. It is kept, and now requires the value. |
+| The first half of `…kept_for_its_name_is_not_made_again…` | As strict. It has the same task, loss of the head and checks. The old script required a load that began after the release to succeed, which C11 forbids. The new load gives up behind a cut, and the test was seen to fail if the kept value is not spared. |
+| `a_stall_is_confirmed_soon_after_its_limit…`, for S28 | The floor of 24 s is new. The ceiling is **3.5 s later**, with the same allowance for late checks. It was not undone: the old one, 21 s, required the stop that is S28, and no code can meet both. It followed the code's own margin, and is now fixed at 24.5 s. The 30 s of `audit_jobs.py` did not change. |
+| `tasks_wait_for_healthy_nodes_that_pause_for_a_moment`, for S27 | Accepted. It is new, and replaces nothing. It allows one more failure than with no pause. Five of six seeds use that, and without the fix all have three more. It does not check that the extra one is a trial. |
 | `a_name_that_is_loaded_behind_a_long_cut…`, for K13's expected failure | Stricter: the same script, a third length of cut, and no error at all. The new expected failure is a case that is still open. |
 | `polls_its_dead_drivers_handle`, `cannot_reach_a_live_node`, `its_own_handle_too`, for T8's, T11's and K20's | As strict or stricter: the same scripts must now pass, the last two with more timings of their faults. T11's no longer tries a cut of 5 s. |
 

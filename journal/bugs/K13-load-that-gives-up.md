@@ -55,7 +55,7 @@ so it gets the value either way, and so do later loads of that name while it is 
 Of the first change: an independent attack tried cuts of 7, 15 and 24 s, pauses of 12 and 24 s, and a dead owner with no head. Each load ended, and no value was
 lost.
 
-Of the owner's part, by somebody who did not write it. It had three faults whenever there was no head. All are mended, and nobody else has read those changes:
+Of the owner's part, by somebody who did not write it. It had three faults whenever there was no head. All are mended:
 
 - **C11.** Any load of a released name succeeded, for up to 5 minutes. The owner now grants the hold only after `Unconfirmed`, and the loader asks once more (`borrows/mod.rs`).
   `a_name_keeps_nothing_alive_for_a_load…` failed before.
@@ -64,3 +64,7 @@ Of the owner's part, by somebody who did not write it. It had three faults whene
   Without that, `names_do_not_take_the_disk…` fills the disk, though no `put` failed in it.
 
 All three are in the simulator's `cases/covers.rs`. Kept values leave shared memory within promise 3's time, also with a full disk.
+
+A second reviewer read those mends, and ran 68 scripts in which the owner lets go after a load has given up behind a cut. The loader read, returned the handle or passed it on, at times around the end of the cut.
+No read found the value freed, and no load hung. A read can reach the owner between the two holds, but its refusal is not believed while the hold is unanswered (`locator.rs`).
+`a_kept_name_is_listed_before_what_its_loader_sent…` keeps some of those scripts. No real processes were run.

@@ -17,8 +17,12 @@ A head that withholds verdicts counts again when a new member joins (`admit` in 
 
 ## Tests
 
-`a_join_that_ends_a_minority_counts_at_once` in `crates/sim/tests/heads`. Nobody else has read the fix.
+`a_join_that_ends_a_minority_counts_at_once` in `crates/sim/tests/heads`.
 
 ## Cost
 
 One count of the members for each join while verdicts are withheld.
+
+## Review
+
+Only read, and nothing was found. The count is the one that the next tick would make, and a verdict still needs its check of the quorum.

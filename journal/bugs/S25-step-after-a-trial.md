@@ -20,3 +20,7 @@ No step is sent ahead to a node that the job has excluded or has on probation. I
 ## Cost
 
 Each step of a chain on such a node takes a round trip more. That was not measured.
+
+## Review
+
+Only read, and nothing was found.

@@ -19,3 +19,7 @@ The task must have the very code that raised, which includes `retry_exceptions`.
 ## Cost
 
 A function that has been sent again since, as after a change to one of its globals, is no trial either. It waits, as in [S24](S24-tasks-that-cannot-be-trials.md).
+
+## Review
+
+Only read, and nothing was found.

@@ -20,3 +20,7 @@ A late node is waited for at first, for 3 s, like any suspect (`policy/roll_call
 ## What is left
 
 An idle node that the roll call pings still counts as long silent until it answers, which takes one round trip. That has no test.
+
+## Review
+
+Read, and nothing was found. With the pause, 10 or 11 tasks fail on the sick node, against 10 with none. Without the fix it is 13 in every seed, so the test's allowance of one does not hide the bug.

@@ -19,3 +19,7 @@ The first 3.5 s of a stall are not reported (`MARGIN` in `crates/node/src/worker
 ## Cost
 
 A task that hangs is stopped after 24 to 28 s, where S21 had made it 21 to 24. `audit_jobs.py` allows 30.
+
+## Review
+
+The fix was only read, and nothing was found. The time to a stop under load was not measured again. The test's upper limit followed `MARGIN`, whatever that was, and is now a number. See [the audit](../audit.md#later-changes-to-tests).

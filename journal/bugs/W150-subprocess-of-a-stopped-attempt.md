@@ -30,3 +30,5 @@ By reading: a daemon that has also lost its parent is not seen.
 
 The first fix counted every detached subprocess. So once any task had left an idle helper, a later task that hung on that worker was
 waited for without end. Now only those that are no older than the task count. Test: `left_a_detached_helper`.
+
+A second reviewer only read that mend, and found nothing new. A detached server that an earlier task started, and that is working for the stopped attempt, goes on beside the next one, like any other server.

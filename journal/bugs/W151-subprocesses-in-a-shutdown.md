@@ -44,3 +44,6 @@ The first fix broke three things that had worked, and each is mended.
 With every process signalled, the node last, these then gave right results with no retry: a process pool, a `get`, an `Executor`'s call,
 and a long native call. A native call beside a subprocess runs to its end before the worker dies. A task that has itself called
 `ctypes.util.find_library` runs twice.
+
+A second reviewer only read those mends. The simulator has no worker that dies of SIGTERM. The table lives in the node, and is inherited as when the node itself kills a worker in the middle of a task, so it is whole.
+No way to a wrong result was found. The task's other threads go on for the second before the worker dies, and tasks that they submit then are no longer ended with it.
