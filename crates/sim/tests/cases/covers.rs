@@ -354,7 +354,7 @@ fn a_kept_name_is_listed_before_what_its_loader_sent_during_the_cut() {
         for (loader, last) in [(reads, 1), (task_on(1, load(), value(SMALL, &[0])), 2)] {
             let start = [put(LARGE, &[]), publish(0), submit(loader, &[], &[])];
             let end = [sleep(18.0), release(0), sleep(30.0), get(1), get(last)];
-            without_a_head(Script::new(1, start.into_iter().chain(end)))
+            without_a_head(Script::new(1, [&start[..], &end[..]].concat()))
                 .at(2.0, cut(1, 0))
                 .at(2.0, cut(0, 1))
                 .check(|report| saw(report, "error: freed", ..1));
