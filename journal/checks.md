@@ -259,6 +259,16 @@ These ran on 6 cores, which they shared with each other, and were built without 
 | Its other lines | **No result.** Four were stopped unfinished for lack of time: `arguments` and `value` with `worker,haste`, `results` with `silence`, and `name` with `crash,crash`. The other 13 and the planted bugs were not run. |
 | `make test-sim`, after that change | All 4,000 seeds passed. |
 
+Later runs:
+
+| Check | Commit | Result |
+|---|---|---|
+| `make demo`, in a fresh clone | 69e2c57b | Passed: the answer equals the serial run's. |
+| `make fuzz FUZZ_SECONDS=300` | 69e2c57b | All 18 decoders passed. Some messages have gained fields since. |
+| `tenure-sim run --seeds 8000` | 55b8aa4a | Two failed, each with a wait and no wrong value: 4544 (K34) and 7924 (K35). |
+
+The model checks and the planted bugs have not been run since the fixes to K13, K20, K23 and K41.
+
 ## A search for silent wrong answers
 
 Somebody who wrote none of the code wrote 182 small programs, starting at 69e2c57b. Some are neighbours of W1 to W14: seeds, closures, class attributes, registries,
