@@ -61,3 +61,20 @@ Two small changes to the core came later: [P3b](bugs/P3b-imports-for-a-kept-cpu.
 
 These benchmarks have no large globals. A program that has them can be a hundred times slower to submit, because each call now reads them
 ([W37](bugs/W37-large-values-changed-in-place.md#review)).
+
+## At 426ca445 (seed 8)
+
+Each call now also looks at its function's parts ([W21b](bugs/W21b-constant-defaults.md)) and at the caller's settings and variables
+([W112](bugs/W112-what-a-child-misses.md), [W169](bugs/W169-surroundings-of-the-driver.md)). `nights.py` was not run.
+The host kept the machine waiting for about 30 CPU seconds in the first run of each, and for 1 to 7 in the others.
+
+| | d808c23 | 426ca445 |
+|---|---|---|
+| `nightly`: million tasks an hour | 30.1, 32.0, 30.2 | 26.8, 31.2, 29.4 |
+| the same, as a share of the limit | 0.96, 0.90, 0.86 | 0.83, 0.85, 0.90 |
+| `tasks`: thousand a second | 275, 255, 279 | 80, 92, 100 |
+| `latency` p50, ms | 0.28, 0.28, 0.29 | 0.39, 0.32, 0.33 |
+| `latency` p99, ms | 0.48, 0.45, 0.54 | 0.66, 0.54, 0.62 |
+
+**Empty tasks are three times slower**, which is 7 µs more for each, and a call takes 17% longer. Which fix costs what was not measured.
+The main job is 3% slower by the medians, and its ranges overlap.

@@ -19,7 +19,7 @@ The variables that the job's own code changes in the driver, outside an import, 
 before it loads the function. A module that the driver has imported sees, during its import in a worker, the values that it saw in the driver. Otherwise one that was
 imported before the change would be wrong, where it had been right. Variables of one machine or process stay behind, by a list of names. A node's own variables and `env_vars` win,
 unless the driver had the same value at its start or at `init`. The options of pandas and scikit-learn travel too, and a worker makes them once it has the library (`_library_options.py`).
-A script's `sys.argv` is that at `init`.
+Workers have the script's `sys.argv` as it was at `init` ([W152](W152-command-line-of-tasks.md)).
 
 These are still open, and no fix was built:
 
