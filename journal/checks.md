@@ -199,6 +199,28 @@ With `--jobs 3`, all 40 fault scenarios passed.
 | D | D1: 27,119; D2: 4,273; D3: 116; D4: 197,750; D5: 134; D6: 199; D8: 26,043; D9: 807; D10: 25,182; D15: 720; D16: 1,653; D21: 16; D29: 452,998 |
 | F | F1: 1,307; F2: 5,068 |
 
+## The same on seed 27121
+
+Each was run once at 3849a908, which has those reviews, side by side, by somebody who wrote none of the fixes. Both finished. The checker changed no judge. Since a3c2594e, one rule had been narrowed (5072d4a0).
+They had 32 cores, at a load of 3 to 34, and the build had no link-time optimisation.
+
+With `--jobs 3`, all 40 fault scenarios passed.
+
+`check.py --seed 27121 --jobs 5`: 19 of 20 themes were clean, and **no read gave a wrong value**. All 49 promises were exercised, and 44 held in every theme. The judge caught its 93 forged records.
+21 provisional errors were not judged, since their readers died before they could read again. No new bug was found. K50 did not show at this lower load, but it has not been fixed.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 134 reads raised `ObjectLostError`: 127 of `put` values, and 7 of tasks that took one and so never ran. Each value belonged to one of the two drivers whose spill files had been truncated or corrupted, and each error came after that damage. Full, read-only and erased disks caused no error. |
+
+| Held | Cases |
+|---|---|
+| B | B2: 68,142; B3: 3,603; B4: 1,902; B6: 2; B7: 121; B8: 2; B9: 180; B10: 244,963; B11: 242 |
+| U | U2: 3,362 |
+| C | C1: 489; C2: 11,297; C4: 815; C5: 14,029; C6: 879; C7: 32; C8: 2,653; C9: 1; C11: 11,601; C12: 333; C13: 13,669; C14: 844; C15: 6,560; C17: 283; C18: 120; C20: 29,023; C21: 58,134; C28: 3,423; C30: 610 |
+| D | D1: 30,541; D2: 5,169; D3: 113; D4: 229,409; D5: 130; D6: 218; D8: 36,434; D9: 885; D10: 32,406; D15: 1,076; D16: 1,653; D21: 16; D29: 506,444 |
+| F | F1: 1,273; F2: 5,292 |
+
 ## The fault scenarios
 
 They are kept outside this repository. With seed 27012, at 5d608fb0 and a load of 18 to 62, 39 of 40 passed. `link_drops_large_packets` failed, with two
