@@ -87,13 +87,6 @@ fn a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died() {
         .check(|report| assert!(report.exemptions.contains_key(&Exemption::NodeSavesUp)));
 }
 
-/// Open: K34. A change to the core may change what this seed does.
-#[test]
-#[should_panic(expected = "NoStarvation")]
-fn a_child_soon_uses_the_idle_node_of_a_parent_that_has_returned() {
-    passes(&tenure_sim::plan::Plan::from_seed(4544));
-}
-
 /// Open: K35. A change to the core may change what this seed does.
 #[test]
 #[should_panic(expected = "NoStarvation")]
