@@ -18,5 +18,5 @@ No fix was tried.
 
 ## Tests
 
-None yet. Seed 4544 shows it at 55b8aa4a. It passes since the fixes to K43, K44 and K45 were merged, though they do not touch this cause.
-So the bug is taken to be open, and needs a scripted case.
+`a_child_soon_uses_the_idle_node_of_a_parent_that_has_returned`, in the simulator's `cases`, is expected to panic. It scripts the same fault, and a child
+waits beside its owner's idle node. It replaces a test that ran seed 4544, which stopped showing the bug when the fixes to K43, K44 and K45 were merged.

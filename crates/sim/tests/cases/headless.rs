@@ -168,3 +168,19 @@ fn a_node_whose_welcome_was_lost_with_the_head_answers_its_peers() {
         script.check(|_| {});
     }
 }
+
+/// Open: K34. In some timings a parent is first sent to node 2, which has not been welcomed and so does not answer.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_child_soon_uses_the_idle_node_of_a_parent_that_has_returned() {
+    let child = submit(Task::new([sleep(12.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let parent = submit(Task::new([sleep(0.2), child], vec![value(SMALL, &[0])]), &[], &[]);
+    let steps = [vec![sleep(3.0)], vec![parent; 4], vec![sleep(45.0)]].concat();
+    let restart_after = Duration::from_secs(50);
+    for tenths_of_ms in (0..40_u8).step_by(2) {
+        let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
+        let mut script = Script::new(2, steps.clone()).at(2.0 + f32::from(tenths_of_ms) / 1e4, no_head);
+        script.0.nodes[2].starts_after = Duration::from_secs(2);
+        script.check(|_| {});
+    }
+}
