@@ -387,9 +387,14 @@ STILL_DIFFERENT = {
         + IN_A_POOL,
     ),
     "W105": (
-        "import random\nSHOCK, DICE = random.random(), random.Random()\n"
-        "def check(): return SHOCK == random.Random(3).random()",
+        "import random\nDAY = random.randint(0, 10**9)\n"
+        "def check(): return DAY == random.Random(3).randint(0, 10**9)",
         "import random; random.seed(3); import case; report(run(case.check))",
+    ),
+    "W105-count": (
+        "import os\nos.environ['LOADS'] = str(int(os.getenv('LOADS', 0)) + 1)\n"
+        "def check(): return os.environ['LOADS'] == '1'",
+        "import case" + IN_A_POOL,
     ),
     "W106-number": (
         """
@@ -439,12 +444,6 @@ STILL_DIFFERENT = {
         "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
         "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
         "import case; case.CURVE[0] = 1" + IN_A_POOL,
-    ),
-    "W131": (
-        "import random\nNUMBERS = [random.random() for _ in range(9)]",
-        "import random; random.seed(3); import case, data\n"
-        "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
-        "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
     ),
     "W132": (
         "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
@@ -527,6 +526,17 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
 
 
 ONCE_DIFFERENT = {
+    "a draw beside a generator": (
+        "import random\nSHOCK, DICE = random.random(), random.Random()\n"
+        "def check(): return SHOCK == random.Random(3).random()",
+        "import random; random.seed(3); import case; report(run(case.check))",
+    ),
+    "draws that the script counts through": (
+        "import random\nNUMBERS = [random.random() for _ in range(9)]",
+        "import random; random.seed(3); import case, data\n"
+        "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
+        "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
+    ),
     "a set-up of the decimal context": (
         """
         import decimal

@@ -24,13 +24,17 @@ value is put back. Any other result stays, since it may be a path on that machin
 
 ## Still open
 
-A task's import still draws other numbers if it also makes a generator, keeps a drawn integer or string, or has code that may use values up, such as a count or a `global`. All workers might otherwise draw alike.
+A generator with no seed or a constant one, which the import does not use, no longer makes its module draw afresh. Nor does a count or a `global` in code that has nothing to do with
+the draws (`_draws.py`, [W131](W131-draws-that-calls-use-up.md)).
+
+A task's import still draws other numbers if it keeps a drawn integer or string, uses a generator of its own, or has a function that has to do both with the draws and with something
+that calls write to. All workers might otherwise draw alike: `N = randint(...)` is a setting in one program, and the seed of a library's stream in another.
 The same goes if it uses a module that seeds, and the script has seeded again in between. An import that counts in an environment variable counts twice.
 
 ## Tests
 
 `seed_does_not_undo_that_of_a_dask_task` and `draws_what_the_drivers_did` in `tests/test_sent_state.py`, and "imports add to environment variables once" in
-`tests/test_changed_modules.py`. The case `W105` is expected to fail, with a generator.
+`tests/test_changed_modules.py`. `tests/test_draws_at_import.py` has tables beside a generator and a loader. The cases `W105` and `W105-count` are expected to fail.
 
 ## Cost
 

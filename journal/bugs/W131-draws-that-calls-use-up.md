@@ -1,4 +1,4 @@
-# W131: workers use up the same draws (open)
+# W131: workers used up the same draws
 
 ## How it showed
 
@@ -11,12 +11,25 @@ The fix of [W105](W105-generators-and-variables-at-import.md) gives each worker'
 
 ## Fix
 
-The forms that can be recognised draw afresh again, as W105's review says. Here the module looks just like a table of scenarios.
-That fix was kept, since such a table is far more common, and without it tasks silently compute with other scenarios than the driver's.
+The caller reads the sources of the script and of all its modules (`_draws.py`). It follows what the import drew through assignments, arguments and
+results. The module draws afresh in each worker, as it did before W105, if code that tasks may run does one of these:
+
+- It indexes those values with a position that it advances, and that outlasts the call: a global, an attribute, a key, a closure's variable, a counter or the length of a log.
+- It takes from an iterator or a collection of them that outlasts the call.
+- It seeds a generator with one of them once, at import or on first use.
+- It writes a file whose name the import made from a draw.
+
+A position that each call resets, one in an object that the call makes, and one that only the driver advances do not count. So a table of scenarios is still the driver's.
+
+This goes by names, and does not see inside installed libraries.
 
 ## Tests
 
-`what_travels_is_gone[W131]` in `tests/test_sent_state.py` is expected to fail.
+`tests/test_draws_at_import.py` has 18 programs that use draws up, and 13 that must share them. "draws that the script counts through" in `tests/test_sent_state.py` first showed it.
+
+## Cost
+
+A program that seeds, and has a module that draws at import, parses its sources once. That takes about a second for 10,000 lines.
 
 ## Review
 
