@@ -14,12 +14,16 @@ The driver added a key to a module's dict, and a task's `COUNTS[key] += 1` raise
 The keys of such a dict travel, also those of the dicts inside it, and the worker adds those that it lacks. A new value under an old key needs no new worker.
 
 A collection that is a part of a variable that travels is no log, so it travels too. The caller notes where it is, and the worker puts its own collection back in
-that place (`_parts.py`). That looks three levels deep, in containers of up to 1,000 entries, and cannot mend a tuple. A list that tasks only index, as in
-`TOTALS[3] += 1`, is still left behind, so an index that the driver has added raises `IndexError`.
+that place (`_parts.py`). That looks three levels deep, in containers of up to 1,000 entries, and cannot mend a tuple.
+
+A list that tasks index, as in `TOTALS[3] += 1`, travels in the same way, as far as their indices reach. A key may be a member of an enumeration whose module the tasks need anyway.
+A frame is sent as a stand-in that ignores what is added to it.
+
+**Still open:** any other key or value of the job's classes raises `KeyError` or `IndexError`. Sending those made workers import modules that emptied files (see below), and a stand-in would skip the class's own `__iadd__`.
 
 ## Tests
 
-The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`, and three from the review. `W109-index` there is expected to fail.
+The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`, and three from the review. Seven more there have indices, enumerations and frames. `W109` is expected to fail, with an object of the job's.
 
 ## Cost
 
