@@ -886,7 +886,35 @@ AS_IN_ONE_PROCESS = {
         """,
         "import case; case.ROWS.append(case.Row(1)); import later; n = len(case.MADE)\nread = lambda: n",
     ),
-    "W120": (
+    "a copy that was kept before a change": (
+        "import numpy\nCURVE = numpy.ones(3)\nBOOK = {'base': CURVE}\n"
+        "def read(): return int(CURVE[0] - BOOK['base'][0])",
+        "from case import BOOK, CURVE, read; run(read); BOOK['base'] = CURVE.copy(); CURVE += 1",
+    ),
+    "a variable that is replaced by an equal copy": (
+        "BASE = NOW = [1]\ndef read():\n NOW[0] = 2\n return BASE[0]",
+        "import case; from case import read; case.NOW = list(case.BASE)",
+    ),
+    "such a variable, which another module has imported": (
+        "import package.config\nfrom package.config import TABLE\n"
+        "def read():\n package.config.TABLE.insert(0, 1)\n return len(TABLE) + 1",
+        "import package.config as config; from case import read; config.TABLE = []",
+    ),
+    "such a copy in an instance, beside a part that is still shared": (
+        "import types\nONE, OTHER = [1], [1]\nBOOK = types.SimpleNamespace(one=ONE, other=OTHER)\n"
+        "def read():\n ONE[0] = OTHER[0] = 2\n return BOOK.other[0] - BOOK.one[0]",
+        "from case import BOOK, ONE, read; BOOK.one = ONE.copy()",
+    ),
+    "a shared variable that is replaced and put back": (
+        "BASE = NOW = [0]\ndef read():\n NOW[0] = 1\n return BASE[0]",
+        "import case; from case import read; case.NOW = [5]; import later; case.NOW = case.BASE",
+    ),
+    "a shared part beside a lock, replaced by a copy": (
+        "import threading\nLOG = [1]\nBOOK = {'rows': LOG, 'lock': threading.Lock()}\n"
+        "def read():\n with BOOK['lock']: LOG.insert(0, 2)\n return len(BOOK['rows'])",
+        "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
+    ),
+    "a part that is replaced by an equal copy": (
         "LOG = [1]\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
         "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
     ),

@@ -1,4 +1,4 @@
-# W120: a part that was replaced by an equal copy is still shared in a task (open)
+# W120: a part that was replaced by an equal copy was still shared in a task
 
 ## How it showed
 
@@ -11,16 +11,15 @@ A variable's lists and dicts are compared by their contents, so `BOOK` has not c
 
 ## Fix
 
-None has been tried. Each import would have to record which parts its variables share. Make the copy in the task.
+At the end of each import, the caller notes the objects that are in more than one place among that module's variables and those of the modules that it imports (`_parts.py`).
+A variable travels if such a place has another object now, and the worker takes it even if it equals its own.
+This looks three levels deep, under strings and integers, in containers of up to 1,000 entries.
 
 ## Tests
 
-`W120` in `tests/test_sent_state.py` is expected to fail.
+"a part that is replaced by an equal copy" in `test_a_task_agrees_with_one_process_about`, and the six cases before it. One has a base curve that is copied before the driver
+shifts the original. That gave a wrong number though the task changed nothing.
 
 ## Cost
 
-None.
-
-## Review
-
-A reviewer saw the test fail, and tried no fix either. The same happens to a variable: after `B = A` in the module and `module.B = list(module.A)` in the driver, they are one list in a task.
+Each import of a module of the job's looks at up to 10,000 parts of its variables, which takes 50 ms for that many small dicts.

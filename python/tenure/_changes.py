@@ -62,6 +62,8 @@ class _Assignment(NamedTuple):
     value: object
     is_in_place: bool
     is_by_imports: bool
+    is_parted: bool
+    """Then the worker's own value will not do even if it is equal."""
 
 
 class _Imports(NamedTuple):
@@ -200,14 +202,22 @@ class Caller:
             self._will_forget = False
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
-        checksums = {variable: packed.checksum for variable, packed in changed.items()}
+        parted = set(filter(_parts.is_parted, changed))
+        checksums: dict[Variable, object] = {key: (it.checksum, key in parted) for key, it in changed.items()}
         # An assigned variable arrives in one pickle with its holders, or is left as the worker has it.
         originals = list(filter(_is_original, self.reach.variables)) if changed else []
         imports, links = self._imports(changed), _parts.links_from(changed, originals)
         if (checksums, imports, links) == (self._checksums, self._last_imports, self._links):
             return
         steps = [
-            _Assignment(it, _globals.file_of(it.module), packed.value, _is_original(it), _is_by_imports(it))
+            _Assignment(
+                it,
+                _globals.file_of(it.module),
+                packed.value,
+                _is_original(it),
+                _is_by_imports(it),
+                it in parted,
+            )
             for it, packed in changed.items()
         ]
         before = inherited or Changes(0, ())
@@ -375,7 +385,7 @@ def _is_changed(variable: Variable, is_thorough: bool) -> bool:
             variable.path
         )
     summary = record.marks[variable.path].summary
-    if variable.path in record.changes:
+    if variable.path in record.changes or _parts.is_parted(variable):
         return True
     return (is_thorough or summary.is_small) and summary_of(variable.read(), _modules.records) != summary
 
@@ -683,7 +693,12 @@ def _assign(step: _Assignment) -> None:
         _pickling.is_token(value) and not step.is_in_place
     ):  # It may be another sentinel that looks the same.
         setattr(variable.holder(), variable.path[-1], value)
-    elif is_present and _globals.are_equal(value, own) and _have_equal_attributes(value, own):
+    elif (
+        is_present
+        and not step.is_parted
+        and _globals.are_equal(value, own)
+        and _have_equal_attributes(value, own)
+    ):
         return
     elif not (step.is_in_place and (_inheritance._refill(own, value) or _refill_slots(own, value))):
         setattr(variable.holder(), variable.path[-1], value)

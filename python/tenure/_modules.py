@@ -75,6 +75,8 @@ class Record:
         self.changes: dict[Path, Change] = {}
         self.changes_found: dict[Variable, Mark | None] = {}
         """The changed variables of the modules that it uses, as its import found them."""
+        self.shared: dict[Path, dict[tuple[Any, ...], int]] = {}
+        """By variable and keys, the ids of the objects that an import left in more than one place."""
         self.is_program = False
         """Whether its import used a pool, in which case no worker may repeat it."""
         self.predates_tenure = False
@@ -335,6 +337,10 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         marks[path] = _mark(name, value, known)
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
+    with contextlib.suppress(Exception):  # Another thread is changing a value.
+        from tenure._parts import note_shared  # That module needs this one.
+
+        note_shared(name)
     record.follows_a_change = any(
         it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))

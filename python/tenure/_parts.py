@@ -5,13 +5,14 @@ from collections import deque
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from tenure import _classes, _globals
-from tenure._reach import Variable
+from tenure import _classes, _globals, _modules
+from tenure._reach import Variable, has_identity
 from tenure._watch import slots_of
 
 _DEEPEST = 3
 _MOST_ENTRIES = 1000
 _MOST_PARTS = 10_000
+_NUMBERS_AND_TEXT = float, int, str
 
 Place = tuple[Any, ...]
 """A variable, its name, and the keys that lead to a part of it."""
@@ -59,6 +60,47 @@ def links_from(sent: Iterable[Variable], variables: Collection[Variable]) -> lis
         for place, it in parts
         if id(it) in homes and place[2:] and all(type(key) in (str, int) for key in place[2:])
     ]
+
+
+def note_shared(module: str) -> None:
+    """Its import has ended. Contents alone do not show that one of two places is later given a copy."""
+    places: dict[int, list[tuple[_modules.Path, tuple[Any, ...]]]] = {}
+    waiting = deque[tuple[Any, ...]]((path, (), it) for path, it in _modules.variables_of(module))
+    room = _MOST_PARTS
+    while waiting:
+        path, keys, value = waiting.popleft()
+        if (has_identity(value) or type(value) is tuple) and not _globals.is_code(value):
+            if type(value) is not tuple:
+                places.setdefault(id(value), []).append((path, keys))
+            if room > 0 and len(keys) < _DEEPEST and len(places.get(id(value), ())) < 2:
+                room -= len(entries := _entries_of(value))
+                parts = (
+                    it for it in entries if type(it[0]) in (str, int) and type(it[1]) not in _NUMBERS_AND_TEXT
+                )
+                waiting += ((path, (*keys, key), it) for key, it in parts)
+    shared = {key for key, it in places.items() if len(it) > 1}
+    for used in (_modules.records[it] for it in _modules.uses_of(module) if it != module):
+        for path, mark in (it for it in (used.marks or {}).items() if it[1].id in places):
+            used.shared.setdefault(path, {}).setdefault((), mark.id)
+            shared.add(mark.id)
+    record = _modules.records[module]
+    record.shared = {}
+    for key in shared:
+        for path, keys in places[key]:
+            record.shared.setdefault(path, {})[keys] = key
+
+
+def is_parted(variable: Variable) -> bool:
+    """Whether it, or a part of it, was also another's and has been replaced."""
+    record = _modules.records.get(variable.module)
+    for keys, known in (record.shared.get(variable.path, {}) if record else {}).copy().items():
+        with contextlib.suppress(LookupError, TypeError):  # Its contents show that.
+            part = variable.read()
+            for key in keys:
+                part = part[key] if type(part) in (dict, list, tuple) else dict(_entries_of(part))[key]
+            if id(part) != known:
+                return True
+    return False
 
 
 def restore(link: Link) -> None:
