@@ -483,7 +483,7 @@ STILL_DIFFERENT = {
         A_FILE + "import case" + IN_A_POOL,
     ),
     "W135": (
-        "import data\nassert data.PRICES != 0",
+        "import data\nIS_SET = data.PRICES != 0",
         "import concurrent.futures as cf, case, data; from logging.config import _resolve; data.PRICES = 1\n"
         "def read():\n"
         "    with cf.ThreadPoolExecutor() as threads: threads.submit(_resolve, 'CASE'.lower()).result()\n"
@@ -526,6 +526,14 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
 
 
 ONCE_DIFFERENT = {
+    "a variable that it only checks, beside a thread": (
+        "import data\nassert data.PRICES != 0",
+        "import concurrent.futures as cf, case, data; from logging.config import _resolve; data.PRICES = 1\n"
+        "def read():\n"
+        "    with cf.ThreadPoolExecutor() as threads: threads.submit(_resolve, 'CASE'.lower()).result()\n"
+        "    return data.PRICES == 1\n"
+        "report(run(read))",
+    ),
     "a draw beside a generator": (
         "import random\nSHOCK, DICE = random.random(), random.Random()\n"
         "def check(): return SHOCK == random.Random(3).random()",
@@ -1007,6 +1015,14 @@ def test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class(site):
     case = CURVE_CLASS + "BOOK = {'curve': CURVE}\ndef check(): return int(CURVE[0]) * BOOK['curve'].unit"
     driver = start(site, "import case; case.CURVE[:] = 2" + IN_A_POOL, case=case)
     assert driver.read() == 2, driver.output()
+
+
+def test_a_librarys_import_beside_a_thread_may_not_keep_what_it_has_checked(site):
+    case = "import package.config as config\nassert config.RATE >= 0\nassert (SEEN := config.RATE) >= 0"
+    program = CHANGED + BY_A_LIBRARY + BESIDE_A_THREAD
+    program += "report(run(lambda: package.config.RATE and beside(lambda: load('case').SEEN)))"
+    driver = start(site, program, case=case, **{"package/__init__": "", "package/config": "RATE = 0"})
+    assert driver.read() in (0, "error"), driver.output()
 
 
 def test_a_librarys_import_beside_a_thread_does_not_take_a_later_value(site):

@@ -1,4 +1,4 @@
-# W135: a library's import raises though what it read made no difference (open)
+# W135: a library's import raises though what it read made no difference (partly open)
 
 ## How it showed
 
@@ -11,8 +11,11 @@ The fix of [W101](W101-modules-named-by-chance.md) cannot put the earlier value 
 
 ## Fix
 
-None was built. The error was kept, since without it `from config import RATE` silently gives another rate than in the driver.
+An `assert` at the top of the module, or an `if` that only raises, no longer counts as a read (`_import_reads.py`). Once it has passed, the module is the same whatever it read. It may call only built-ins such as `len`.
+
+**Still open:** an import that computes with the variable, and happens to get the same result. Equal variables afterwards would not show that, since an import also sets defaults, closures and
+the state of libraries. The error was kept, since without it `from config import RATE` silently gives another rate than in the driver.
 
 ## Tests
 
-`what_travels_is_gone[W135]` in `tests/test_sent_state.py` is expected to fail.
+"a variable that it only checks, beside a thread" and `may_not_keep_what_it_has_checked` in `tests/test_sent_state.py`. `what_travels_is_gone[W135]` is expected to fail.

@@ -12,6 +12,7 @@ from types import CodeType, FunctionType
 from tenure import _modules, _reach
 
 _MOST_DECORATORS = 8
+_CHECKING = {"abs", "all", "any", "isinstance", "len", "max", "min", "sum"}
 _HARMLESS = {
     *("Counter", "OrderedDict", "defaultdict", "deque", "dict", "float", "frozenset", "int", "list", "set"),
     *("TypeVar", "auto", "dataclass", "field", "getLogger", "getenv", "lru_cache", "namedtuple", "object"),
@@ -57,6 +58,23 @@ def only_defines(record: _modules.Record) -> bool:
             return False
         called = (it.func for it in nodes if type(it) is ast.Call)
         return all((getattr(it, "attr", None) or getattr(it, "id", "")) in _HARMLESS for it in called)
+    return False
+
+
+def without_checks(source: bytes) -> bytes:
+    """An `assert`, or an `if` that only raises, leaves nothing behind once it has passed."""
+    with contextlib.suppress(SyntaxError, ValueError):
+        tree = ast.parse(source)
+        tree.body = [it for it in tree.body if not _is_a_check(it)]
+        return ast.unparse(tree).encode()
+    return source
+
+
+def _is_a_check(statement: ast.stmt) -> bool:
+    match statement:
+        case ast.Assert(test) | ast.If(test, [ast.Raise()], []):
+            calls = {ast.unparse(it.func) for it in ast.walk(test) if type(it) is ast.Call}
+            return calls <= _CHECKING and not any(type(it) is ast.NamedExpr for it in ast.walk(test))
     return False
 
 

@@ -247,7 +247,7 @@ def _refuse_if_read(module: ModuleType, name: str, left: list[Variable], replace
     """Merely importing the name of an object that is changed in place reads nothing."""
     if not left or name not in _modules.records:
         return
-    source = _modules.records[name].source()
+    source = _import_reads.without_checks(_modules.records[name].source())
     read = _reach.variables_read_by_import(source, vars(module))
     imported, names = _modules.records[name].imported_names(), _import_reads.names_read_by(name)
     for variable in left:
