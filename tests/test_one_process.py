@@ -1317,7 +1317,8 @@ STILL_DIFFERENT = {
     """,
     "W42": """
         import config
-        config.curve().extend([0.5, bytes(17 << 20)])
+        def stress(curve): curve.extend([0.5, bytes(17 << 20)])
+        stress(config.curve())
         see(call(lambda: len(config.curve())))
     """,
     "W106-attribute": """
@@ -1418,7 +1419,19 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
+ALWAYS_DIFFERENT = {
+    "W38",
+    "W42",
+    "W106-attribute",
+    "W106-global",
+    "W106-script",
+    "W39-cache",
+    "W39-name",
+    "W112-flag",
+    "W112-recursion",
+    "W112-workers",
+    "W141",
+}
 
 
 @pytest.mark.parametrize(

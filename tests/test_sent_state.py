@@ -666,7 +666,31 @@ CURVE = numpy.zeros(3).view(Curve)
 CURVE.unit = 1
 """
 
+LARGE_CURVE = """
+    import os
+    CURVE = None
+    def curve():
+        global CURVE
+        if CURVE is None: CURVE = [0, bytes(17 << 20), os.getpid()]
+        return CURVE
+    def copy(): return list(curve())
+    def read(): return curve()[0]
+    def is_own(): return int(curve()[2] == os.getpid())
+"""
 AS_IN_ONE_PROCESS = {
+    "a large table that is changed through its loader": (
+        LARGE_CURVE,
+        "import case; from case import read; case.curve()[0] = 1",
+    ),
+    "or under the script's own name": (
+        LARGE_CURVE,
+        "from case import curve, read; mine = curve(); mine[0] = 1",
+    ),
+    "but not one that it only reads, or changes a copy of": (
+        LARGE_CURVE,
+        "from case import copy, curve, is_own as read\n"
+        "mine, other = curve(), copy(); other[0] = mine[0]; copy()[0] = 1; curve().copy().append(1)",
+    ),
     "a library's import": (
         "from dask.utils import import_required",
         CHANGED + "def read(): return case.import_required('package.config', '').RATE",

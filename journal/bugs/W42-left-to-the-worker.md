@@ -15,10 +15,11 @@ the value does not show whether the module or the program has filled one.
 
 The script's source often does (`_sources.py`). A large value or a counter now travels if the script assigns to it or to a part of it,
 or calls a function of the module that only assigns to it. A reset to `None`, 0 or an empty collection does not count.
+It also travels if the script changes it through a function that returns it, as in `config.curve().append(x)`, or under a global name of its own.
 
 **Still open:**
 
-- A large value that the script changes without naming it, as in `config.curve().append(x)`, or that another module changes. We removed
+- A large value that the script changes through a local variable or a helper's argument, or that another module changes. We removed
   the limit of 16 MiB and ran a program whose driver and tasks each load a table of 600 MB. It is right today, and then it failed
   with `ObjectStoreFullError` on a store of 512 MiB, with 1.8 GB in the driver. So the limit stays.
 - A flag. After `config.IS_SET_UP = True`, one script wants its tasks to skip the set-up. Another has done the set-up itself, in its own
@@ -30,7 +31,7 @@ Pass such a value as an argument.
 ## Tests
 
 "the script has set what the task's code would load or count" in `tests/test_one_process.py` has the case that first showed it.
-`test_a_known_difference_from_one_process_is_gone[W42]` is expected to fail, with a new example.
+`test_a_known_difference_from_one_process_is_gone[W42]` is expected to fail, with a helper. The three cases of `LARGE_CURVE` in `tests/test_sent_state.py` have a loader's result and the script's own name.
 
 ## Cost
 

@@ -17,7 +17,7 @@ from types import FunctionType, ModuleType
 from typing import NamedTuple
 
 from tenure import _import_reads, _sources
-from tenure._modules import Record
+from tenure._modules import Record, records
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
 _OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
@@ -63,7 +63,8 @@ def is_set_by_the_script(variable: Variable) -> bool:
         if type(it) is FunctionType and it.__code__.co_argcount
         if variable.path[0] in uses_in(it.__code__).assigned - uses_in(it.__code__).read
     )
-    return _sources.script_sets(variable) or any(map(_sources.script_calls, setters))
+    getters = _sources.getters_of(variable.path[0], records[variable.module])
+    return _sources.script_sets(variable, getters) or any(map(_sources.script_calls, setters))
 
 
 def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:

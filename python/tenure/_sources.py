@@ -4,10 +4,10 @@ import ast
 import contextlib
 import functools
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from tenure import _modules
-from tenure._reach import Variable
+from tenure._reach import Variable, has_identity
 
 _EMPTY = {"None", "0", "[]", "{}", "dict()", "list()", "set()"}
 
@@ -18,15 +18,28 @@ def parse(source: str | bytes) -> ast.Module:
     return ast.Module([], [])
 
 
-def script_sets(variable: Variable) -> bool:
-    """As in `config.CURVE = curve` or `config.CURVE[0] = 1`. A reset or a `+=` does not count."""
+def script_sets(variable: Variable, getters: Iterable[str] = ()) -> bool:
+    """As in `config.CURVE = curve` or `config.curve()[0] = 1`. A reset or a `+=` does not count."""
     namespace, holder, name = _namespace_of_the_script(), variable.holder(), variable.path[-1]
     names = {key for key, it in namespace.copy().items() if it is holder}
     names.add(holder.__name__.rpartition(".")[2])
     spellings = {(it, name) for it in names}
-    if namespace.get(name) is variable.read():  # Otherwise that name means something of the script's own.
-        spellings.add(("", name))
+    for getter in getters:
+        spellings.update((it, f"{getter}()") for it in names)
+        if namespace.get(getter) is vars(holder).get(getter):
+            spellings.add(("", f"{getter}()"))
+    # Any other name means something of the script's own.
+    aliases = namespace.copy() if has_identity(variable.read()) else namespace.keys() & {name}
+    spellings.update(("", it) for it in aliases if namespace.get(it) is variable.read())
     return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
+
+
+@functools.lru_cache(maxsize=256)
+def getters_of(name: str, module: _modules.Record) -> set[str]:
+    """The functions that return that global itself."""
+    functions = (it for it in parse(module.source()).body if type(it) is ast.FunctionDef)
+    returns = ((each.name, it.value) for each in functions for it in ast.walk(each) if type(it) is ast.Return)
+    return {function for function, it in returns if type(it) is ast.Name and it.id == name}
 
 
 def script_calls(name: str) -> bool:
@@ -95,4 +108,7 @@ def _spelling_of(node: ast.expr) -> tuple[str, str]:
             return _spelling_of(holder)[1] or "?", name
         case ast.Name(name):
             return "", name
+        case ast.Call(function):
+            holder_name, name = _spelling_of(function)
+            return holder_name, f"{name}()"
     return "", ""
