@@ -462,7 +462,7 @@ def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="W86", raises=AssertionError)
+@pytest.mark.xfail(reason="W86", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     "case",
     [

@@ -16,7 +16,10 @@ for itself and filled the worker's table.
 If a task has changed the length of the worker's tables, and of none of its function's own, what it assigned stays in
 the module. A function keeps a plain copy of its globals, as before W7, if it mentions a table whose loader has set a
 flag to `True`. Both rules go by appearances, so a loader that changes an array in place, or has another kind of flag,
-is not recognised.
+is not recognised by them.
+
+So a third rule goes by the loader's code. Its flag or count stays in the module if it takes no arguments, writes to a global table or array, and can reach no value of the caller's
+and no class of the job's. A loader with arguments may have been given the caller's values, so the next function must run it again.
 
 ## Tests
 
@@ -24,7 +27,7 @@ is not recognised.
 `tests/test_one_process.py`.
 
 What is left is shown by `test_the_remainder_of_a_bug_is_gone[W24]`, which is expected to fail:
-two functions mention a list that differs at each import, and a loader adds to an array.
+two functions mention a list that differs at each import, and a loader with an argument adds to an array. `add_to_a_modules_array_once` has one without.
 
 ## Cost
 
