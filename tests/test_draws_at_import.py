@@ -147,6 +147,34 @@ SHARED = {
 }
 
 
+def test_a_scripts_tasks_share_a_table_of_scenarios_but_not_a_stream(site):
+    site.write("home/job/scenarios.py", "import numpy as np\nSHOCKS = np.random.normal(size=(9, 9))")
+    site.write("home/job/noise.py", "from numpy.random import normal\nNOISE = normal(size=99)")
+    site.add_nodes()
+    driver = site.start("""
+        import numpy as np
+        np.random.seed(3)
+        import noise, scenarios
+        class Path:
+            def __init__(self, scenario): self.row, self.step = scenarios.SHOCKS[scenario], 0
+            def advance(self):
+                self.step += 1
+                return float(self.row[self.step])
+        class Stream:
+            used = 0
+            def __call__(self):
+                self.used += 3
+                return float(noise.NOISE[self.used - 3 : self.used].sum())
+        STREAM, STATS = Stream(), {"calls": 0}
+        def simulate(scenario):
+            STATS["calls"] += 1
+            return [Path(scenario).advance(), STREAM()]
+        results = run(simulate, 2), simulate(2)
+        report([tasks == own for tasks, own in zip(*results)])
+        """)
+    assert driver.read() == [True, False], driver.output()
+
+
 @pytest.mark.parametrize("what", [*(f"used up: {it}" for it in USED_UP), *(f"shared: {it}" for it in SHARED)])
 def test_workers_have_the_drivers_draws_unless_tasks_use_them_up(site, what):
     kind, _, name = what.partition(": ")

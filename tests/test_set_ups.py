@@ -98,6 +98,15 @@ NOT_REPEATED = {
         def change(): STATE["path"] = os.path.abspath("../../rows.csv"); add("a")
         def check(): return add("b") or open(STATE["path"]).read()[:2] == "ab"
     """,
+    "a cache of draws": """
+        import random
+        SHOCKS, FIRST = {}, None
+        def shock(name):
+            if name not in SHOCKS: SHOCKS[name] = random.random()
+            return SHOCKS[name]
+        def change(): globals().update(FIRST=shock("rates"))
+        def check(): return shock("rates") == FIRST
+    """,
     "one that needs an argument, and on which no result depends": """
         import numpy
         CURVES = {}

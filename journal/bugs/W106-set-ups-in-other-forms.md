@@ -40,3 +40,9 @@ One registered a name again for each remote function, which raised. One had its 
 
 The rule for attributes first covered any name that is made for one process. Then tasks no longer shared the driver's temporary folder or `f"run-{os.getpid()}"`, and
 got an empty `threading.local` where sending it had raised. It now covers only locks and the process id itself. That narrowing was not reviewed.
+
+## A third attempt
+
+We left a boolean flag to the worker where the other changed objects that its function mentions are ones that the script assigns in, and undid that. It mended `W106-settings`.
+But with `SETTINGS["path"] = ...` and `if not IS_BEGUN: open(SETTINGS["path"], "w")`, the task erased the driver's rows. That program is right today.
+Raising instead refused sound programs: see [W86](W86-effects-that-ran-once.md#a-third-attempt).

@@ -16,3 +16,8 @@ Attributes of the built-in types do not count, nor do modules whose import calls
 ## Tests
 
 `what_travels_is_gone[W136]` in `tests/test_sent_state.py` is expected to fail.
+
+## Why the rest stays
+
+Take two programs with the same sources, whose tasks run `pickle.load(file).value` on a file that only the node has. In one the file holds an object of the class, and in the other it does not.
+The driver must choose a call's workers before either runs, and it sees no difference between them. To leave the change behind would give the first a wrong number, so both pay for new workers.

@@ -42,3 +42,8 @@ The rule for a helper's process id or host name was read, and no program was run
 
 A second attack ran two. A helper's process id is each worker's own, as intended. But a program that names its run by that id had got the driver's, by way of this bug, and no longer does.
 `what_travels_is_gone[W82-run]` is expected to fail. The fix stays, since the same module has each worker's id whenever the driver makes no second change.
+
+## Why the rest stays
+
+`W82` and `W82-run` need opposite things of one statement. After `LABEL = helper()`, one task compares the label with its own process id, and another with the driver's label. In one process both hold.
+In two, a label can only be one of them, and the module's source and values are the same in both programs. The same goes for a temporary path, which one program uses for scratch files and another shares with its tasks.

@@ -61,3 +61,10 @@ programs like the eight above stayed right. An independent review then wrote pro
 
 A list of known calls, and no other call in their arguments, would mend the first two rows, but would leave out every other library, and would not mend the third or the sixth. We did not build that. To run no
 code again, and to send the caller's own settings, has since been done for `decimal`, NumPy, pandas and scikit-learn. It has not been tried for other libraries.
+
+## A third attempt
+
+We built a check that only raises, and undid it. It refused a function if a variable that travels is tested and written by a block that calls a library and drops the result.
+That refused `logging.basicConfig()` behind a flag, a folder that is made once, and a program of `tests/test_set_ups.py`. All are right today. The caller cannot see whether a result will depend on the effect.
+
+Undoing W17, which caused this, would lose every change to a module's dict or instance, such as `SETTINGS["rate"] = 0.05`. That is silent too, and far more common.

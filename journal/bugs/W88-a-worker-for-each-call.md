@@ -33,3 +33,8 @@ of 500,000 entries in reach, each new `remote(f)` takes about 70 ms to compare t
 An independent attack tried other classes' `append`, and `eval`: see [W103](W103-names-in-queries.md). Two more were as at d808c23: a task's `+=` on
 a key that the driver added raised `KeyError`, and a log that was read only through another object was not that object's list. For those, see
 [W109](W109-logs-that-tasks-depend-on.md).
+
+## A later attempt
+
+We left a dict to the worker if one function both searches and fills it and the script does not assign in it, and undid that. The test of the remainder passed. But two programs that are right today gave
+other numbers, with no error. One keeps a draw for each name. In the other, the driver fills the cache with base prices and then changes the rate. A slow start is the lesser harm.
