@@ -62,6 +62,19 @@ USED_UP = {
         TABLE + "from random import gauss\nMORE = []\nfor _ in range(9): MORE.append(gauss(0, 1))",
         "IDS = itertools.count()\ndef task(): return drawn.MORE[next(IDS)]",
     ),
+    "a stream that its constructor resets": (
+        TABLE,
+        """
+        class Stream:
+            def __init__(self): self.reset()
+            def reset(self): self.at = 0
+            def take(self):
+                self.at = min(self.at + 1, 8)
+                return drawn.NUMBERS[self.at]
+        STREAM = Stream()
+        def task(): return STREAM.take()
+        """,
+    ),
     "a closure": (
         TABLE,
         """
@@ -133,6 +146,30 @@ SHARED = {
     "a day that the driver advances": (
         TABLE,
         "DAY = 0\ndef change():\n global DAY\n DAY += 1\ndef task(): return drawn.NUMBERS[DAY]",
+    ),
+    "an engine that counts its calls": (
+        TABLE,
+        """
+        class Engine:
+            def __init__(self): self.calls, self.day = 0, 2
+            def count(self):
+                self.calls += 1
+                return self.calls
+        ENGINE = Engine()
+        def task(): return ENGINE.count() and drawn.NUMBERS[ENGINE.day]
+        """,
+    ),
+    "an engine that each call starts at its scenario": (
+        TABLE,
+        """
+        class Engine:
+            def run(self, scenario):
+                self.at = 2 * scenario
+                self.at += 1
+                return drawn.NUMBERS[self.at]
+        ENGINE = Engine()
+        def task(): return ENGINE.run(1)
+        """,
     ),
     "a seed for each scenario": (
         "SEEDS = [random.getrandbits(32) for _ in range(3)]",

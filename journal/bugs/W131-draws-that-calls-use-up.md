@@ -25,7 +25,7 @@ This goes by names, and does not see inside installed libraries.
 
 ## Tests
 
-`tests/test_draws_at_import.py` has 18 programs that use draws up, and 13 that must share them. "draws that the script counts through" in `tests/test_sent_state.py` first showed it.
+`tests/test_draws_at_import.py` has 19 programs that use draws up, one with both kinds, and 15 that must share them. "draws that the script counts through" in `tests/test_sent_state.py` first showed it.
 
 ## Cost
 

@@ -83,7 +83,7 @@ class _Facts:
         self.moves: list[_Move] = []
         self.resets: set[tuple[str, Name]] = set()
         self.conditional: set[str] = set()
-        """The functions that are called in a branch, as one is that refills a buffer."""
+        """The functions that are called in a branch, as one is that refills a buffer, or by a constructor."""
         self.kept: list[tuple[Name, Name]] = []
         """If the first outlasts a call, so does what the second has made. An empty name always does."""
         self.seeds: set[Name] = set()
@@ -127,9 +127,18 @@ class _Facts:
         self.mentions[name] |= scope.names(node)
         if type(node) is ast.Lambda:
             return scope
-        for it in node.body if name != "__init__" else ():
-            if type(it) is ast.Assign and type(it.value) is ast.Constant:
-                self.resets.update((name, scope.place(target)) for target in it.targets)
+        if name == "__init__":
+            self.conditional.update([name], map(_called, nodes))
+        used = set[Name]()
+        for statement in node.body:  # A reset comes before any use.
+            match statement:
+                case ast.Assign([target], value) if scope.place(target) not in used | scope.names(value):
+                    self.resets.add((name, scope.place(target)))
+                case ast.Expr(ast.Call(ast.Attribute(target, "clear" | "fill"))):
+                    self.resets.update(
+                        (name, it) for it in (scope.place(target), ("len", scope.place(target)))
+                    )
+            used |= scope.names(statement)
         return scope
 
     def _note(self, node: ast.AST, scope: _Scope) -> None:
@@ -145,7 +154,8 @@ class _Facts:
                 self.flows.append((scope.names(value), scope.place(target)))
                 self._note_move(target, scope, takes=False)
             case ast.Return(ast.expr() as value) | ast.Yield(ast.expr() as value) | ast.YieldFrom(value):
-                self.flows += ((scope.names(value), it) for it in (scope.function, scope.owner) if it)
+                is_special = scope.function[:2] == "__"
+                self.flows.append((scope.names(value), scope.owner if is_special else scope.function))
                 self.kept += (("" if scope.is_cached else scope.function, it) for it in _makers(value, scope))
                 if scope.is_cached:
                     self._note_generators(value, scope)
@@ -183,7 +193,7 @@ class _Facts:
         if place in names or place in earlier:
             if type(value) is ast.Subscript and type(value.slice) is ast.Slice and value.slice.lower:
                 self._note_move(target, scope, takes=True)
-            elif type(value) is ast.BinOp:
+            elif type(value) is ast.BinOp or (type(value) is ast.Call and place in names):
                 self._note_move(target, scope, takes=False)
 
     def _note_generators(self, value: ast.expr, scope: _Scope) -> None:
