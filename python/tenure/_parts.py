@@ -1,5 +1,6 @@
 """The parts of a module's variable, and which of them other variables have too."""
 
+import abc
 import contextlib
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator
@@ -12,7 +13,6 @@ from tenure._watch import slots_of
 _DEEPEST = 3
 _MOST_ENTRIES = 1000
 _MOST_PARTS = 10_000
-_NUMBERS_AND_TEXT = float, int, str
 
 Place = tuple[Any, ...]
 """A variable, its name, and the keys that lead to a part of it."""
@@ -65,19 +65,18 @@ def links_from(sent: Iterable[Variable], variables: Collection[Variable]) -> lis
 def note_shared(module: str) -> None:
     """Its import has ended. Contents alone do not show that one of two places is later given a copy."""
     places: dict[int, list[tuple[_modules.Path, tuple[Any, ...]]]] = {}
-    waiting = deque[tuple[Any, ...]]((path, (), it) for path, it in _modules.variables_of(module))
-    room = _MOST_PARTS
+    variables = (it for it in _modules.variables_of(module) if _may_be_shared(it[1]))
+    waiting, room = deque[tuple[Any, ...]]((path, (), it) for path, it in variables), _MOST_PARTS
     while waiting:
         path, keys, value = waiting.popleft()
-        if (has_identity(value) or type(value) is tuple) and not _globals.is_code(value):
-            if type(value) is not tuple:
-                places.setdefault(id(value), []).append((path, keys))
-            if room > 0 and len(keys) < _DEEPEST and len(places.get(id(value), ())) < 2:
-                room -= len(entries := _entries_of(value))
-                parts = (
-                    it for it in entries if type(it[0]) in (str, int) and type(it[1]) not in _NUMBERS_AND_TEXT
-                )
-                waiting += ((path, (*keys, key), it) for key, it in parts)
+        if type(value) is not tuple:
+            places.setdefault(id(value), []).append((path, keys))
+        if room > 0 and len(keys) < _DEEPEST and len(places.get(id(value), ())) < 2:
+            room -= len(entries := _entries_of(value))
+            parts = (
+                it for it in entries if (type(it[0]) is str or type(it[0]) is int) and _may_be_shared(it[1])
+            )
+            waiting += ((path, (*keys, key), it) for key, it in parts)
     shared = {key for key, it in places.items() if len(it) > 1}
     for used in (_modules.records[it] for it in _modules.uses_of(module) if it != module):
         for path, mark in (it for it in (used.marks or {}).items() if it[1].id in places):
@@ -88,6 +87,13 @@ def note_shared(module: str) -> None:
     for key in shared:
         for path, keys in places[key]:
             record.shared.setdefault(path, {})[keys] = key
+
+
+def _may_be_shared(value: object) -> bool:
+    """Or has parts that may be. Looking at an object with another metaclass might run the user's code."""
+    if type(type(value)) is not type and type(type(value)) is not abc.ABCMeta:
+        return False
+    return type(value) is tuple or (has_identity(value) and not _globals.is_code(value))
 
 
 def is_parted(variable: Variable) -> bool:
