@@ -75,6 +75,11 @@ USED_UP = {
         def task(): return STREAM.take()
         """,
     ),
+    "batches": (TABLE, "LEFT = iter(drawn.NUMBERS)\ndef task(): return list(itertools.islice(LEFT, 2))"),
+    "setattr": (
+        TABLE,
+        "def task():\n setattr(drawn, 'AT', getattr(drawn, 'AT', 0) + 1)\n return drawn.NUMBERS[drawn.AT]",
+    ),
     "a closure": (
         TABLE,
         """

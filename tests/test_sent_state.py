@@ -445,6 +445,12 @@ STILL_DIFFERENT = {
         "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
         "import case; case.CURVE[0] = 1" + IN_A_POOL,
     ),
+    "W131": (
+        "import random\nNUMBERS = [random.random() for _ in range(9)]",
+        "import random; random.seed(3); import case, data\ndef move(to): data.AT = to\n"
+        "def draw(): move(getattr(data, 'AT', -1) + 1); return [case.NUMBERS[data.AT], data.PRICES]\n"
+        "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
+    ),
     "W132": (
         "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
         "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",

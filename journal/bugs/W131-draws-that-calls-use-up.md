@@ -1,4 +1,4 @@
-# W131: workers used up the same draws
+# W131: workers use up the same draws (open in narrow cases)
 
 ## How it showed
 
@@ -21,11 +21,12 @@ results. The module draws afresh in each worker, as it did before W105, if code 
 
 A position that each call resets, one in an object that the call makes, and one that only the driver advances do not count. So a table of scenarios is still the driver's.
 
-This goes by names, and does not see inside installed libraries.
+**Still open:** this goes by names. It does not see a position that an installed library keeps, or one that only a setter assigns, as in `move(position() + 1)`. That setter looks like one that chooses a scenario.
+W105's fix stays, since a table of scenarios is far more common, and without it tasks silently compute with other scenarios than the driver's.
 
 ## Tests
 
-`tests/test_draws_at_import.py` has 19 programs that use draws up, one with both kinds, and 15 that must share them. "draws that the script counts through" in `tests/test_sent_state.py` first showed it.
+`tests/test_draws_at_import.py` has 21 programs that use draws up, one with both kinds, and 15 that must share them. "draws that the script counts through" in `tests/test_sent_state.py` first showed it. `what_travels_is_gone[W131]` is expected to fail, with a setter.
 
 ## Cost
 

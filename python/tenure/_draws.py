@@ -88,6 +88,8 @@ class _Facts:
         """If the first outlasts a call, so does what the second has made. An empty name always does."""
         self.seeds: set[Name] = set()
         """Those of generators that outlast a call."""
+        self.iterators: set[Name] = set()
+        """Those that are made outside any function."""
         self.paths: set[Name] = set()
         self.texts: set[Name] = set()
         self.written: set[Name] = set()
@@ -180,6 +182,8 @@ class _Facts:
             return
         place, names, parts = scope.place(target), scope.names(value), list(ast.walk(value))
         self.flows.append((names, place))
+        if not scope.function and (type(value) is ast.GeneratorExp or _called(value) in ("cycle", "iter")):
+            self.iterators.add(place)
         is_drivers, needs = self._is_script and not scope.function, scope.needs(target)
         holder = ("script", place) if is_drivers else place if needs is None else needs
         self.kept += ((holder, it) for it in _makers(value, scope))
@@ -209,7 +213,11 @@ class _Facts:
         name, receiver = _called(call), getattr(call.func, "value", None)
         self.flows += ((scope.names(it), (name, index)) for index, it in enumerate(call.args))
         self.flows += ((scope.names(it.value), (name, it.arg)) for it in call.keywords)
-        if name == "next" and call.args:
+        if name == "setattr" and len(call.args) == 3 and type(key := call.args[1]) is ast.Constant:
+            self._note_assignment(ast.Attribute(call.args[0], str(key.value)), call.args[2], scope)
+        elif name in ("item", "take") and receiver and call.args:
+            self.choices.append((scope.names(receiver, *call.args[:-1]), scope.names(call.args[-1])))
+        elif name == "next" and call.args:
             self._note_move(call.args[0], scope, takes=True)
         elif name in _TAKING and receiver and all(ast.unparse(it) in ("0", "-1") for it in call.args):
             self._note_move(receiver, scope, takes=True)
@@ -299,6 +307,8 @@ class Job:
         moves = [it for it in self._all("moves") if it.function in self._run and it.needs in kept]
         moves = [it for it in moves if it.place not in reset]
         if any(it.takes and it.place in values for it in moves) or not values.isdisjoint(self._all("seeds")):
+            return True
+        if values.intersection(self._all("iterators"), self._run):
             return True
         positions = self._made_from(it.place for it in moves)
         if any(table & values and index & positions for table, index in self._all("choices")):
