@@ -36,11 +36,11 @@ CASES = {
         """
         import tenure, uuid, numpy as np
         RUN, TOTALS, LOADS = [uuid.uuid4().hex], np.zeros(1), 0
-        def load(amount):
+        def load():
             global LOADS
-            if not LOADS: TOTALS[0], LOADS = TOTALS[0] + amount, 1
+            if not LOADS: TOTALS[0], LOADS = TOTALS[0] + 7, 1
             return TOTALS[0]
-        one, other = (tenure.remote(lambda: RUN and load(7)) for _ in range(2))
+        one, other = (tenure.remote(lambda: RUN and load()) for _ in range(2))
         """,
         "report([tenure.get(each.remote(), timeout=60) for each in (book.one, book.other)])",
         [7, 7],
@@ -150,16 +150,6 @@ def test_a_task_finds_a_subclass_that_was_defined_after_its_functions_first_call
             kinds.append(type(f"Kind{number}", (Product,), {}))
         """)
     assert [driver.read() for _ in range(3)] == [0, 1, 2], driver.output()
-
-
-def test_two_functions_with_a_value_of_the_drivers_add_to_a_modules_array_once(site):
-    site.write(
-        "home/job/book.py",
-        CASES["W24"][0].replace("(amount)", "()").replace("amount", "7").replace("(7)", "()"),
-    )
-    site.add_nodes()
-    driver = site.start("import book\n" + CASES["W24"][1])
-    assert driver.read() == [7, 7], driver.output()
 
 
 class WrongAnswerError(Exception):

@@ -24,7 +24,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _classes
 from tenure._code import local
-from tenure._reach import Variable, has_identity, uses_in
+from tenure._reach import Variable, has_identity
 
 Namespace = dict[str, Any]
 
@@ -239,8 +239,7 @@ class Overlay:
         if covered is None:  # The task was interrupted before it began.
             return
         is_private = self._is_private and not self._has_filled_only_shared_tables(covered)
-        flags = self._flags_of_shared_tables(covered) if is_private else set()
-        for name in [it for it in (self.namespace if is_private else self.own).copy() if it not in flags]:
+        for name in list(self.namespace if is_private else self.own):
             value, before = self.namespace.get(name, _MISSING), covered.get(name, _MISSING)
             is_new_import = name not in self.own and isinstance(value, ModuleType)
             if value is before or value is _MISSING or is_new_import:
@@ -250,51 +249,12 @@ class Overlay:
                 del self.namespace[name]
         self.namespace.update({name: covered[name] for name in self.own if name in covered})
 
-    def _flags_of_shared_tables(self, covered: Namespace) -> set[str]:
-        """Those of the loaders that write to the worker's tables, and use nothing of the caller's."""
-        namespace, flags = self.namespace.copy(), set[str]()
-        assigned = {name for name, it in namespace.items() if it is not covered.get(name, _MISSING)}
-        if assigned <= self.own.keys():
-            return flags
-        functions = [
-            it for it in namespace.values() if type(it) is FunctionType and it.__globals__ is self.namespace
-        ]
-        others = set[str]()
-        for function in functions:
-            uses, code = uses_in(function.__code__), function.__code__
-            is_loader = uses.filled - uses.assigned and uses.assigned <= uses.read and not code.co_argcount
-            names = _names_behind(function, functions) if is_loader else set()
-            is_apart = (
-                names.isdisjoint(self.own.keys() | assigned - uses.assigned) and not code.co_kwonlyargcount
-            )
-            mentioned = (namespace[it] for it in names & namespace.keys())
-            is_apart = is_apart and all(
-                any(it is each for each in functions) for it in filter(_may_run_jobs_code, mentioned)
-            )
-            (flags if is_loader and is_apart else others).update(uses.assigned)
-        return {it for it in flags - others if type(namespace.get(it)) in (bool, int)}
-
     def _has_filled_only_shared_tables(self, covered: Namespace) -> bool:
         """Then the flag that says so must be shared too, or the next function would fill them again."""
         sizes = _sizes_of_tables(self.namespace)
         filled = [name for name, size in self._sizes.items() if sizes.get(name, size) != size]
         is_shared = any(self.namespace[name] is covered.get(name) for name in filled)
         return is_shared and self.own.keys().isdisjoint(filled)
-
-
-def _may_run_jobs_code(value: Any) -> bool:
-    kind = value if issubclass(type(value), FunctionType | type) else type(value)
-    module = value.__name__ if type(value) is ModuleType else str(kind.__module__)
-    return _classes.is_of_the_job(module) or (callable(value) and kind is not value)
-
-
-def _names_behind(function: FunctionType, functions: list[FunctionType]) -> set[str]:
-    """The globals that it mentions, and those that any of `functions` mention which it may call."""
-    found, names = [function], set[str]()
-    for each in found:
-        names.update(cloudpickle._extract_code_globals(each.__code__))
-        found += [it for it in functions if it not in found and it.__name__ in names]
-    return names
 
 
 def _sizes_of_tables(namespace: Namespace) -> dict[str, int]:
