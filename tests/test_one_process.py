@@ -1700,8 +1700,8 @@ def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(
 COUNTING = """
     import os
     STATS = {"calls": 0}
-    def count(key="calls"):
-        STATS[key] += 1
+    def count():
+        STATS["calls"] += 1
         return os.getpid()
     """
 
@@ -1719,15 +1719,9 @@ def test_an_array_in_a_modules_log_does_not_make_a_worker_import_its_classes(sit
     assert driver.read() is False, driver.output()
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        '"calls"',
-        pytest.param("key", marks=pytest.mark.xfail(reason="W178", raises=AssertionError, strict=True)),
-    ],
-)
-def test_a_key_that_no_task_uses_needs_no_new_worker(site, key):
-    site.write("home/job/stats.py", COUNTING.replace("[key]", f"[{key}]"))
+@pytest.mark.xfail(reason="W178", raises=AssertionError, strict=True)
+def test_a_key_that_no_task_uses_needs_no_new_worker(site):
+    site.write("home/job/stats.py", COUNTING)
     site.add_nodes()
     driver = site.start("""
         import stats

@@ -854,47 +854,9 @@ AS_IN_ONE_PROCESS = {
         CURVE_CLASS + "EVERY = CURVE.copy()[::2]\ndef read(): return int(EVERY[0])",
         "from case import EVERY, read; EVERY[:] = 1",
     ),
-    "an index that the task only adds to": (
+    "W109-index": (
         "TOTALS = []\ndef read():\n TOTALS[0] += 1\n return 1",
         "from case import TOTALS, read; TOTALS.append(0)",
-    ),
-    "an index of a long list, after a call": (
-        "TOTALS = [0] * 5000\ndef add(at):\n TOTALS[at] += 1\n return 1",
-        "from case import TOTALS, add; add = tenure.remote(add); tenure.get(add.remote(0))\n"
-        "TOTALS.append(0); assert tenure.get(add.remote(5000)); read = lambda: 1",
-    ),
-    "lists and dicts inside each other that the task only adds to": (
-        "BOOK = {}\ndef read(desk='fx'):\n"
-        " BOOK[desk][-1]['rows'].append(1); BOOK[desk][1]['n'] += 1\n return 1",
-        "from case import BOOK, read; BOOK['fx'] = [{}, {'n': 0, 'rows': []}]",
-    ),
-    "the last row of a log, which needs no new worker": (
-        "import os\nROWS = [0]\ndef add():\n ROWS[-1] += 1\n return os.getpid()",
-        "import case\nworkers = len({case.ROWS.append(0) or run(case.add) for _ in range(6)})\n"
-        "def read(): return int(workers < 6)",
-    ),
-    "a member of an enumeration as such a key": (
-        "import enum\nKind, COUNTS = enum.Enum('Kind', 'BOND'), {}\n"
-        "def read():\n COUNTS[Kind.BOND] += 1\n return 1",
-        "from case import COUNTS, Kind, read; COUNTS[Kind.BOND] = 0",
-    ),
-    "a frame under such a key": (
-        "SUMS = {}\ndef read():\n SUMS['all'] += 1; SUMS['all']['pv'] += 1\n return 1",
-        "from case import SUMS, read; import pandas; SUMS['all'] = pandas.DataFrame({'pv': [0]})",
-    ),
-    "the driver's own objects in a dict of which the task may add to any key": (
-        """
-        COUNTS = {"calls": 0}
-        class Failure(Exception):
-            def __init__(self, what, where): super().__init__(what)
-        def read(key="calls"): COUNTS[key] += 1; return 1
-        """,
-        "from case import COUNTS, Failure, read; COUNTS['last'] = Failure(1, 2); COUNTS[Failure(1, 2)] = 0",
-    ),
-    "W109": (
-        "class Sum:\n def __iadd__(self, more): return self\n"
-        "SUMS = {}\ndef read():\n SUMS[0] += 1\n return 1",
-        "from case import SUMS, Sum, read; SUMS[0] = Sum()",
     ),
     "a list with a method of its own": (
         """

@@ -14,16 +14,12 @@ The driver added a key to a module's dict, and a task's `COUNTS[key] += 1` raise
 The keys of such a dict travel, also those of the dicts inside it, and the worker adds those that it lacks. A new value under an old key needs no new worker.
 
 A collection that is a part of a variable that travels is no log, so it travels too. The caller notes where it is, and the worker puts its own collection back in
-that place (`_parts.py`). That looks three levels deep, in containers of up to 1,000 entries, and cannot mend a tuple.
-
-A list that tasks index, as in `TOTALS[3] += 1`, travels in the same way, as far as their indices reach. A key may be a member of an enumeration whose module the tasks need anyway.
-A frame is sent as a stand-in that ignores what is added to it.
-
-**Still open:** any other key or value of the job's classes raises `KeyError` or `IndexError`. Sending those made workers import modules that emptied files (see below), and a stand-in would skip the class's own `__iadd__`.
+that place (`_parts.py`). That looks three levels deep, in containers of up to 1,000 entries, and cannot mend a tuple. A list that tasks only index, as in
+`TOTALS[3] += 1`, is still left behind, so an index that the driver has added raises `IndexError`.
 
 ## Tests
 
-The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`, and three from the review. Seven more there have indices, enumerations and frames. `W109` is expected to fail, with an object of the job's.
+The four cases about keys and logs in `test_a_task_agrees_with_one_process_about`, and three from the review. `W109-index` there is expected to fail.
 
 ## Cost
 
@@ -41,3 +37,12 @@ leads to ([W101](W101-modules-named-by-chance.md)) finds an empty list under a n
 
 A second review found that an array or a frame under a new key could still hold the job's objects, and a worker again emptied a module's file. Frames, series and arrays of objects no longer
 travel, so such a key raises `KeyError` as it did at first (`array_in_a_modules_log`). Shared parts were right. The worker for each call is [W178](W178-a-worker-for-each-key.md).
+
+## Review of a later attempt, which was undone
+
+It sent the lists that tasks index as far as their indices reach, members of enumerations as keys, and a stand-in for a frame. The test's program was then right, but programs that had been right were not:
+
+- With `TOTALS[at] += 1` and a driver that appends, eight calls took eight workers and not one. So they did with such a list inside a dict.
+- Five calls beside a list of two million numbers took 2 s before, and had not ended after 90 s.
+
+The stand-in still raised for `SUMS["all"].loc[0, "pv"] += 1`. The old bug is an error at the first call, with an easy way round, so it stays. The same commit had the attempt on [W178](W178-a-worker-for-each-key.md).

@@ -1,4 +1,4 @@
-# W178: each new key of a module's dict needs a new worker (partly open)
+# W178: each new key of a module's dict needs a new worker (open)
 
 ## How it showed
 
@@ -11,15 +11,17 @@ The keys of a dict that tasks add to are sent, since a task may need any of them
 
 ## Fix
 
-Only the keys that the tasks' code can name travel. With `STATS["calls"] += 1` that is one, so the driver's other keys cost nothing.
-
-With `COUNTS[key] += 1` any key may be needed, and all still travel. Only the task's run shows which it uses, and without the key it raises `KeyError` in a sound program, which is worse than a slow start.
-The same now goes for a list that tasks index with a variable ([W109](W109-logs-that-tasks-depend-on.md)). Keep the driver's notes in a dict of their own.
+The one attempt was undone (see below). Without the keys, `COUNTS[key] += 1` raises `KeyError` in a sound program. Keep the driver's notes in a dict of their own.
 
 ## Tests
 
-`key_that_no_task_uses` in `tests/test_one_process.py`. Its case with a variable is expected to fail.
+`key_that_no_task_uses` in `tests/test_one_process.py` is expected to fail.
 
 ## Cost
 
 None.
+
+## Review of an attempt, which was undone
+
+It sent only the keys that the tasks' code can name, which with `STATS["calls"] += 1` is one. But the driver does not see all that code. A task imported a module that the driver had not,
+which counted under another key that the driver had added. That had been right, and raised `KeyError`. An error in a sound program is worse than a slow start, and with `COUNTS[key] += 1` the bug stayed anyway.

@@ -9,7 +9,6 @@ base run would be there in the stressed one.
 
 import contextlib
 import copy
-import enum
 import functools
 import importlib
 import inspect
@@ -19,8 +18,8 @@ import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterable
-from itertools import groupby, takewhile
+from collections.abc import Callable, Iterable
+from itertools import groupby
 from types import FunctionType, NoneType
 from typing import Any, NamedTuple, cast
 
@@ -89,19 +88,9 @@ class _Entries(NamedTuple):
 
 
 class _Keys(NamedTuple):
-    """Of a dict or a list that tasks only add to. `COUNTS[key] += 1` needs the key, but not its value."""
+    """Of a dict that tasks only add to, as `COUNTS[key] += 1` does. That needs the key, but not its value."""
 
-    entries: object
-
-
-class _Unread:
-    """Stands for a frame there, which may be large, or hold objects whose modules no task needs."""
-
-    def _ignore(self, *args: object) -> "_Unread":
-        return self
-
-    __getitem__ = __setitem__ = __iadd__ = _ignore
-    __iter__ = None
+    entries: dict[Any, object]
 
 
 class _Incomplete(_inheritance._Unusable):
@@ -177,10 +166,8 @@ class Caller:
         watch = self.reach.explore()
         self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
         wanted = self._large - self._behind
-        indexed = {id(it.read()) for it in self.reach.variables if any(self._keys_added_to(it))}
-        for table in (it for it in watch.rest if id(it) in self._behind and type(it) in (dict, list)):
-            if type(table) is dict or id(table) in indexed:
-                watch.add_length(cast(Collection[object], table))
+        for table in (it for it in watch.rest if id(it) in self._behind and type(it) is dict):
+            watch.add_length(cast(dict[object, object], table))
         watch.add_rest(lambda it: id(it) in wanted, _summary_of)
         return watch
 
@@ -266,13 +253,9 @@ class Caller:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
         self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
-        tables = (it for it in sorted(logs) if type(it.read()) in (dict, list) and not self._is_task)
-        tables = (it for it in tables if any(self._keys_added_to(it)) and _is_changed(it, is_thorough=True))
-        keys = {it: _pack_keys(it.read(), self._keys_added_to(it), self.reach) for it in tables}
+        tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
+        keys = {it: _pack_keys(it.read()) for it in tables if _is_changed(it, is_thorough=True)}
         return packed | {variable: it for variable, it in keys.items() if it is not None}
-
-    def _keys_added_to(self, variable: Variable) -> set[_reach.Keys]:
-        return self.reach.keys_added_to.get(variable.path[0], set())
 
     def _is_log(self, variable: Variable) -> bool:
         """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
@@ -490,47 +473,19 @@ class _Packer:
         return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
 
 
-def _pack_keys(table: object, used: set[_reach.Keys], reach: _reach.Reach) -> _Packed | None:
-    """Its checksum is the same until a key is added that a task may use."""
-    with contextlib.suppress(Exception):  # It cannot be pickled.
-        keys, entries = (_emptied(table, used, reach, it) for it in (lambda _: None, _to_add_to))
+def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
+    """Its checksum is the same until a key is added."""
+    with contextlib.suppress(Exception):  # It contains itself, or cannot be pickled.
+        keys, entries = _emptied(table, lambda it: None), _emptied(table, _to_add_to)
         size, _ = _pickling.measure(entries, with_generators=False)
         return _Packed(_Keys(entries), size, _pickling.measure(keys, with_generators=False)[1])
     return None
 
 
-def _emptied(
-    value: Any, used: set[_reach.Keys], reach: _reach.Reach, empty: Callable[[Any], object]
-) -> object:
-    """It has no object for which a worker would import a module that no task needs."""
-
-    def below(part: object, *keys: object) -> object:
-        return _emptied(part, {it[1:] for it in used if it and it[0] in (..., *keys)}, reach, empty)
-
-    wanted: set[Any] = {it[0] for it in used if it}
-    if type(value) is dict:
-        entries = ((key, it) for key, it in value.copy().items() if ... in wanted or key in wanted)
-        return {key: below(it, key) for key, it in entries if _can_be_a_key(key, reach) and _is_addable(it)}
-    if type(value) is not list or not wanted:
-        return empty(value)
-    indices = range(len(value))
-    if all(type(it) is int for it in wanted):  # Then a row that the driver appends needs no new worker.
-        length = max(max(wanted) + 1, -min(wanted))
-        indices = indices[:length] if max(wanted) >= 0 else indices[-length:]
-    sent = takewhile(lambda it: _is_addable(value[it]), indices)
-    return [below(value[it], it, it - len(value)) for it in sent]
-
-
-def _can_be_a_key(key: Any, reach: _reach.Reach) -> bool:
-    if type(key) is tuple:
-        return all(_can_be_a_key(it, reach) for it in key)
-    if issubclass(type(key), enum.Enum):
-        return _is_of_a_library(key.value) and reach.is_reached(type(key).__module__)
-    return _is_of_a_library(key)
-
-
-def _is_a_frame(value: object) -> bool:
-    return type(value).__name__ in ("DataFrame", "Series") and type(value).__module__.startswith("pandas")
+def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any, object]:
+    """It has no object of the job's, for which a worker would import a module that no task needs."""
+    entries = ((key, it) for key, it in table.copy().items() if _is_of_a_library(key) and _is_addable(it))
+    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in entries}
 
 
 def _is_of_a_library(value: Any) -> bool:
@@ -546,15 +501,13 @@ def _is_of_a_library(value: Any) -> bool:
 def _is_addable(value: Any) -> bool:
     if type(value) is defaultdict:
         return value.default_factory in (int, float, list)
-    return type(value) in (dict, list, deque, Counter) or _is_of_a_library(value) or _is_a_frame(value)
+    return type(value) in (dict, list, deque, Counter) or _is_of_a_library(value)
 
 
 def _to_add_to(value: Any) -> object:
     """A handle would be held for as long as the workers live."""
     if type(value) is defaultdict:
         return defaultdict(value.default_factory)
-    if _is_a_frame(value):
-        return _Unread()
     if type(value) in (str, list, tuple, deque, Counter):
         return type(value)()
     return value if type(value) in (int, float) or not _may_have_handles(value) else None
@@ -712,10 +665,6 @@ def _have_equal_attributes(value: object, own: object) -> bool:
 def _add_keys(own: Any, sent: object) -> None:
     for key, it in sent.items() if type(own) is dict and type(sent) is dict and own is not sent else ():
         _add_keys(own.setdefault(key, it), it)
-    if type(own) is list and type(sent) is list and own is not sent:
-        for part, it in zip(own, sent, strict=False):
-            _add_keys(part, it)
-        own += sent[len(own) :]
 
 
 def _refill_slots(own: object, value: object) -> bool:

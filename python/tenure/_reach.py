@@ -38,10 +38,6 @@ _READS_PICKLES = "read_pickle"
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 
 
-Keys = tuple[object, ...]
-"""Those of `COUNTS["calls"][desk]`. One that is no constant is `...`."""
-
-
 class Variable(NamedTuple):
     module: str
     path: tuple[str, ...]
@@ -69,8 +65,6 @@ class Reach:
         self.variables: dict[Variable, None] = {}
         self.functions: dict[int, FunctionType] = {}
         """The modules' own."""
-        self.keys_added_to: dict[str, set[Keys]] = {}
-        """By global, the parts of it that some code adds to."""
         self._function_names: dict[str, set[str]] = {}
         """Each with the name by which code must call it, if it is a method."""
         self._whole_modules: set[str] = set()
@@ -108,9 +102,6 @@ class Reach:
 
     def _note_names(self, function: FunctionType, is_needed: bool) -> None:
         names, namespace = _names_in(function.__code__), function.__globals__
-        for log, keys in _parts_added_to(function.__code__):
-            self.keys_added_to[log] = self.keys_added_to.get(log, set()) | {keys}
-            self.names.add(f"+{log}{keys}")  # A new name has the changes worked out again.
         self.names |= names
         name, is_method = (code := function.__code__).co_name, "." in code.co_qualname.rpartition(">.")[2]
         called_by = name if is_method and name[:2] != "__" else ""
@@ -372,25 +363,6 @@ def _logs_of(code: CodeType) -> set[str]:
         elif step.opcode in dis.hasname and step.opname != "STORE_GLOBAL":
             others.add(step.argval)
     return added - others
-
-
-@functools.lru_cache(maxsize=4096)
-def _parts_added_to(code: CodeType) -> frozenset[tuple[str, Keys]]:
-    """Of its logs, and those of the functions that it defines."""
-    logs, found = _logs_of(code), set[tuple[str, Keys]]()
-    steps = (
-        [it for it in dis.get_instructions(code) if it.opname not in ("COPY", "EXTENDED_ARG")] if logs else []
-    )
-    for first, step in enumerate(steps):
-        if step.opname == "LOAD_GLOBAL" and step.argval in logs:
-            same = (at for at in range(first, len(steps)) if _start_of(steps[at]) == _start_of(step))
-            ends = [first, *(at for at in same if steps[at].opname == "BINARY_SUBSCR")]
-            found.add((step.argval, tuple(_key_of(steps[at + 1 : end]) for at, end in pairwise(ends))))
-    return frozenset(found).union(*(_parts_added_to(it) for it in code.co_consts if type(it) is CodeType))
-
-
-def _key_of(steps: list[dis.Instruction]) -> object:
-    return steps[0].argval if [it.opname for it in steps] == ["LOAD_CONST"] else ...
 
 
 class Uses(NamedTuple):
