@@ -387,14 +387,9 @@ STILL_DIFFERENT = {
         + IN_A_POOL,
     ),
     "W105": (
-        "import random\nDAY = random.randint(0, 10**9)\n"
-        "def check(): return DAY == random.Random(3).randint(0, 10**9)",
+        "import random\nSHOCK, DICE = random.random(), random.Random()\n"
+        "def check(): return SHOCK == random.Random(3).random()",
         "import random; random.seed(3); import case; report(run(case.check))",
-    ),
-    "W105-count": (
-        "import os\nos.environ['LOADS'] = str(int(os.getenv('LOADS', 0)) + 1)\n"
-        "def check(): return os.environ['LOADS'] == '1'",
-        "import case" + IN_A_POOL,
     ),
     "W106-number": (
         """
@@ -447,8 +442,8 @@ STILL_DIFFERENT = {
     ),
     "W131": (
         "import random\nNUMBERS = [random.random() for _ in range(9)]",
-        "import random; random.seed(3); import case, data\ndef move(to): data.AT = to\n"
-        "def draw(): move(getattr(data, 'AT', -1) + 1); return [case.NUMBERS[data.AT], data.PRICES]\n"
+        "import random; random.seed(3); import case, data\n"
+        "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
         "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
     ),
     "W132": (
@@ -539,17 +534,6 @@ ONCE_DIFFERENT = {
         "    with cf.ThreadPoolExecutor() as threads: threads.submit(_resolve, 'CASE'.lower()).result()\n"
         "    return data.PRICES == 1\n"
         "report(run(read))",
-    ),
-    "a draw beside a generator": (
-        "import random\nSHOCK, DICE = random.random(), random.Random()\n"
-        "def check(): return SHOCK == random.Random(3).random()",
-        "import random; random.seed(3); import case; report(run(case.check))",
-    ),
-    "draws that the script counts through": (
-        "import random\nNUMBERS = [random.random() for _ in range(9)]",
-        "import random; random.seed(3); import case, data\n"
-        "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
-        "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
     ),
     "a set-up of the decimal context": (
         """

@@ -24,17 +24,13 @@ value is put back. Any other result stays, since it may be a path on that machin
 
 ## Still open
 
-A generator with no seed or a constant one, which the import does not use, no longer makes its module draw afresh. Nor does a count or a `global` in code that has nothing to do with
-the draws (`_draws.py`, [W131](W131-draws-that-calls-use-up.md)).
-
-A task's import still draws other numbers if it keeps a drawn integer or string, uses a generator of its own, or has a function that has to do both with the draws and with something
-that calls write to. All workers might otherwise draw alike: `N = randint(...)` is a setting in one program, and the seed of a library's stream in another.
+A task's import still draws other numbers if it also makes a generator, keeps a drawn integer or string, or has code that may use values up, such as a count or a `global`. All workers might otherwise draw alike.
 The same goes if it uses a module that seeds, and the script has seeded again in between. An import that counts in an environment variable counts twice.
 
 ## Tests
 
 `seed_does_not_undo_that_of_a_dask_task` and `draws_what_the_drivers_did` in `tests/test_sent_state.py`, and "imports add to environment variables once" in
-`tests/test_changed_modules.py`. `tests/test_draws_at_import.py` has tables beside a generator and a loader. The cases `W105` and `W105-count` are expected to fail.
+`tests/test_changed_modules.py`. The case `W105` is expected to fail, with a generator.
 
 ## Cost
 
@@ -57,3 +53,9 @@ The change to environment variables held. With or without it, a late import undo
 A second attack found six more seeded programs whose workers repeated each other. A module now also draws afresh if it has `global` or `nonlocal`, counts in an attribute,
 writes to a global table, or draws in a class's body. So it does if it draws into a dict or an instance that has an integer or a string, or if any file pops from what it drew.
 A table of scenarios in such a module ignores the seed, as before the fix. The fix stays: a plain table is the common case, and one process never gave the old numbers.
+
+## Review of an attempt that was undone
+
+With the analysis that [W131](W131-draws-that-calls-use-up.md) describes, a module kept the driver's draws if its generator, count or `global` seemed to have nothing to do with them.
+Of 22 programs that use draws up, and whose workers had each drawn their own, four now gave every worker the same numbers: a pool that is a default argument, a buffer that a helper fills in place,
+an order that is shuffled in place, and a generator with a constant seed that picks from a drawn pool. The analysis also took tables for streams, so all of it was removed.

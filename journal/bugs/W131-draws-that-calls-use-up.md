@@ -1,4 +1,4 @@
-# W131: workers use up the same draws (open in narrow cases)
+# W131: workers use up the same draws (open)
 
 ## How it showed
 
@@ -11,27 +11,29 @@ The fix of [W105](W105-generators-and-variables-at-import.md) gives each worker'
 
 ## Fix
 
-The caller reads the sources of the script and of all its modules (`_draws.py`). It follows what the import drew through assignments, arguments and
-results. The module draws afresh in each worker, as it did before W105, if code that tasks may run does one of these:
-
-- It indexes those values with a position that it advances, and that outlasts the call: a global, an attribute, a key, a closure's variable, a counter or the length of a log.
-- It takes from an iterator or a collection of them that outlasts the call.
-- It seeds a generator with one of them once, at import or on first use.
-- It writes a file whose name the import made from a draw.
-
-A position that each call resets, one in an object that the call makes, and one that only the driver advances do not count. So a table of scenarios is still the driver's.
-
-**Still open:** this goes by names. It does not see a position that an installed library keeps, or one that only a setter assigns, as in `move(position() + 1)`. That setter looks like one that chooses a scenario.
-W105's fix stays, since a table of scenarios is far more common, and without it tasks silently compute with other scenarios than the driver's.
+The forms that can be recognised draw afresh again, as W105's review says. Here the module looks just like a table of scenarios.
+That fix was kept, since such a table is far more common, and without it tasks silently compute with other scenarios than the driver's.
 
 ## Tests
 
-`tests/test_draws_at_import.py` has 21 programs that use draws up, one with both kinds, and 15 that must share them. "draws that the script counts through" in `tests/test_sent_state.py` first showed it. `what_travels_is_gone[W131]` is expected to fail, with a setter.
-
-## Cost
-
-A program that seeds, and has a module that draws at import, parses its sources once. That takes about a second for 10,000 lines.
+`what_travels_is_gone[W131]` in `tests/test_sent_state.py` is expected to fail.
 
 ## Review
 
 A second attack found six forms of this. They draw afresh again, as W105's page says. The first test's program, with a count in a class, must now pass in `makes_what_the_callers_did_of`.
+
+## Review of a later attempt, which was undone
+
+It read the sources of the whole job, and followed an import's draws by name through assignments, arguments and results. A module drew afresh if tasks' code indexed them with a position that outlasts a call,
+took from a lasting collection of them, or seeded a lasting generator with one. That mended the test's program and 21 like it.
+
+A reviewer wrote nine programs whose tasks only read a seeded table of scenarios. All had been right, and seven now gave wrong numbers with no error:
+
+- An engine whose `reset` is called by its constructor and by each run.
+- A day that each run resets, if the run is called under an `if`.
+- A class of paths of which each call makes its own, if the module also keeps one for the base case.
+- A cache that evicts with `popitem`, and a stack that each call pushes to and pops.
+- A count `self.n += 1` in one class, and `SHOCKS[i, :config.n]` elsewhere.
+- A method `get` that returns a scenario, beside `default_rng(int(os.environ.get("SEED", 1)))`.
+
+Names do not tell a table from a stream, and tables are far more common. So the old bug is the lesser one.

@@ -234,7 +234,7 @@ class Caller:
         # With every module that follows a change, each of the driver's later imports would need new workers.
         late = [it for it in others if not records[it].follows_a_change or self.reach._is_named(it)]
         found = _task_imports.found_by(late, [it for it in changed if not _is_by_imports(it)])
-        draws = {} if self._is_task else _task_imports.draws_of(self.reach)
+        draws = {} if self._is_task else _task_imports.draws_of(filter(self.reach.may_import, records))
         in_order = [name for name in sys.modules.copy() if name in after] if after else []
         return _Imports(before, in_order, found, draws)
 

@@ -65,8 +65,6 @@ class Reach:
         self.variables: dict[Variable, None] = {}
         self.functions: dict[int, FunctionType] = {}
         """The modules' own."""
-        self._function_names: dict[str, set[str]] = {}
-        """Each with the name by which code must call it, if it is a method."""
         self._whole_modules: set[str] = set()
         """Those whose variables may be looked up by a name that is not in the code."""
         self._classes: WeakValueDictionary[int, type] = WeakValueDictionary()
@@ -87,11 +85,6 @@ class Reach:
         elif type(code) is FunctionType:
             self._note_names(code, is_needed)
 
-    def names_of_functions(self) -> set[str]:
-        """Those that may be run, among all other names. A class's method counts only if code names it."""
-        found = (it for name, it in self._function_names.copy().items() if not name or name in self.names)
-        return self.names.union(*found)
-
     def subclasses(self) -> list[type]:
         """Those that `__subclasses__` would find, if any code calls it. Nothing else may refer to them."""
         found = list(self._classes.values()) if "__subclasses__" in self.names else []
@@ -103,9 +96,6 @@ class Reach:
     def _note_names(self, function: FunctionType, is_needed: bool) -> None:
         names, namespace = _names_in(function.__code__), function.__globals__
         self.names |= names
-        name, is_method = (code := function.__code__).co_name, "." in code.co_qualname.rpartition(">.")[2]
-        called_by = name if is_method and name[:2] != "__" else ""
-        self._function_names.setdefault(called_by, set()).update(_functions_in(code))
         self.names.update(it for it in _defaults(function) if type(it) is str and len(it) < 100)
         self.names.add(str(namespace.get("__name__")))
         if not _LOOKUPS.isdisjoint(names):
@@ -312,12 +302,6 @@ def _names_in(code: CodeType) -> frozenset[str]:
     strings = (each for each in code.co_consts if type(each) is str and len(each) < 100)
     logs = _logs_of(code)
     return frozenset(f"+{it}" if it in logs else it for it in code.co_names).union(strings, *inner)
-
-
-@functools.lru_cache(maxsize=4096)
-def _functions_in(code: CodeType) -> set[str]:
-    """Its own name, and those of the functions that it defines."""
-    return {code.co_name}.union(*(_functions_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
 @functools.lru_cache(maxsize=4096)

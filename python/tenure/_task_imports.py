@@ -4,7 +4,7 @@ A library may still import that module, from a string. While it does, the change
 the caller's own import of it found them, so that `from config import RATE` gets the rate that it got there.
 
 Any import that drew from a global generator, which the caller had seeded, draws the same numbers in a worker,
-unless they look like a seed or a name, or tasks use them up.
+unless they look like a seed or a name.
 """
 
 import contextlib
@@ -20,8 +20,6 @@ from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from tenure import (
-    _draws,
-    _globals,
     _import_context,
     _import_reads,
     _inheritance,
@@ -30,7 +28,6 @@ from tenure import (
     _pickling,
     _reach,
     _replay,
-    _sources,
 )
 from tenure._reach import Variable
 from tenure._watch import slots_of
@@ -40,6 +37,7 @@ Parts = dict[object, "Parts"]
 
 _MISSING: Any = object()
 _SEEDING = {"seed", "set_state", "setstate"}
+_NEW_GENERATORS = {"Generator", "Random", "RandomState", "SeedSequence", "default_rng"}
 _DRAWING = {"choice", "choices", "getrandbits", "randbytes", "randint", "random", "randrange", "sample"}
 _USES_UP = (
     rb"\.pop(left)?\(0?\)|\bnext\(|\b(global|nonlocal) \w|\.\w+ *[-+]="
@@ -96,26 +94,24 @@ def _earlier(variable: Variable, mark: _modules.Mark | None) -> _Earlier:
     return _Earlier(b"", False, mark is not None and mark.is_of(variable.read()))
 
 
-def draws_of(reach: _reach.Reach) -> dict[str, dict[str, object]]:
+def draws_of(modules: Iterable[str]) -> dict[str, dict[str, object]]:
     """By module, the states of the generators that its own statements drew from."""
     records = _modules.records.copy()
-    drawing = (
-        it for it in records if reach.may_import(it) and _import_context.has_drawn(records[it].snapshots)
-    )
-    found = {name: states for name in drawing if (states := _states_for(name, records[name]))}
-    run = frozenset(reach.names_of_functions() if found else ())
-    return {name: it for name, it in found.items() if not _is_used_up(name, records[name], run)}
+    drawing = (it for it in modules if _import_context.has_drawn(records[it].snapshots))
+    return {name: states for name in drawing if (states := _states_for(name, records[name]))}
 
 
 @functools.lru_cache(maxsize=256)
 def _states_for(name: str, record: _modules.Record) -> dict[str, object]:
-    """An import that seeds needs none."""
+    """An import that seeds needs none. Nor does one that makes a generator, which is each worker's own."""
     records = _modules.records.copy()
     drawing = {it for it in records if _import_context.has_drawn(records[it].snapshots)}
     seeding = {it for it in drawing if not _SEEDING.isdisjoint(_import_reads.names_read_by(it))}
     if not seeding and not re.search(rb"seed\w*\(", _inheritance._record_of_main().source()):
         return {}
-    if seeding & {name, *_modules._all_used_by(name)} or _draws_for_one_process(name, record):
+    if seeding & {name, *_modules._all_used_by(name)} or _NEW_GENERATORS & _import_reads.names_read_by(name):
+        return {}
+    if _draws_for_one_process(name, record):
         return {}
     imports = [it.snapshots for it in records.values() if len(it.snapshots) == 2]
     return _import_context.states_drawn_from(record.snapshots, imports)
@@ -123,35 +119,15 @@ def _states_for(name: str, record: _modules.Record) -> dict[str, object]:
 
 def _draws_for_one_process(name: str, record: _modules.Record) -> bool:
     """A seed, a file's name, or numbers that calls use up. With the same ones, workers repeat each other."""
-    values, drawn = vars(sys.modules[name]) if name in sys.modules else {}, _drawn_by(name)
+    values = vars(sys.modules[name]) if name in sys.modules else {}
+    statements = _import_reads.statements_of(name)
+    drawn = set[str]().union(*(stored for read, stored in statements if not _DRAWING.isdisjoint(read)))
     if any(it not in values or _may_be_a_name(values[it]) for it in drawn):  # It may be a class's attribute.
         return True
-    generators = {key for key, it in values.copy().items() if _pickling.is_generator(it)}
-    plain, rest = _draws.without_plain_generators(record.source())
-    if generators - plain or _draws.NEW_GENERATORS & _import_reads.names_read_by(
-        name, rest if plain else None
-    ):
+    if any(map(_pickling.is_generator, list(values.values()))) or re.search(_USES_UP, record.source()):
         return True
     sources = [it.source() for it in (_inheritance._record_of_main(), *_modules.records.copy().values())]
     return any(f"{it}.pop".encode() in source for it in drawn for source in sources)
-
-
-def _drawn_by(module: str) -> set[str]:
-    statements = _import_reads.statements_of(module)
-    return set[str]().union(*(stored for read, stored in statements if not _DRAWING.isdisjoint(read)))
-
-
-@functools.lru_cache(maxsize=256)
-def _is_used_up(name: str, record: _modules.Record, run: frozenset[str]) -> bool:
-    """Less evidence will do if the module itself has such code."""
-    modules = [it.source() for it in _modules.records.copy().values()]
-    job, drawn = _draws.Job(_sources._sources_of_the_script(), modules, run), _drawn_by(name)
-    values = vars(sys.modules[name]).copy() if name in sys.modules else {}
-    drawn |= job.drawn_among(key for key, it in values.items() if not _globals.is_code(it))
-    drawn -= _draws.without_plain_generators(record.source())[0]
-    if re.search(_USES_UP, record.source()) and (not drawn or job.may_use_up(drawn)):
-        return True
-    return job.uses_up(drawn)
 
 
 def _may_be_a_name(value: object) -> bool:
