@@ -791,6 +791,8 @@ These were read by somebody who did not make them.
 | `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
+| The expected failures for W42, W120 and W135 | As strict. Each old program must now pass, W120's and W135's word for word, W42's as `LARGE_CURVE`, which assigns where it extended. The new ones are cases that are still open. Several marks became strict. |
+| The expected failures for W24, W105, W109, W131 and W178 | Restored word for word, since their fixes were undone. |
 
 ### The oracle's change for K11
 

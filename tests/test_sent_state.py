@@ -898,6 +898,25 @@ AS_IN_ONE_PROCESS = {
         "def read():\n with BOOK['lock']: LOG.insert(0, 2)\n return len(BOOK['rows'])",
         "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
     ),
+    "a copy that an import has made, which another import then takes": (
+        "import package.copier, package.config as config\nfrom package.config import TABLE\n"
+        "def read():\n TABLE.insert(0, 1)\n return len(config.TABLE)",
+        "from case import read",
+    ),
+    "W120-sibling": (
+        "import os\nROWS = [1]\nBOOK = {'rows': ROWS, 'pid': os.getpid()}\n"
+        "def read(): return int(BOOK['pid'] == os.getpid())",
+        "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy()",
+    ),
+    "W120-import": (
+        "import package.config as config  # The script imports the copier.\n"
+        "def read():\n config.FIRST.insert(0, 1)\n return len(config.TABLE) + 1",
+        "from case import read; import package.copier",
+    ),
+    "W120-other": (
+        "BASE = NOW = [0]\nOTHER = [0]\ndef read():\n OTHER[0] = 1\n return NOW[0]",
+        "import case; from case import read; case.NOW = case.OTHER",
+    ),
     "a part that is replaced by an equal copy": (
         "LOG = [1]\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
         "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
@@ -977,6 +996,9 @@ def test_a_task_agrees_with_one_process_about(site, what):
         modules["package/config"] = "LARGE = [0] * 100_000\nclass Book: first = property(lambda _: LARGE[0])"
         modules["package/config"] += "\nBOOK = Book()"
     modules["package/early"] = "from .config import RATE"
+    if "copier" in case:
+        modules["package/config"] = "TABLE = FIRST = []"
+        modules["package/copier"] = "from . import config\nconfig.TABLE = []"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
 
@@ -991,6 +1013,46 @@ def test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class(site):
     case = CURVE_CLASS + "BOOK = {'curve': CURVE}\ndef check(): return int(CURVE[0]) * BOOK['curve'].unit"
     driver = start(site, "import case; case.CURVE[:] = 2" + IN_A_POOL, case=case)
     assert driver.read() == 2, driver.output()
+
+
+def test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to(script, tmp_path):
+    (tmp_path / "results.py").write_text(
+        "import numpy\nFILE = None\ndef file():\n global FILE\n"
+        " if FILE is None: FILE = numpy.memmap(__file__ + '.bin', mode='r+')\n return FILE\n"
+        "def write(): file()[1] = 2"
+    )
+    (tmp_path / "results.py.bin").write_bytes(bytes(17 << 20))
+    driver = script("""
+        import results, tenure
+        tenure.init(num_cpus=1)
+        mine = results.file()
+        mine[0] = results.file()[2] = 1
+        tenure.get(tenure.remote(results.write).remote())
+        assert mine[:3].tolist() == [1, 2, 1]
+        """)
+    driver.succeed()
+
+
+@pytest.mark.xfail(reason="W220", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "change", ["mine = data.table()\nif False: mine[0] = 1", "data.BOOK['base'] = data.BASE.copy()"]
+)
+def test_a_large_table_that_only_seems_changed_need_not_fit_the_store(script, tmp_path, change):
+    (tmp_path / "data.py").write_text(
+        "import numpy\nTABLE, BASE = None, numpy.zeros(10 << 20)\nBOOK = {'base': BASE}\n"
+        "def table():\n global TABLE\n if TABLE is None: TABLE = BASE + 1\n return TABLE\n"
+        "def read(): return table()[0] + BOOK['base'][0]"
+    )
+    start = "import tenure, data\ntenure.init(num_cpus=1, object_store_memory=64 << 20)\n"
+    script(f"{start}{change}\nassert tenure.get(tenure.remote(data.read).remote()) == 1").succeed()
+
+
+def test_a_librarys_import_beside_a_thread_may_have_a_long_expression(site):
+    case = "import package.config\nONE = 1\nSUM = " + " + ".join(["ONE"] * 400)
+    program = CHANGED + BY_A_LIBRARY + BESIDE_A_THREAD
+    program += "report(run(lambda: package.config.RATE and beside(lambda: load('case').SUM)))"
+    driver = start(site, program, case=case, **{"package/__init__": "", "package/config": "RATE = 0"})
+    assert driver.read() == 400, driver.output()
 
 
 def test_a_librarys_import_beside_a_thread_may_not_keep_what_it_has_checked(site):

@@ -1,4 +1,4 @@
-# W120: a part that was replaced by an equal copy was still shared in a task
+# W120: a part that was replaced by an equal copy was still shared in a task (partly open)
 
 ## How it showed
 
@@ -23,3 +23,15 @@ shifts the original. That gave a wrong number though the task changed nothing.
 ## Cost
 
 Each import of a module of the job's looks at up to 10,000 parts of its variables, which takes 50 ms for that many small dicts.
+
+## Review
+
+A reviewer ran two dozen programs, with locks, generators, loggers, sentinels, frames and reloads. One fault was mended. If an import made the copy, the worker's import made it too, and the
+worker then replaced it again, so a later `from config import TABLE` had another object than `config`. An import's equal copy is now left to the worker, as before
+("a copy that an import has made"). If the tasks do not import that module, they still have one object (`W120-import`).
+
+**Still open:** that, and `config.NOW = config.OTHER` where the two are equal: the worker does not make them one object (`W120-other`).
+
+One regression stays. The variable now travels whole, as one with any other change does. So a process id in it is the driver's (`W120-sibling`), a part that only another variable's
+part shares becomes a copy, and it must fit the store ([W220](W220-large-tables-that-seem-changed.md)). Each of these takes the old bug's program and something rare besides.
+The old bug took only a later change to the original, which is why a program makes a copy.

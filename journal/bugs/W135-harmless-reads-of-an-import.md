@@ -19,3 +19,11 @@ the state of libraries. The error was kept, since without it `from config import
 ## Tests
 
 "a variable that it only checks, beside a thread" and `may_not_keep_what_it_has_checked` in `tests/test_sent_state.py`. `what_travels_is_gone[W135]` is expected to fail.
+
+## Cost
+
+None that shows. A worker parses such a module once more.
+
+## Review
+
+A reviewer tried a check beside a real read, which still raises. A module with a sum of 400 terms had been right and raised `RecursionError`. That is mended (`may_have_a_long_expression`).

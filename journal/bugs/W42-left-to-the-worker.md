@@ -51,3 +51,6 @@ of its first use. A counter that the script starts at any other number still doe
 
 One cost stays. After `data.TABLE = data.read()`, a table that does not fit the store raises an error, where each worker used to load its
 own. Nothing tells that statement from one that sets a stressed table.
+
+A third review tried the rule about a loader's result and the script's own names. A `numpy.memmap` that the script had written to travelled as a copy, so a task's writes missed the file.
+That is mended (`mapped_file_that_the_script_has_written_to`). The cost above now also meets a write that never runs: see [W220](W220-large-tables-that-seem-changed.md).

@@ -189,7 +189,7 @@ class Caller:
             self._will_forget = False
 
     def _publish(self, changed: dict[Variable, _Packed]) -> None:
-        parted = set(filter(_parts.is_parted, changed))
+        parted = {it for it in changed if _parts.is_parted(it) and not _is_by_imports(it)}
         checksums: dict[Variable, object] = {key: (it.checksum, key in parted) for key, it in changed.items()}
         # An assigned variable arrives in one pickle with its holders, or is left as the worker has it.
         originals = list(filter(_is_original, self.reach.variables)) if changed else []

@@ -63,7 +63,7 @@ def only_defines(record: _modules.Record) -> bool:
 
 def without_checks(source: bytes) -> bytes:
     """An `assert`, or an `if` that only raises, leaves nothing behind once it has passed."""
-    with contextlib.suppress(SyntaxError, ValueError):
+    with contextlib.suppress(RecursionError, SyntaxError, ValueError):
         tree = ast.parse(source)
         tree.body = [it for it in tree.body if not _is_a_check(it)]
         return ast.unparse(tree).encode()

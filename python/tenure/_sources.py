@@ -5,6 +5,7 @@ import contextlib
 import functools
 import sys
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from tenure import _modules
 from tenure._reach import Variable, has_identity
@@ -24,13 +25,15 @@ def script_sets(variable: Variable, getters: Iterable[str] = ()) -> bool:
     names = {key for key, it in namespace.copy().items() if it is holder}
     names.add(holder.__name__.rpartition(".")[2])
     spellings = {(it, name) for it in names}
-    for getter in getters:
+    value: Any = variable.read()
+    is_a_file = type(value).__name__ == "memmap" and value.mode != "c"  # A copy would not write to it.
+    for getter in () if is_a_file else getters:
         spellings.update((it, f"{getter}()") for it in names)
         if namespace.get(getter) is vars(holder).get(getter):
             spellings.add(("", f"{getter}()"))
     # Any other name means something of the script's own.
-    aliases = namespace.copy() if has_identity(variable.read()) else namespace.keys() & {name}
-    spellings.update(("", it) for it in aliases if namespace.get(it) is variable.read())
+    aliases = namespace.copy() if has_identity(value) and not is_a_file else namespace.keys() & {name}
+    spellings.update(("", it) for it in aliases if namespace.get(it) is value)
     return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
 
 
