@@ -364,6 +364,17 @@ fn tasks_of_other_jobs_fail_in_time_without_a_verdict() {
     }
 }
 
+/// With no word from the head, it would fail only after eight seconds.
+#[test]
+fn the_heads_report_of_a_silence_fails_another_jobs_task_sooner() {
+    let peek = Step::Peek(vec![Pick::At(1)], seconds(7.0));
+    let script = borrower([submit(leaf(1), &[0], &[]), peek, release(0), release(1)]);
+    script.at(2.0, crash(3, Silent)).check(|report| {
+        saw(report, "get: expired", ..1);
+        saw(report, "error", 1..=1);
+    });
+}
+
 #[test]
 fn a_borrower_that_was_told_of_a_loss_can_read_once_the_driver_is_back() {
     let peek = Step::Peek(vec![Pick::At(0)], seconds(8.5));

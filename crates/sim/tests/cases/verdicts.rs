@@ -244,6 +244,14 @@ fn a_head_that_wakes_from_a_long_pause_lets_members_call_before_it_gives_a_verdi
 }
 
 #[test]
+fn a_heads_own_pause_does_not_add_to_a_nodes_short_silence() {
+    Script::new(3, [sleep(30.0)])
+        .at(10.0, Fault::Pause(Place::Head, seconds(4.5)))
+        .at(10.0, Fault::Pause(Place::Node(1), seconds(8.0)))
+        .check(|report| saw(report, "verdict", ..1));
+}
+
+#[test]
 fn a_node_that_dies_just_after_a_partition_has_healed_is_suspected_at_once() {
     let nap = Task::new(vec![sleep(1.0)], vec![value(SMALL, &[])]);
     let naps = (0..16).map(|_| submit(nap.clone(), &[], &[]));
