@@ -289,7 +289,80 @@ Later runs:
 | `make fuzz FUZZ_SECONDS=300` | 69e2c57b | All 18 decoders passed. Some messages have gained fields since. |
 | `tenure-sim run --seeds 8000` | 55b8aa4a | Two failed, each with a wait and no wrong value: 4544 (K34) and 7924 (K35). |
 
-The model checks and the planted bugs have not been run since the fixes to K13, K20, K23 and K41.
+The model check and the planted bugs were next run [at 26446a94](#the-planted-bugs-and-the-model-check-at-26446a94).
+
+## The check and the audit at 26446a94
+
+Each was run once, by somebody who wrote none of the fixes. No judge was changed. Other work loaded the rest of the machine's 32 cores, and the build had no link-time optimisation.
+The fault scenarios were not run.
+
+`check.py --seed 27201 --jobs 2`, on 4 cores and at a load of 4 to 64: 18 of 20 themes were clean, and **no read gave a wrong value**. All 49 promises were exercised, and 43 held in every theme.
+The judge caught its 93 forged records. 15 provisional errors were not judged, since their readers died before they could read again.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 109 reads raised `ObjectLostError`: 104 of `put` values, and 5 of tasks that took one and so never ran. Each belonged to one of the two drivers whose spill files had been truncated or corrupted, and came after that damage. |
+| D4 in `takeovers`, twice | Two tasks waited 5.8 and 8.9 s, from 8 s after the last fault had ended. Each was the first task of a new worker, and one of those workers was on the node that the judge took for idle. Going by their process ids, both were forked between 117.1 and 120.7 s, and the tasks were submitted at 116.9 and 117.3 s. The next theme's cluster was starting on the same four cores just then. They were about 95% busy, workers run at a lower priority, and `tenure status` took 4 to 5 s. That fits `TaskAwaitsWorker` in the guarantees, which the judge cannot see. **The logs do not confirm it**, since they do not say when a worker starts. The theme was not run again. |
+
+| Held | Cases |
+|---|---|
+| B | B2: 55,653; B3: 2,407; B4: 1,083; B6: 2; B7: 121; B8: 2; B9: 180; B10: 179,134; B11: 200 |
+| U | U2: 2,192 |
+| C | C1: 403; C2: 9,942; C4: 526; C5: 12,089; C6: 358; C7: 30; C8: 1,862; C9: 1; C11: 10,364; C12: 174; C13: 10,422; C14: 582; C15: 4,883; C17: 242; C18: 120; C20: 16,629; C21: 33,448; C28: 2,227; C30: 401 |
+| D | D1: 24,329; D2: 4,356; D3: 105; D5: 130; D6: 142; D8: 27,079; D9: 577; D10: 18,891; D15: 657; D16: 1,474; D21: 12; D29: 393,926 |
+| F | F1: 1,070; F2: 4,657 |
+
+`acceptance/audit_all.py --seed 2720100 --at-once 1`, on 3 cores and at a load of 35 to 130: 11 runs of 12 passed, in 23 minutes. No read gave a wrong value.
+
+| Run | Result |
+|---|---|
+| `chaos.py`, twice; `audit.py`, also with `--crowd` and `--standbys`; `audit_jobs.py` with `everything`, `churn`, `poison`, `sickness`, `cut` and `stalls` | Passed. |
+| `audit_jobs.py` with `blocks` | Failed: one `tenure status` of 96 took 2.02 s, against a limit of 2. It began before any fault, while the run's cores were 98% busy. The time includes the start of the command, which takes 0.6 s of CPU, and the five before it took 0.6 to 1.6 s. The record does not say how much of it was the head's. The limit is unchanged, and the run was not repeated. |
+
+## The planted bugs and the model check at 26446a94
+
+These had one or two cores, beside the runs above.
+
+**`plant.py` itself was not run**, but for `text`. It builds the core once for each of the 134 bugs, which takes about four minutes of a core each time. So all of them were built into one copy of the core, each behind a switch
+that is read as the program starts, and were turned on one at a time. The changes, cases, seeds and scenarios were those of `bugs.toml`.
+With its default of 20,000 seeds, `plant.py simulator` would refuse to start, since seed 7924 fails with nothing planted (K35). `--seeds 4000` avoids that.
+
+| Of 134, in the simulator | Result |
+|---|---|
+| 85 | Found by the case that each names. |
+| 35 | Found by a seed: 34 by seed 680, and "A dead owner's covers end at once" by seed 2251. |
+| 7 | Name no case, and were not found in 150 seeds, but a scripted case finds each. More seeds were not tried, but for 100 on one. |
+| 2 | **Did not compile**, which `plant.py text` cannot see, and would have stopped `plant.py simulator`: "what silent nodes hold stays in memory" and "a job does not grow without a head". Both are mended, and their cases find them. |
+| 5 | **Were missed**, and are now found: see below. |
+
+| Missed | Why | Now |
+|---|---|---|
+| A head counts its own pause as the nodes' silence | Not found in 600 seeds, or by three cases about a paused head. It used to take 2 seeds. | A new case pauses a node for a little longer than the head. |
+| Arrears: a head counts silence while it is behind | Its case has 20 nodes, and passes without the rule. | A new case has two nodes. |
+| A silent driver: other jobs wait for its verdict | Its case allows 8.5 s, and a reader now gives up by itself after 8. | A new case allows 7 s. |
+| Sick nodes: a silent node is preferred for ever | Two rules ask whether a node is long silent, and the case passes without the one that was planted. | The bug now removes both. **No case is known that needs the one in `Drawbacks` alone**: 36 variants of this one took the same time without it. |
+| A worker that claims nothing is given more work | The case passes as long as the worker is seen to be frozen. | The bug now removes that too. **No case is known that needs `unclaimed_for` alone**: 6 variants took the same time without it. |
+
+The model found all ten bugs that name a scenario, each within 134 s of one core. A first try of the slowest was stopped after 60 s.
+
+Ten of the 25 lines of `make model-check` ran to their end, each on one core, and no property was broken.
+
+| Scenario | Faults | States | Seconds | GB |
+|---|---|---|---|---|
+| `name` | `crash,haste` | 3,289,745 | 78 | 0.7 |
+| `name` | `worker,worker` | 1,822,676 | 39 | 0.4 |
+| `name` | `crash,crash` | 4,916,467 | 227 | 1.5 |
+| `results` | `worker,haste` | 4,549,190 | 84 | 1.7 |
+| `results` | `crash,haste` | 5,952,482 | 156 | 2.6 |
+| `third-party` | `worker,haste` | 7,862,838 | 161 | 1.8 |
+| `third-party` | `crash,haste` | 6,365,609 | 158 | 1.3 |
+| `suspect` | `silence` | 3,510,169 | 73 | 0.9 |
+| `suspect` | `suspicion,crash` | 4,591,422 | 196 | 1.6 |
+| `nested` | `worker,haste` | 5,455,128 | 110 | 1.5 |
+
+**The other 15 have no result.** Three were stopped unfinished: `round-trip` with `worker,haste` (twice: after 300 s on one core, and 170 s on three, at 4 GB), `nested` with `crash,haste` (170 s on three, at 3 GB),
+and `arguments` with `worker,haste` (under two minutes). Twelve were not begun. The ten have 24 times the states of [the first table](model-check.md#states-explored). At that ratio the rest have about 540 million,
+and need about four hours of a core, and 25 to 55 GB for the largest.
 
 ## A search for silent wrong answers
 
