@@ -212,7 +212,17 @@ PROGRAMS = {
         """,
         ["a/b"],
     ),
-    "W182-argument": (SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n", ["a/b", "a/b"]),
+    "and the script's in an argument": (
+        SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n",
+        ["a/b", "a/b"],
+    ),
+    "a child runs a library's set-up that its parent has run": (
+        """
+        import library
+        seen += call(lambda: [library.kind(), call(lambda: library.kind())])
+        """,
+        ["a/b", "a/b"],
+    ),
     "W169-helper": (
         """
         import helper
@@ -259,7 +269,11 @@ PROGRAMS = {
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in PROGRAMS]
+    "name",
+    [
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it[0] == "W"))
+        for it in PROGRAMS
+    ],
 )
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():

@@ -369,6 +369,53 @@ PROGRAMS = {
         child = remote(lambda function: function())
         see(call(lambda: [flagged.table(), get(child.remote(flagged.table))]))
     """,
+    "a child does not take a set-up of the script's in its argument for done": """
+        import mimetypes, os
+        def kind():
+            if "IS_READY" not in os.environ:
+                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            return mimetypes.guess_type("a.trades")[0]
+        child = remote(lambda function: function())
+        see(call(lambda: [kind(), get(child.remote(kind))]))
+    """,
+    "a set-up in an argument runs once in a worker, and again in a grandchild's": """
+        import mimetypes, os, sys
+        def kind():
+            if os.getenv("IS_READY") == "yes": return mimetypes.guess_type("a.trades")[0], sys.set_ups
+            mimetypes.add_type("text/csv", ".trades")
+            sys.set_ups = getattr(sys, "set_ups", 0) + 1
+            os.environ["IS_READY"] = "yes"
+            return kind()
+        leaf = remote(lambda function: [os.environ["IS_READY"], function(), function()])
+        middle = remote(lambda function: get(leaf.remote(function)))
+        kind()
+        see([get(it.remote(kind)) for it in (middle, leaf, middle, leaf)])
+    """,
+    "an argument whose method sets a variable has its caller's value": """
+        import os, uuid
+        class Scenario:
+            def choose(self):
+                if "MODE" not in os.environ: os.environ["MODE"] = "stress"
+            def name(self):
+                if "RUN" not in os.environ: os.environ["RUN"] = uuid.uuid4().hex
+                return os.environ["RUN"]
+            def is_wide(self, widen=False):
+                if os.getenv("WIDE"): return True
+                if widen: os.environ["WIDE"] = "1"
+                return False
+        (scenario := Scenario()).choose(), scenario.is_wide(True)
+        see(scenario.name() == call(lambda it: it.name(), scenario))
+        see(call(lambda it: [os.environ["MODE"], it.is_wide()], scenario))
+    """,
+    "a function that is still running keeps its children from nesting": """
+        import os
+        child = remote(lambda function: function(function))
+        def spread(function):
+            if "IS_NESTED" in os.environ: return "serial"
+            os.environ["IS_NESTED"] = "1"
+            return ["parallel", get(child.remote(function))]
+        see(spread(spread))
+    """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
         MARKET = {"rate": 0}
@@ -1383,15 +1430,6 @@ STILL_DIFFERENT = {
         parent = remote(lambda number: os.environ.update(RUN=str(number)) or get(child.remote()))
         see(len({get(parent.remote(number)) for number in range(4)}) <= 2)
     """,
-    "W112-flag": """
-        import mimetypes, os
-        def kind():
-            if "IS_READY" not in os.environ:
-                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
-            return mimetypes.guess_type("a.trades")[0]
-        child = remote(lambda function: function())
-        see(call(lambda: [kind(), get(child.remote(kind))]))
-    """,
     "W112-recursion": """
         import os
         @remote
@@ -1418,7 +1456,7 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
+ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-recursion", "W112-workers", "W141"}
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,7 @@ from tenure import (
     _library_options,
     _loaded,
     _put_globals,
+    _set_ups,
     _wrappers,
 )
 from tenure._code import sender
@@ -216,6 +217,10 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
+    if marks := _set_ups.among(
+        {*(history.now if history else ()), *(settings.variables if settings else ())}
+    ):
+        steps.append(_Loads(_set_ups.expect, marks))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
