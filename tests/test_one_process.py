@@ -416,6 +416,34 @@ PROGRAMS = {
             return ["parallel", get(child.remote(function))]
         see(spread(spread))
     """,
+    "a module that only a child imports is not imported with its parent's settings": """
+        import constants, decimal
+        def values():
+            import constants
+            return constants.values()
+        child = remote(values)
+        see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
+    """,
+    "nor with its parent's variables, unless that import is the first": """
+        import decimal, importlib, os
+        child = remote(lambda: importlib.import_module("constants").values())
+        def parent(mode):
+            os.environ["MODE"] = mode
+            with decimal.localcontext(prec=4): return get(child.remote())
+        decimal.getcontext().prec = 9
+        import constants
+        decimal.getcontext().prec = 6
+        inner = remote(parent)
+        see([call(lambda: get(inner.remote("flat"))), call(parent, "up"), call(parent, "down")])
+    """,
+    "a child's first import has its parent's settings": """
+        import decimal, os
+        child = remote(lambda: __import__("constants").values())
+        def parent():
+            os.environ["MODE"], decimal.getcontext().prec = "up", 4
+            return get(child.remote())
+        see(call(parent))
+    """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
         MARKET = {"rate": 0}
@@ -1416,14 +1444,6 @@ STILL_DIFFERENT = {
         parent = remote(lambda: setattr(decimal.getcontext(), "prec", 10) or get(child.remote()))
         see([get(parent.remote()) for _ in range(3)])
     """,
-    "W141": """
-        import constants, decimal
-        def values():
-            import constants
-            return constants.values()
-        child = remote(values)
-        see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
-    """,
     "W112-workers": """
         import os
         child = remote(lambda: os.getpid())
@@ -1456,7 +1476,7 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-recursion", "W112-workers", "W141"}
+ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-recursion", "W112-workers"}
 
 
 @pytest.mark.parametrize(
@@ -1490,6 +1510,49 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
         report(run(lambda: [early.THIRD, wide.table.THIRD, late.THIRD, str(decimal.Decimal(1) / 3)]))
         """)
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
+
+
+WITH_A_SETTING = "import decimal, os; SEEN = [decimal.getcontext().prec, os.getenv('MODE')]"
+
+
+def test_each_module_of_an_installed_package_is_imported_with_the_settings_of_its_time(site):
+    for name in ("lib/__init__", "lib/early", "lib/late", "lib/last", "lazy", "named"):
+        for machine in ("driver", "node"):
+            site.write(f"{machine}/site-packages/{name}.py", WITH_A_SETTING)
+    site.add_nodes()
+    driver = site.start("""
+        import decimal, lazy, lib.early, named, os
+        def child():
+            import lazy, lib.last
+            return [lazy.SEEN, named.SEEN, lib.SEEN, lib.last.SEEN[1]]
+        def parent():
+            os.environ["MODE"], decimal.getcontext().prec = "up", 6
+            return tenure.get(tenure.remote(child).remote())
+        report(run(parent))
+        decimal.getcontext().prec = 4
+        import lib.late
+        report(run(lambda: [lib.SEEN[0], lib.early.SEEN[0], lib.late.SEEN[0]]))
+        """)
+    assert driver.read() == [[28, None]] * 3 + ["up"], driver.output()
+    assert driver.read() == [28, 28, 4], driver.output()
+
+
+@pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("case", ["before tenure", "inner module"])
+def test_an_installed_module_misses_a_setting_that_came_after_its_import(site, case):
+    for name in ("lib/__init__", "lib/early"):
+        for machine in ("driver", "node"):
+            site.write(f"{machine}/site-packages/{name}.py", WITH_A_SETTING)
+    if case == "before tenure":
+        early = "import decimal, lib.early; decimal.getcontext().prec = 4"
+        site.write("driver/site-packages/sitecustomize.py", early)
+    site.add_nodes()
+    driver = site.start("""
+        import lib.early, os
+        child = tenure.remote(lambda: lib.early.SEEN)
+        report(run(lambda: os.environ.update(MODE="up") or tenure.get(child.remote())))
+        """)
+    assert driver.read()[case == "inner module"] in (28, None), driver.output()
 
 
 def test_a_script_may_set_the_default_decimal_context_after_an_import_of_tenure_and_a_call(site):

@@ -7,6 +7,7 @@ that the caller imported with other settings is imported with those.
 
 import contextlib
 import importlib
+import itertools
 import operator
 import os
 import sys
@@ -15,7 +16,7 @@ from collections.abc import Iterable
 from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _import_context, _modules
+from tenure import _classes, _import_context, _modules, _reach
 from tenure._import_context import _DECIMAL_FIELDS, _DEFAULT_DECIMAL, Context
 from tenure._native import checksum
 from tenure._settings import _DEFAULT_PRINTING, DEFAULT_ERROR_MODES
@@ -27,6 +28,8 @@ _PRINTING = _DEFAULT_PRINTING | {
     "nanstr": "nan",
     "sign": "-",
 }
+_ARITHMETIC = ("decimal", "numpy")
+_MAKERS_OF_SETTINGS = {"environ", "errstate", "getcontext", "localcontext", "setcontext", "seterr"}
 _fields_of = operator.attrgetter(*_DECIMAL_FIELDS)
 _first = _import_context.snapshot()
 """Stands for the imports that came before tenure's."""
@@ -37,6 +40,8 @@ _variables: dict[bytes, bytes | None] = {}
 """Those that its tasks have changed. `None` stands for a deleted one."""
 _setters: dict[bytes, CodeType] = {}
 """The code that last changed each of those."""
+_of_the_driver: dict[str, Context] = {}
+"""What it had imported. In one process a child's import of these would do nothing."""
 _has_entered = False
 _has_differed = False
 """From then on a worker's calls say so even if they have the defaults, and so avoid workers such as it."""
@@ -63,26 +68,77 @@ class Settings(NamedTuple):
 
     def of_imports(self) -> dict[str, Context]:
         """What the caller's modules were imported with, where that differs from these."""
-        imports = {
-            name: [_first] * 2 if record.predates_tenure or not record.snapshots else record.snapshots
-            for name, record in _modules.records.copy().items()
-            if len(record.snapshots) != 1
-        }
-        found = {}
+        now, found = _import_context.arithmetic(), dict[str, Context]()
         for name, (span, parts, _) in _import_context.contexts_of(
-            imports, lambda _: b"", is_fork=True
+            _imports(), lambda _: b"", is_fork=True
         ).items():
-            kept: dict[str, Any] = {part: parts[part] for part in ("decimal", "numpy") if part in parts}
+            kept: dict[str, Any] = {part: parts[part] for part in now if part in parts}
             if variables := {k: v for k, v in parts.get("environment", {}).items() if k in self.variables}:
                 kept["environment"] = variables
             if kept:
                 found[name] = Context(span, kept)
-        now = _import_context.arithmetic()
-        for name in sys.modules.copy().keys() - _modules.records.keys() - _modules._ALWAYS_IMPORTED_ALIKE:
-            then = _import_context.of_packages.get(name, _first.parts)
-            if "." not in name and (kept := {it: then[it] for it in now if then[it] != now[it]}):
-                found[name] = Context(range(0), kept)
-        return found | _import_context.of_the_caller
+        for name in sys.modules.copy().keys() - _modules.records.keys():
+            if (package := name.partition(".")[0]) in _modules._ALWAYS_IMPORTED_ALIKE:
+                continue
+            if package not in _modules.records and not _import_context.of_installed(name):
+                then, latest = _imported_with(name), _imported_with(f"{package}.*")
+                if name == package and (kept := self._unlike(now, latest, None)):
+                    found[f"{package}.*"] = Context(range(0), kept)
+                kept = self._unlike(now, then, then.get("environment") if name == package else None)
+                if kept != self._unlike(now, latest, None):
+                    found[name] = Context(range(0), kept)
+        found |= _import_context.of_the_caller
+        for name, (span, parts, _) in _of_the_driver.copy().items():
+            if name not in sys.modules and (kept := self._unlike(now, parts, _base)):
+                known = found.get(name, Context(span, {})).parts
+                variables = kept.get("environment", {}) | known.get("environment", {})
+                found[name] = Context(span, kept | known | ({"environment": variables} if variables else {}))
+        return found
+
+    def _unlike(
+        self, now: dict[str, Any], then: dict[str, Any], environment: dict[bytes, bytes] | None
+    ) -> dict[str, Any]:
+        kept = {it: then[it] for it in now if then[it] != now[it]}
+        if environment is not None:
+            variables = {k: environment.get(k) for k, v in self.variables.items() if environment.get(k) != v}
+            kept |= {"environment": variables} if variables else {}
+        return kept
+
+
+def _imports() -> dict[str, list[_import_context.Snapshot]]:
+    return {
+        name: [_first] * 2 if record.predates_tenure or not record.snapshots else record.snapshots
+        for name, record in _modules.records.copy().items()
+        if len(record.snapshots) != 1
+    }
+
+
+def _imported_with(installed: str) -> dict[str, Any]:
+    return _import_context.of_packages.get(installed, _first.parts)
+
+
+def imported_already(reach: _reach.Reach | None, script_code: Iterable[CodeType]) -> dict[str, Context]:
+    """What the driver's modules were imported with, if tasks may make a setting and import them after it."""
+    if _classes.running is not None:
+        return _of_the_driver.copy()
+    if reach is None or _MAKERS_OF_SETTINGS.isdisjoint(reach.names):
+        return {}
+    codes = [(it.__code__, it.__globals__.get("__package__") or "") for it in list(reach.functions.values())]
+    codes += ((it, "") for it in script_code)
+    names = set[str]().union(*itertools.starmap(_reach._imports_in, codes))
+    names |= reach.names if reach.names & {"__import__", "import_module"} else set()
+    own = {it for name in names & _modules.records.keys() for it in (name, *_modules._all_used_by(name))}
+    names |= {it for name in own for it in _modules.records[name].imported_names()}
+    packages = {it.partition(".")[0] for it in names} - _modules._ALWAYS_IMPORTED_ALIKE
+    found = {
+        name: Context(range(0), {part: _imported_with(name)[part] for part in _ARITHMETIC})
+        for name in sorted(packages & sys.modules.keys() - _modules.records.keys())
+    }
+    unknown = dict.fromkeys(_ARITHMETIC)
+    contexts = (
+        _import_context.contexts_of(_imports(), lambda _: b"", is_fork=False, now=unknown) if own else {}
+    )
+    return found | {name: it for name, it in contexts.items() if name in own}
 
 
 # The worker's side
@@ -97,6 +153,10 @@ def enter(settings: Settings, of_imports: dict[str, Context]) -> None:
     for name, (span, parts, _) in of_imports.items():
         usable = {part: it for part, it in parts.items() if part != "numpy" or _has_numpy()}
         _import_context.of_the_caller[name] = Context(span, usable)
+
+
+def note_imports_of_driver(contexts: dict[str, Context]) -> None:
+    _of_the_driver.update(contexts)
 
 
 def _apply(settings: Settings) -> None:

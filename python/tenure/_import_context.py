@@ -74,7 +74,14 @@ def snapshot() -> Snapshot:
 
 
 of_packages: dict[str, dict[str, Any]] = {}
-"""What the latest import of each installed package, or of one of its modules, began with."""
+"""What the import of each installed module began with. `package.*` has the latest of that package."""
+
+
+def note_installed(name: str) -> None:
+    package = name.partition(".")[0]
+    of_packages[name] = of_packages[f"{package}.*"] = arithmetic()
+    if name == package:
+        of_packages[name] = of_packages[name] | {"environment": _PARTS["environment"][0]()}
 
 
 def arithmetic() -> dict[str, Any]:
@@ -87,10 +94,14 @@ def arithmetic() -> dict[str, Any]:
 
 
 def contexts_of(
-    imports: dict[str, list[Snapshot]], source_of: Callable[[str], bytes], *, is_fork: bool
+    imports: dict[str, list[Snapshot]],
+    source_of: Callable[[str], bytes],
+    *,
+    is_fork: bool,
+    now: dict[str, Any] | None = None,
 ) -> dict[str, Context]:
     """The imports are in the order in which they began, each with its first and last snapshot."""
-    now, found = snapshot().parts, dict[str, Context]()
+    now, found = now or snapshot().parts, dict[str, Context]()
     for part in now if is_fork else now.keys() - _SPAWNED_WITH:
         changing = [it for it in imports.values() if it[0].parts.get(part) != it[1].parts.get(part)]
         for name, (start, end) in imports.items():
@@ -172,7 +183,11 @@ def _earlier_variables(then: dict[bytes, bytes], now: dict[bytes, bytes]) -> dic
 _importing = threading.local()
 
 of_the_caller: dict[str, Context] = {}
-"""By module or installed package, in a worker whose tasks have come with their caller's settings."""
+"""By module or `package.*`, in a worker whose tasks have come with their caller's settings."""
+
+
+def of_installed(name: str) -> Context | None:
+    return of_the_caller.get(name) or of_the_caller.get(f"{name.partition('.')[0]}.*")
 
 
 def is_within_one() -> bool:

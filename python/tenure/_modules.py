@@ -164,13 +164,12 @@ class _Watcher(Finder):
         if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
             vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
         elif isinstance(spec.loader, SourceFileLoader):
-            package = spec.name.partition(".")[0]
-            if package in _import_context.of_the_caller:
+            if _import_context.of_installed(spec.name):
                 vars(spec.loader).setdefault(
                     "exec_module", functools.partial(_execute_installed, spec.loader)
                 )
-            elif package not in _ALWAYS_IMPORTED_ALIKE:
-                _import_context.of_packages[package] = _import_context.arithmetic()
+            elif spec.name.partition(".")[0] not in _ALWAYS_IMPORTED_ALIKE:
+                _import_context.note_installed(spec.name)
 
 
 _watcher = _Watcher()
@@ -214,7 +213,8 @@ def _is_users(spec: ModuleSpec) -> bool:
 def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
     """An inner import goes on with what the outer one has, since that may have changed it."""
     vars(loader).pop("exec_module", None)
-    context = _import_context.of_the_caller[loader.name.partition(".")[0]]
+    context = _import_context.of_installed(loader.name)
+    assert context is not None
     with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
         loader.exec_module(module)
 

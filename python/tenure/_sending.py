@@ -217,6 +217,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
+    if imported := _call_settings.imported_already(reach, pickler.script_code):
+        steps.append(_Loads(_call_settings.note_imports_of_driver, imported))
     if marks := _set_ups.among(
         {*(history.now if history else ()), *(settings.variables if settings else ())}
     ):
