@@ -223,6 +223,40 @@ PROGRAMS = {
         """,
         ["a/b", "a/b"],
     ),
+    "a node that lacks the driver's new directory runs what reads nothing there": (
+        """
+        import pathlib, tempfile, time
+        def outcome(function):
+            try: return call(function)
+            except RuntimeError as error: return "error" if "not sent" in str(error) else str(error)
+        with tempfile.TemporaryDirectory() as shared:
+            os.chdir(shared), pathlib.Path("rate").write_text("1"), time.sleep(0.1)
+            tenure.shutdown(), tenure.init()
+            os.mkdir(up := pathlib.Path(__file__).parent / "up"), os.chdir(up)
+            pathlib.Path("rate").write_text("2"), pathlib.Path("shock").touch()
+            seen += map(outcome, (read, lambda: open("rate").read(), lambda: os.path.exists("shock")))
+            os.chdir(shared)
+            seen.append(call(lambda: open("rate").read()))
+        """,
+        ["base", "error", "error", "1"],
+    ),
+    "a working_dir stays the tasks' directory": (
+        """
+        open("rate", "w").close()
+        tenure.shutdown(), tenure.init(runtime_env={"working_dir": "."})
+        os.chdir("/")
+        seen.append(call(lambda: os.path.exists("rate")))
+        """,
+        [True],
+    ),
+    "W169-directory": (
+        """
+        tenure.init()
+        os.mkdir("up"), os.chdir("up")
+        seen.append(call(lambda: os.path.basename(os.getcwd())))
+        """,
+        ["up"],
+    ),
     "W169-helper": (
         """
         import helper

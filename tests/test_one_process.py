@@ -444,6 +444,26 @@ PROGRAMS = {
             return get(child.remote())
         see(call(parent))
     """,
+    "a child has its parent's directory": """
+        import os
+        child = remote(lambda: os.getcwd())
+        parent = remote(lambda folder: os.chdir(folder) or get(child.remote()))
+        see([get(parent.remote(folder)) for folder in ("/usr", "/etc")])
+    """,
+    "a task has the driver's directory, and a module that of its import": """
+        import os, pathlib, shutil, tempfile
+        home, start = pathlib.Path(tempfile.mkdtemp()), os.getcwd()
+        call(int), os.chdir(home), pathlib.Path("rate").write_text("0")
+        pathlib.Path(start, "rates.py").write_text("RATE = open('rate').read()")
+        __import__("importlib").invalidate_caches(), __import__("sys").path.insert(0, start)
+        import rates
+        child = remote(lambda: [rates.RATE, open("rate").read()])
+        for day, rate in ("a1", "b2", "a3"):
+            os.mkdir(day), os.chdir(day), pathlib.Path("rate").write_text(rate)
+            see([get(child.remote()), call(lambda: get(child.remote()))])
+            os.chdir(home), shutil.rmtree(day)
+        os.chdir(start), shutil.rmtree(home)
+    """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
         MARKET = {"rate": 0}
@@ -1429,12 +1449,6 @@ STILL_DIFFERENT = {
         types()
         see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
-    "W112-directory": """
-        import os
-        child = remote(lambda: os.getcwd())
-        parent = remote(lambda folder: os.chdir(folder) or get(child.remote()))
-        see([get(parent.remote(folder)) for folder in ("/usr", "/etc")])
-    """,
     "W112-again": """
         import decimal
         def widen():
@@ -1710,11 +1724,6 @@ NOT_SENT_WITH_A_CALL = {
         pathlib.Path("scenario.py").write_text("import os; os.environ['SCENARIO'] = 'up'")
         __import__("importlib").invalidate_caches(), __import__("scenario")
         see(call(lambda: os.environ.get("SCENARIO", "base")))
-    """,
-    "W169-directory": """
-        import os
-        os.mkdir("up"), os.chdir("up")
-        see(call(lambda: os.path.basename(os.getcwd())))
     """,
     "W169-library": """
         import pandas as pd

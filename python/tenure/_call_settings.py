@@ -1,4 +1,4 @@
-"""The settings that travel with a call: the decimal context, NumPy's, and a task's environment variables.
+"""The settings that travel with a call: the decimal context, NumPy's, the directory and a task's variables.
 
 **Tasks with different settings never share a worker.** A worker makes them once. It neither takes them back
 nor makes them again, since a set-up that runs only once may have changed the same setting meanwhile. A module
@@ -16,7 +16,7 @@ from collections.abc import Iterable
 from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _import_context, _modules, _reach
+from tenure import _classes, _import_context, _modules, _reach, _surroundings
 from tenure._import_context import _DECIMAL_FIELDS, _DEFAULT_DECIMAL, Context
 from tenure._native import checksum
 from tenure._settings import _DEFAULT_PRINTING, DEFAULT_ERROR_MODES
@@ -29,7 +29,7 @@ _PRINTING = _DEFAULT_PRINTING | {
     "sign": "-",
 }
 _ARITHMETIC = ("decimal", "numpy")
-_MAKERS_OF_SETTINGS = {"environ", "errstate", "getcontext", "localcontext", "setcontext", "seterr"}
+_MAKERS_OF_SETTINGS = {"chdir", "environ", "errstate", "getcontext", "localcontext", "setcontext", "seterr"}
 _fields_of = operator.attrgetter(*_DECIMAL_FIELDS)
 _first = _import_context.snapshot()
 """Stands for the imports that came before tenure's."""
@@ -54,11 +54,12 @@ class Settings(NamedTuple):
     error_modes: dict[str, str]
     printing: dict[str, object]
     variables: dict[bytes, bytes | None]
+    move: _surroundings.Move | None
 
     def group(self) -> int:
         """Tasks that only pass on the driver's share its workers."""
         parts = [sorted(it.items()) for it in (self.decimal, self.error_modes, self.printing, self.variables)]
-        return int(checksum(repr(parts).encode())[:16], 16)
+        return int(checksum(repr((parts, self.move and self.move.place())).encode())[:16], 16)
 
     def without_set_ups(self, code: Iterable[CodeType]) -> "Settings":
         """Leaves out the variables that this code has set. A child must not take its set-up for done."""
@@ -75,6 +76,8 @@ class Settings(NamedTuple):
             kept: dict[str, Any] = {part: parts[part] for part in now if part in parts}
             if variables := {k: v for k, v in parts.get("environment", {}).items() if k in self.variables}:
                 kept["environment"] = variables
+            if self.move and "folder" in parts:
+                kept["folder"] = _surroundings.unless_at_start(parts["folder"])
             if kept:
                 found[name] = Context(span, kept)
         for name in sys.modules.copy().keys() - _modules.records.keys():
@@ -89,7 +92,9 @@ class Settings(NamedTuple):
                     found[name] = Context(range(0), kept)
         found |= _import_context.of_the_caller
         for name, (span, parts, _) in _of_the_driver.copy().items():
-            if name not in sys.modules and (kept := self._unlike(now, parts, _base)):
+            kept = self._unlike(now, parts, _base)
+            kept |= {"folder": parts["folder"]} if self.move and "folder" in parts else {}
+            if kept and name not in sys.modules:
                 known = found.get(name, Context(span, {})).parts
                 variables = kept.get("environment", {}) | known.get("environment", {})
                 found[name] = Context(span, kept | known | ({"environment": variables} if variables else {}))
@@ -134,11 +139,14 @@ def imported_already(reach: _reach.Reach | None, script_code: Iterable[CodeType]
         name: Context(range(0), {part: _imported_with(name)[part] for part in _ARITHMETIC})
         for name in sorted(packages & sys.modules.keys() - _modules.records.keys())
     }
-    unknown = dict.fromkeys(_ARITHMETIC)
+    unknown = dict.fromkeys((*_ARITHMETIC, "folder"))
     contexts = (
         _import_context.contexts_of(_imports(), lambda _: b"", is_fork=False, now=unknown) if own else {}
     )
-    return found | {name: it for name, it in contexts.items() if name in own}
+    for name in sorted(own & contexts.keys()):
+        parts = found.setdefault(name, contexts[name]).parts
+        parts["folder"] = _surroundings.unless_at_start(parts.get("folder"))
+    return found
 
 
 # The worker's side
@@ -160,6 +168,8 @@ def note_imports_of_driver(contexts: dict[str, Context]) -> None:
 
 
 def _apply(settings: Settings) -> None:
+    if settings.move is not None:
+        _surroundings.follow(settings.move)
     for name, value in settings.decimal.items():
         context = importlib.import_module("decimal").getcontext()
         if name == "traps":
@@ -197,7 +207,8 @@ class Reading:
         modes, printing = self._options or ({}, {})
         modes = {error: mode for error, mode in modes.items() if mode not in ("call", "log")}
         numpy = _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing)
-        found = _unlike_default_context(self._context), *numpy, self._variables
+        self._path = _surroundings.current_path()
+        found = _unlike_default_context(self._context), *numpy, self._variables, _surroundings.move()
         _has_differed |= _classes.running is not None and any(found)
         self.settings = Settings(*found) if any(found) or _has_differed else None
 
@@ -209,7 +220,7 @@ class Reading:
             if _options_of_numpy() != self._options:
                 return False
             self._numpy = numpy
-        return _variables == self._variables
+        return _variables == self._variables and _surroundings.current_path() == self._path
 
 
 def _unlike_default_context(context: Any) -> dict[str, Any]:

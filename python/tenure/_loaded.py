@@ -10,7 +10,7 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 from collections.abc import Callable
 from types import CodeType
 
-from tenure import _arguments, _classes, _globals, _torch
+from tenure import _arguments, _classes, _globals, _surroundings, _torch
 from tenure._code import unsent
 
 
@@ -122,6 +122,7 @@ def begin(lineage: int) -> None:
     global is_worker
     is_worker, _classes.running = True, _classes.Task(lineage)
     unsent.begin_task()
+    _surroundings.begin_task()
     _torch.begin_task()
 
 

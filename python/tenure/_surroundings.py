@@ -2,6 +2,7 @@
 
 A job's workers start from their node's variables, and with the directory and command line that the driver
 had at `init`. A pool's workers also get what the program has changed since, as those of a process pool do.
+A task's worker follows its caller to another directory if its machine has that.
 """
 
 import contextlib
@@ -11,7 +12,7 @@ import time
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from tenure._code import folders
+from tenure._code import folders, unsent
 
 
 class _Start(NamedTuple):
@@ -26,6 +27,9 @@ class _Start(NamedTuple):
 
 
 _start = _Start({}, set(), None, None, [])
+_is_worker = False
+_AT_START = ""
+"""Stands for the folder in which each process started."""
 
 
 def note_start_of_driver(working_dir: str | None, env_vars: Iterable[str]) -> None:
@@ -35,7 +39,8 @@ def note_start_of_driver(working_dir: str | None, env_vars: Iterable[str]) -> No
 
 
 def note_start_of_worker(has_working_dir: bool) -> None:
-    global _start
+    global _start, _is_worker
+    _is_worker = True
     working_dir = os.getcwd() if has_working_dir else None
     _start = _Start(dict(os.environ), set(), folders.current(), working_dir, sys.argv[1:])
 
@@ -70,7 +75,10 @@ class Changes(NamedTuple):
 
     def apply(self) -> None:
         """In a new worker."""
-        if isinstance(self.folder, str):
+        if self.folder == _AT_START:
+            with contextlib.suppress(OSError):  # It has been removed.
+                os.chdir(_start.folder[0] if _start.folder else ".")
+        elif isinstance(self.folder, str):
             os.chdir(os.path.join(_start.working_dir or "", self.folder))
         elif self.folder is not None:
             _enter(self.folder)
@@ -109,3 +117,60 @@ def _enter(folder: folders.Current) -> None:
             "so its calls would read other files there. Put it on a shared file system or inside "
             "runtime_env['working_dir'], or move back before you use the pool."
         )
+
+
+# A task's directory
+
+
+class Move(NamedTuple):
+    """Where a caller has gone since it joined its job."""
+
+    folder: folders.Current | str
+    """A string is a path within the job's working directory."""
+
+    def place(self) -> str:
+        return self.folder if isinstance(self.folder, str) else self.folder[0]
+
+
+_followed: tuple[Move, str | None] | None = None
+"""With the path at which that has left this worker."""
+
+
+def current_path() -> str | None:
+    try:
+        return os.getcwd()
+    except OSError:
+        return None
+
+
+def move() -> Move | None:
+    """A driver's does not count with a `working_dir`, since that is the tasks' directory."""
+    if not _is_worker and _start.working_dir is not None:
+        return None
+    if _followed is not None and current_path() in (_followed[1], None):
+        return _followed[0]
+    has_moved = _start.folder is not None and current_path() != _start.folder[0]
+    return Move(folder) if has_moved and (folder := this_folder()) else None
+
+
+def unless_at_start(folder: folders.Current | str | None) -> folders.Current | str:
+    return _AT_START if folder is None or folder == as_found_elsewhere(_start.folder) else folder
+
+
+def follow(moved: Move) -> None:
+    """If this machine lacks it, tasks go on until they read a file that the driver has there."""
+    global _followed
+    try:
+        Changes(folder=moved.folder).apply()
+    except OSError:
+        Changes(folder=_AT_START).apply()
+        if not isinstance(moved.folder, str):
+            unsent.note_move(moved.place())
+    _followed = moved, current_path()
+
+
+def begin_task() -> None:
+    """The program may have removed the directory, and made another at the same path."""
+    if _followed is not None and current_path() is None:
+        with contextlib.suppress(OSError):
+            follow(_followed[0])

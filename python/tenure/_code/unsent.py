@@ -5,7 +5,8 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 - the job's own code lists a folder that stands for one of the driver's, and the driver would find more;
 - that code looks for a file that only the driver has, and the task ends without having made it;
 - an import looks for such a file, and gives its module other values than the driver's has;
-- it reads a file in the node's own checkout, and the driver's at that path differs.
+- it reads a file in the node's own checkout, and the driver's at that path differs;
+- it reads one by a relative path, and the driver's differs, in a folder to which this worker could not follow.
 """
 
 import contextlib
@@ -64,6 +65,8 @@ _modules: dict[str, str] = {}
 _withheld: set[str] = set()
 """The base names of placeholders."""
 _is_hooked = False
+_is_left_behind = False
+"""Whether the caller has moved to a folder that this machine lacks."""
 
 _compared: set[str] = set()
 """The files of a checkout that the running task may read."""
@@ -96,6 +99,12 @@ def watch(
     _checkouts.extend(path for path in _others if path != "/" and folders.has_code(path))
     if _others:
         _hook()
+
+
+def note_move(drivers: str) -> None:
+    global _current, _is_left_behind
+    _current, _is_left_behind = (os.getcwd(), drivers), True
+    _hook()
 
 
 def note_module(folder: str, location: str) -> None:
@@ -192,6 +201,8 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
                 _check_reading(args[0])
             if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
                 _note_if_missed(args[0], sys._getframe().f_back)
+                if _is_left_behind and not args[2] & os.O_APPEND:
+                    _check_relative_reading(args[0], sys._getframe())
     elif event == "sqlite3.connect" and _checkouts:
         _check_reading(args[0])
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
@@ -326,6 +337,21 @@ def _check_reading(file: object) -> None:
             "content to the task. If each machine has its own, keep it in a hidden folder such as .cache."
         )
     _compared.add(path)
+
+
+def _check_relative_reading(file: object, frame: FrameType) -> None:
+    """An import may have come before the move. A file that is newer than the job may be the task's own."""
+    if _client is None or _current is None or not (path := _text(file)) or os.path.isabs(path):
+        return
+    if not os.path.isfile(path) or os.getcwd() != _current[0] or _importing_module(frame) is not None:
+        return
+    drivers, age_of_job_s = questions.ask(_client, "content", os.path.join(_current[1], path)) or (None, 0)
+    is_older = os.stat(path).st_ctime < time.time() - age_of_job_s
+    if drivers is not None and is_older and questions.content_of(path) != drivers:
+        raise UnsentDataError(
+            f"This task reads {path}, but its caller has moved to {_current[1]}, where that is another file. "
+            + _not_sent()
+        )
 
 
 def _is_out_of_date(client: Client, path: str) -> bool:
