@@ -61,6 +61,20 @@ MODULES = {
             decimal.getcontext().prec = 5
         def read(): return set_up() or [os.environ["DESK"], str(decimal.Decimal(1) / 3)]
     """,
+    "cached": """
+        import abc, functools, pathlib, sys
+        class Kind(abc.ABC): pass
+        class Files:
+            @staticmethod
+            @functools.lru_cache
+            def read(path): return pathlib.Path(path).read_text()
+        def load(path): return Files.read(path)
+        @functools.cache
+        def set_up(): sys.set_ups = getattr(sys, "set_ups", 0) + 1
+        PATHS = 1
+        @functools.lru_cache
+        def settings(): return {"paths": PATHS, "days": 1}
+    """,
     "dispatch": """
         import functools
         @functools.singledispatch
@@ -463,6 +477,53 @@ PROGRAMS = {
             see([get(child.remote()), call(lambda: get(child.remote()))])
             os.chdir(home), shutil.rmtree(day)
         os.chdir(start), shutil.rmtree(home)
+    """,
+    "the script clears a cache": """
+        import pathlib, tempfile
+        with tempfile.TemporaryDirectory() as folder:
+            load = functools.cache(lambda: pathlib.Path(folder, "rate").read_text())
+            task = remote(lambda: load())
+            for rate in "12":
+                pathlib.Path(folder, "rate").write_text(rate), load.cache_clear()
+                see(get(task.remote()))
+    """,
+    "the script registers its class with an abstract one": """
+        import numbers
+        class Money: pass
+        numbers.Number.register(Money)
+        see(call(lambda: isinstance(Money(), numbers.Number)))
+    """,
+    "the script clears a module's cache, which needs no new worker and clears no other": """
+        import cached, os, pathlib, sys, tempfile
+        child = remote(lambda path: [cached.load(path), cached.set_up() or sys.set_ups, os.getpid()])
+        parent = remote(lambda path: get(child.remote(path)))
+        with tempfile.NamedTemporaryFile() as file:
+            found = []
+            for rate in "123":
+                pathlib.Path(file.name).write_text(rate), cached.Files.read.cache_clear()
+                found += [get(it.remote(file.name)) for it in (child, parent)]
+        see([[it[:2] for it in found], len({it[2] for it in found}) <= 3])
+    """,
+    "the script registers classes between calls": """
+        import cached, collections.abc, decimal, numbers
+        class Money: pass
+        def kinds(it):
+            import cached
+            return [isinstance(it, kind) for kind in (cached.Kind, numbers.Real, collections.abc.Sequence)]
+        child = remote(kinds)
+        parent = remote(lambda it: get(child.remote(it)))
+        for kind, cls in (cached.Kind, Money), (numbers.Real, decimal.Decimal), (cached.Kind, list):
+            kind.register(cls)
+            see([get(task.remote(it)) for it in (Money(), decimal.Decimal(), []) for task in (child, parent)])
+    """,
+    "a hook registers each class with several abstract ones": """
+        import numbers
+        KINDS = [numbers.Number]
+        class Amount:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+        class Euros(Amount): pass
+        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
     """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
@@ -1667,15 +1728,6 @@ NOT_SENT_WITH_A_CALL = {
         MARKET["name"] = "base"
         see(call(lambda bond: bond.stressed(), bond))
     """,
-    "W176-loop": """
-        import numbers
-        KINDS = [numbers.Number]
-        class Amount:
-            def __init_subclass__(cls):
-                for kind in KINDS: kind.register(cls)
-        class Euros(Amount): pass
-        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
-    """,
     "W176-thread": """
         import numbers, sys, threading
         class Meta(type):
@@ -1735,21 +1787,6 @@ NOT_SENT_WITH_A_CALL = {
         def settings(): return {"paths": 1}
         settings()["paths"] = 2
         see(call(lambda: settings()["paths"]))
-    """,
-    "W170-clear": """
-        import pathlib, tempfile
-        with tempfile.TemporaryDirectory() as folder:
-            load = functools.cache(lambda: pathlib.Path(folder, "rate").read_text())
-            task = remote(lambda: load())
-            for rate in "12":
-                pathlib.Path(folder, "rate").write_text(rate), load.cache_clear()
-                see(get(task.remote()))
-    """,
-    "W170-register": """
-        import numbers
-        class Money: pass
-        numbers.Number.register(Money)
-        see(call(lambda: isinstance(Money(), numbers.Number)))
     """,
     "W171-slice": """
         import numpy as np

@@ -120,6 +120,14 @@ PROGRAMS = {
             print(Pool().submit(read).result(), Pool(initializer=set_up).submit(read).result())
             print(dask.delayed(read)().compute(scheduler=SCHEDULER))
         """,
+    "the script's registrations with abstract classes hold in the workers": """
+        import decimal, numbers
+        class Money: pass
+        numbers.Real.register(Money), numbers.Real.register(decimal.Decimal)
+        def read(): return [isinstance(it(), numbers.Real) for it in (Money, decimal.Decimal, list)]
+        start()
+        print(Pool().submit(read).result())
+        """,
     "the script's settings of libraries hold in the workers": """
         import decimal, sklearn
         decimal.getcontext().prec = 4

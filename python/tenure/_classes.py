@@ -60,6 +60,10 @@ _kept: WeakSet[type] = WeakSet()
 """Those of a pool's worker's copy of the script, which alone sets their attributes."""
 
 
+after_making: list[Callable[[], object]] = []
+"""What to call when a load has made one."""
+
+
 class Task:
     """What the running task has done with classes."""
 
@@ -259,7 +263,13 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
     cls: type | None = _BY_ID.get(tracking_id) or _find_in_module(tracking_id)
     if cls is None:
         _empty.add(cls := _make_copy(make, arguments))
+        _announce()
     return cls
+
+
+def _announce() -> None:
+    for each in after_making:
+        each()
 
 
 def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
@@ -375,6 +385,7 @@ def set_member(member: enum.Enum, attributes: Attributes) -> None:
 def keep(cls: type) -> type:
     _empty.discard(cls)
     _kept.add(cls)
+    _announce()
     return cls
 
 

@@ -67,6 +67,14 @@ def _setter() -> CodeType | None:
     return None
 
 
+def is_called_by_the_program() -> bool:
+    """Whether this is the driver, and the job's code has called the caller, outside any import."""
+    module = str(sys._getframe(2).f_globals.get("__name__")) if sys._getframe(1).f_back else ""
+    if not _recorder.is_on or any(it.f_code.co_filename.startswith("<frozen importlib.") for it in _frames()):
+        return False
+    return module == "__main__" or _classes.is_of_the_job(module)
+
+
 class _Recorder:
     def __init__(self) -> None:
         self.is_on = True

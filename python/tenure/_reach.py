@@ -19,9 +19,10 @@ from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
-from tenure import _classes, _modules
+from tenure import _caches, _classes, _modules
 from tenure._summaries import _attribute_of
 from tenure._watch import Watch
+from tenure._wrappers import Cached
 
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
@@ -234,6 +235,8 @@ class Reach:
             if id(part := waiting.popleft()) in visited:
                 continue
             visited[id(part)] = part
+            if type(part) is Cached:
+                _caches.watch(part)
             if issubclass(kind := type(part), ModuleType):
                 self.note(part, False, is_needed)
             elif kind is FunctionType:

@@ -14,6 +14,7 @@ from cloudpickle import cloudpickle
 from tenure import (
     _arguments,
     _attributes,
+    _caches,
     _call_settings,
     _changes,
     _classes,
@@ -23,6 +24,7 @@ from tenure import (
     _library_options,
     _loaded,
     _put_globals,
+    _registrations,
     _set_ups,
     _wrappers,
 )
@@ -53,6 +55,8 @@ class _TaskPickler(FunctionPickler):
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
+        if type(obj) is _wrappers.Cached:
+            _caches.watch(obj)
         if type(obj) is FunctionType and reduced is not NotImplemented:
             self._watch.add_registry(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
@@ -74,21 +78,29 @@ class _TaskPickler(FunctionPickler):
 
 
 class _Surroundings:
-    """The driver's environment variables, and this thread's options of libraries."""
+    """The driver's environment variables, registrations and cleared caches, and this thread's options."""
 
     def __init__(self) -> None:
         self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
         self.options = _library_options.of_this_thread()
+        self._version, self.registered = _registrations.version, _registrations.of_this_process()
+        self.clearings = _caches.clearings.copy()
         self.group, self.sent = 0, self.history
 
     def choose(self, code: set[CodeType]) -> _environment.History | None:
         """What to send to tasks that can run this code."""
         history = self.sent = _environment.without_set_ups(self.history, code)
-        parts = sorted(history.now.items() if history else ()), sorted(self.options.items())
+        parts = (
+            sorted(history.now.items() if history else ()),
+            sorted(self.options.items()),
+            _registrations.of_modules(self.registered),
+        )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
 
     def is_current(self) -> bool:
+        if self._version != _registrations.version or self.clearings != _caches.clearings:
+            return False
         return _environment.history() is self.history and _library_options.state() == self._libraries
 
 
@@ -223,6 +235,10 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         {*(history.now if history else ()), *(settings.variables if settings else ())}
     ):
         steps.append(_Loads(_set_ups.expect, marks))
+    if registered := sending.surroundings.registered:
+        steps.append(_Loads(_registrations.repeat, registered))
+    if clearings := sending.surroundings.clearings:
+        steps.append(_Loads(_caches.repeat, clearings))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes

@@ -12,7 +12,7 @@ from cloudpickle import cloudpickle
 Cached = functools._lru_cache_wrapper
 
 _DISPATCHER: Any = functools.singledispatch(abs)
-_MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs))}
+_MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs)), "cache_clear"}
 
 _new_types: dict[str, Any] = {}
 
