@@ -525,6 +525,43 @@ PROGRAMS = {
         class Euros(Amount): pass
         see(call(lambda it: isinstance(it, numbers.Number), Euros()))
     """,
+    "the script changes the object that its cached function returns": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings()["paths"] = 2
+        see(call(lambda: settings()["paths"]))
+    """,
+    "the script changes the object that a module's cached function returns": """
+        import cached
+        child = remote(lambda: dict(cached.settings()))
+        parent = remote(lambda: get(child.remote()))
+        def main():
+            cached.PATHS = 7
+            settings = cached.settings()
+            for settings["days"] in (2, 3, 2):
+                see([get(child.remote()), get(parent.remote())])
+            cached.settings.cache_clear()
+            see(get(child.remote()))
+            cached.settings()["days"] = 2
+            see(get(child.remote()))
+        main()
+    """,
+    "a task has what the script has assigned in a library, and a module what it had at its import": """
+        import calendar, pathlib, string
+        for name in ("early", "middle", "late"):
+            source = "import calendar, string; SEEN = calendar.monthrange(2021, 2)[1], string.digits"
+            pathlib.Path(f"{name}.py").write_text(source)
+        __import__("importlib").invalidate_caches()
+        import early
+        calendar.mdays[2] = 20
+        import middle
+        calendar.mdays[2], string.digits = 30, "01"
+        import late
+        child = remote(lambda: [middle.SEEN, late.SEEN, early.SEEN, calendar.mdays[2], string.digits])
+        parent = remote(lambda: get(child.remote()))
+        for calendar.mdays[2] in (30, 31, 28):
+            see([get(child.remote()), get(parent.remote())])
+    """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
         MARKET = {"rate": 0}
@@ -1782,11 +1819,16 @@ NOT_SENT_WITH_A_CALL = {
         pd.set_option("display.float_format", "{:.2f}".format)
         see(call(lambda: pd.Series([1 / 3]).to_string()))
     """,
-    "W170-object": """
+    "W170-method": """
         @functools.cache
         def settings(): return {"paths": 1}
-        settings()["paths"] = 2
+        settings().update(paths=2)
         see(call(lambda: settings()["paths"]))
+    """,
+    "W170-parent": """
+        import numbers
+        child = remote(lambda: isinstance("1", numbers.Number))
+        see(call(lambda: numbers.Number.register(str) and get(child.remote())))
     """,
     "W171-slice": """
         import numpy as np

@@ -1,31 +1,42 @@
 """The plain values that a script assigns in installed packages, as in `mpmath.mp.dps = 50`.
 
 A library's globals also have the locks, caches and flags of its process, which must stay behind. So only what
-the script assigns outside its functions is sent. A worker sets it when it imports that library.
+the script assigns outside its functions, or in `main`, is sent. A worker sets it when it imports that library.
+The same goes for the object that a cached function returns, as in `settings().paths = 2`. A worker calls that
+function itself, since it may be a set-up. `_assigned` has the side of tasks.
 """
 
 import ast
 import contextlib
+import copy
 import functools
+import inspect
 import sys
+import warnings
 from collections.abc import Callable, Iterator
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _inheritance, _modules, _replay
+from tenure._wrappers import Cached
 
 _LEFT_OUT = {"__main__", "os", "pandas", "sys", "tenure"}
 """`_settings` and `_surroundings` have what a worker should take from these."""
 _LARGEST_PARTS = 1000
+_TAKES_ANY = inspect.CO_VARARGS | inspect.CO_VARKEYWORDS
 
 
 class _Key(NamedTuple):
     key: object
 
 
+_CALL = "()"
+
 _Path = tuple[str | _Key, ...]
-"""Attributes and keys, from a module on."""
+"""Attributes, keys and calls, from a module on."""
+Place = tuple[str, _Path]
+Values = dict[Place, object]
 _Values = dict[str, list[tuple[_Path, object]]]
 """By module."""
 
@@ -33,14 +44,46 @@ _Values = dict[str, list[tuple[_Path, object]]]
 def of_this_process() -> list[Callable[[], object]]:
     """Calls that set them in another."""
     values: _Values = {}
-    for path in _assigned_by(_inheritance._record_of_main().source()):
-        module, rest = _split(path)
-        if rest and module.partition(".")[0] not in _LEFT_OUT and module not in _modules.records:
-            with contextlib.suppress(Exception):  # That assignment has not been made.
-                value = functools.reduce(_part, rest, sys.modules[module])
-                if _is_plain(value) and not _is_read_by_an_import(rest):
-                    values.setdefault(module, []).append((rest, value))
+    for (module, path), value in now().items():
+        if _CALL not in path and not _is_read_by_an_import(path):
+            values.setdefault(module, []).append((path, value))
     return [functools.partial(_set_from_now_on, values)] if values else []
+
+
+def now() -> Values:
+    """Every call asks, and most scripts assign nothing."""
+    values: Values = {}
+    for path in _assigned_by_script(getattr(sys.modules.get("__main__"), "__file__", None)):
+        module, rest = place = _split(path)
+        is_own = module == "__main__" or module in _modules.records
+        if rest and (_CALL in rest or not (is_own or module.partition(".")[0] in _LEFT_OUT)):
+            with contextlib.suppress(Exception):  # That assignment has not been made.
+                # A property that is never the same would keep a call from being sent.
+                if _is_plain(value := read(place)) and repr(value) == repr(read(place)):
+                    values[place] = copy.deepcopy(value)
+    return values
+
+
+def read(place: Place) -> object:
+    return functools.reduce(_part, place[1], sys.modules[place[0]])
+
+
+def is_cached(place: Place) -> bool:
+    return _CALL in place[1]
+
+
+def inside(cached: object) -> list[tuple[_Path, object]]:
+    """What the script has assigned in the result of one of its own cached functions."""
+    own = getattr(sys.modules.get("__main__"), "__dict__", {})
+    paths = ((path, it) for (module, path), it in now().items() if module == "__main__")
+    return [(path[2:], it) for path, it in paths if own.get(path[0]) is cached and path[1] == _CALL]
+
+
+@functools.lru_cache(maxsize=1)
+def _assigned_by_script(file: object) -> list[_Path]:
+    with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
+        paths = _assigned_by(_inheritance._record_of_main().source())
+    return [it for it in paths if _CALL in it or it[0] not in _LEFT_OUT]
 
 
 def _is_read_by_an_import(path: _Path) -> bool:
@@ -57,22 +100,26 @@ def _names_read_by(source: bytes) -> set[str]:
     return attributes | {it.name for it in nodes if isinstance(it, ast.alias)}
 
 
-def _outside_functions(source: bytes) -> list[ast.AST]:
+def _outside_functions(source: bytes, other_than: str | None = None) -> list[ast.AST]:
     try:
         nodes: list[ast.AST] = [ast.parse(source)]
     except (SyntaxError, ValueError, RecursionError):
         return []
     for node in nodes:
-        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
+        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.name != other_than
         nodes += (it for it in ast.iter_child_nodes(node) if not (is_function and isinstance(it, ast.stmt)))
     return nodes
 
 
-@functools.lru_cache(maxsize=1)
 def _assigned_by(source: bytes) -> list[_Path]:
     """A function's are left out. A worker may run it too, and a flag would tell it that its work is done."""
-    nodes = _outside_functions(source)
+    nodes = _outside_functions(source, other_than="main")
     imported = dict(name for node in nodes for name in _names_bound_by(node))
+    for node in (it for it in nodes if isinstance(it, ast.Assign)):
+        if isinstance(name := node.targets[0], ast.Name) and _CALL in (
+            path := _path_of(node.value, imported)
+        ):
+            imported.setdefault(name.id, path)
     targets = (
         it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store
     )
@@ -86,6 +133,8 @@ def _names_bound_by(node: ast.AST) -> Iterator[tuple[str, _Path]]:
             yield (it.asname, parts) if it.asname else (parts[0], parts[:1])
     elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
         yield from ((it.asname or it.name, (*node.module.split("."), it.name)) for it in node.names)
+    elif isinstance(node, ast.FunctionDef) and node.decorator_list:
+        yield node.name, ("__main__", node.name)
 
 
 def _path_of(node: ast.expr, imported: dict[str, _Path]) -> _Path:
@@ -94,6 +143,8 @@ def _path_of(node: ast.expr, imported: dict[str, _Path]) -> _Path:
         return *start, node.attr
     if isinstance(node, ast.Subscript) and isinstance(node.slice, ast.Constant):
         return (start := _path_of(node.value, imported)) and (*start, _Key(node.slice.value))
+    if isinstance(node, ast.Call) and not node.args and not node.keywords:
+        return (start := _path_of(node.func, imported)) and (*start, _CALL)
     return imported.get(node.id, ()) if isinstance(node, ast.Name) else ()
 
 
@@ -105,12 +156,22 @@ def _split(path: _Path) -> tuple[str, _Path]:
     return module, rest
 
 
-def _part(holder: Any, step: str | _Key) -> Any:
+def _part(holder: Any, step: str | _Key, may_fill: bool = False) -> Any:
+    if step == _CALL:  # Only a worker may run the function.
+        if type(holder) is not Cached or not (may_fill or _is_filled(holder)):
+            raise LookupError
+        return holder()
     if not isinstance(step, _Key):
         return getattr(holder, step)
     if isinstance(holder, dict) and step.key not in holder:  # A `defaultdict` would gain the key.
         raise KeyError(step.key)
     return holder[step.key]
+
+
+def _is_filled(cached: Any) -> bool:
+    code = cached.__wrapped__.__code__
+    has_parameters = code.co_argcount or code.co_kwonlyargcount or code.co_flags & _TAKES_ANY
+    return bool(cached.cache_info().currsize) and not has_parameters
 
 
 def _is_plain(value: Any, depth: int = 3) -> bool:
@@ -128,7 +189,7 @@ def _set_from_now_on(values: _Values) -> None:
     if not any(type(it) is _Setter for it in sys.meta_path):
         sys.meta_path.insert(0, _Setter(values))
     for module in values.keys() & sys.modules.keys():
-        _set(module, values[module])
+        write(sys.modules[module], values[module])
 
 
 class _Setter(_modules.Finder):
@@ -142,18 +203,23 @@ class _Setter(_modules.Finder):
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         loader.exec_module(module)
         if name in sys.modules:
-            _set(name, self._values.pop(name, []))
+            write(sys.modules[name], self._values.pop(name, []))
 
 
 _replay.hide(_Setter.execute)
 
 
-def _set(module: str, values: list[tuple[_Path, object]]) -> None:
+def call_and_write(function: Callable[[], object], values: list[tuple[_Path, object]]) -> object:
+    write(result := function(), values)
+    return result
+
+
+def write(root: object, values: list[tuple[_Path, object]]) -> None:
     for path, value in values:
         with contextlib.suppress(
             Exception
         ):  # Its place is one that only the caller has, such as in its connection.
-            holder: Any = functools.reduce(_part, path[:-1], sys.modules[module])
+            holder: Any = functools.reduce(functools.partial(_part, may_fill=True), path[:-1], root)
             with contextlib.suppress(AttributeError, LookupError):
                 if _is_plain(own := _part(holder, path[-1])) and repr(own) == repr(value):
                     continue

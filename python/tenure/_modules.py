@@ -88,6 +88,8 @@ class Record:
         """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
+        self.assigned: dict[Any, object] = {}
+        """What the script had assigned in libraries as its import began."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -276,6 +278,9 @@ def _note_start(name: str) -> None:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
+        from tenure import _library_values  # That module needs this one.
+
+        records[name].assigned = _library_values.now()
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     homes = used & {home for home, _ in _large.copy().values()}

@@ -13,6 +13,7 @@ from cloudpickle import cloudpickle
 
 from tenure import (
     _arguments,
+    _assigned,
     _attributes,
     _caches,
     _call_settings,
@@ -22,6 +23,7 @@ from tenure import (
     _environment,
     _globals,
     _library_options,
+    _library_values,
     _loaded,
     _put_globals,
     _registrations,
@@ -78,13 +80,15 @@ class _TaskPickler(FunctionPickler):
 
 
 class _Surroundings:
-    """The driver's environment variables, registrations and cleared caches, and this thread's options."""
+    """What the driver has done to its environment, libraries and caches, and this thread's options."""
 
     def __init__(self) -> None:
         self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
         self.options = _library_options.of_this_thread()
         self._version, self.registered = _registrations.version, _registrations.of_this_process()
         self.clearings = _caches.clearings.copy()
+        self._values = _assigned.now()
+        self.assigned = _assigned.to_send(self._values)
         self.group, self.sent = 0, self.history
 
     def choose(self, code: set[CodeType]) -> _environment.History | None:
@@ -94,12 +98,17 @@ class _Surroundings:
             sorted(history.now.items() if history else ()),
             sorted(self.options.items()),
             _registrations.of_modules(self.registered),
+            self.assigned,
+            # A clearing would undo an assignment that a worker has made already.
+            any(map(_library_values.is_cached, self.assigned)) and sorted(self.clearings.items()),
         )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
 
     def is_current(self) -> bool:
         if self._version != _registrations.version or self.clearings != _caches.clearings:
+            return False
+        if (values := _assigned.now()) != self._values and repr(values) != repr(self._values):  # As with NaN.
             return False
         return _environment.history() is self.history and _library_options.state() == self._libraries
 
@@ -178,6 +187,8 @@ def dump_function(sending: object) -> Pickled:
         function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
         function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
+    if sending.has_changes and sending.surroundings.assigned:
+        function = _Loads(operator.getitem, (function, _Loads(_assigned.finish)), 0)
     handles = dump(pickler, function)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
     if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):
@@ -235,6 +246,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         {*(history.now if history else ()), *(settings.variables if settings else ())}
     ):
         steps.append(_Loads(_set_ups.expect, marks))
+    if assigned := sending.surroundings.assigned:
+        steps.append(_Loads(_assigned.expect, assigned, _assigned.at_imports(assigned)))
     if registered := sending.surroundings.registered:
         steps.append(_Loads(_registrations.repeat, registered))
     if clearings := sending.surroundings.clearings:

@@ -30,7 +30,12 @@ def is_wrapper(obj: object) -> bool:
 def recipe_for(wrapper: Any) -> tuple[Any, ...]:
     """The copy starts with an empty cache, and without `attributes_of` the wrapper."""
     if type(wrapper) is Cached:
-        return _cache, (wrapper.__wrapped__, wrapper.cache_parameters())
+        from tenure import _library_values  # That module needs this one.
+
+        function = wrapper.__wrapped__
+        if values := _library_values.inside(wrapper):
+            function = functools.partial(_library_values.call_and_write, function, values)
+        return _cache, (function, wrapper.cache_parameters())
     return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))
 
 
