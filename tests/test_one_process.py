@@ -562,6 +562,11 @@ PROGRAMS = {
         for calendar.mdays[2] in (30, 31, 28):
             see([get(child.remote()), get(parent.remote())])
     """,
+    "a task has an option of pandas that is a function": """
+        import pandas as pd
+        pd.set_option("display.float_format", "{:.2f}".format)
+        see(call(lambda: pd.Series([1 / 3]).to_string()))
+    """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
         MARKET = {"rate": 0}
@@ -1813,11 +1818,6 @@ NOT_SENT_WITH_A_CALL = {
         pathlib.Path("scenario.py").write_text("import os; os.environ['SCENARIO'] = 'up'")
         __import__("importlib").invalidate_caches(), __import__("scenario")
         see(call(lambda: os.environ.get("SCENARIO", "base")))
-    """,
-    "W169-library": """
-        import pandas as pd
-        pd.set_option("display.float_format", "{:.2f}".format)
-        see(call(lambda: pd.Series([1 / 3]).to_string()))
     """,
     "W170-method": """
         @functools.cache

@@ -1,19 +1,22 @@
-"""The options of pandas and scikit-learn that travel with a call. Only numbers, strings and `None` do.
+"""The options of pandas and scikit-learn that travel with a call. Numbers, strings, functions and `None` do.
 
 A worker makes them when it imports the library, since most tasks may never need that.
 """
 
 import contextlib
+import pickle
 import sys
 import warnings
 from collections.abc import Callable
 from typing import Any
 
+import cloudpickle
+
 from tenure import _settings
 from tenure._environment import wrap_imports
 
 Options = dict[tuple[str, str], object]
-"""By library and name. It has only those that differ from the default."""
+"""By library and name. It has only those that differ from the default. A function is there as its pickle."""
 
 _PLAIN = (bool, int, float, str, type(None))
 _waiting: Options = {}
@@ -43,6 +46,10 @@ def of_this_thread() -> Options:
         with contextlib.suppress(Exception):  # It is being imported, or keeps them elsewhere.
             options = _settings._options_of(sys.modules["pandas"])
             found |= {("pandas", name): it for name, it, default in options if _is_set(it, default)}
+            for name, function, default in options:
+                if callable(function) and function is not default:
+                    with contextlib.suppress(Exception):  # Most tasks format nothing.
+                        found["pandas", name] = cloudpickle.dumps(function)
     if (config := state()[1]) is not None:
         defaults = getattr(sys.modules["sklearn._config"], "_global_config", config)
         found |= {("sklearn", name): it for name, it in config.items() if _is_set(it, defaults.get(name))}
@@ -76,5 +83,6 @@ def _make(library: str) -> None:
     for key in [it for it in _waiting.copy() if it[0] == library]:
         name, value = key[1], _waiting.pop(key)
         # The node's version may lack the option. The driver has been told of a deprecated one.
-        with contextlib.suppress(KeyError, TypeError), warnings.catch_warnings(action="ignore"):
+        with contextlib.suppress(ImportError, KeyError, TypeError), warnings.catch_warnings(action="ignore"):
+            value = pickle.loads(value) if type(value) is bytes else value
             module.set_option(name, value) if library == "pandas" else module.set_config(**{name: value})

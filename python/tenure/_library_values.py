@@ -1,7 +1,7 @@
 """The plain values that a script assigns in installed packages, as in `mpmath.mp.dps = 50`.
 
 A library's globals also have the locks, caches and flags of its process, which must stay behind. So only what
-the script assigns outside its functions, or in `main`, is sent. A worker sets it when it imports that library.
+the script assigns outside its functions, or in `main`, is sent. A worker sets it as it imports that library.
 The same goes for the object that a cached function returns, as in `settings().paths = 2`. A worker calls that
 function itself, since it may be a set-up. `_assigned` has the side of tasks.
 """

@@ -6,7 +6,7 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 - that code looks for a file that only the driver has, and the task ends without having made it;
 - an import looks for such a file, and gives its module other values than the driver's has;
 - it reads a file in the node's own checkout, and the driver's at that path differs;
-- it reads one by a relative path, and the driver's differs, in a folder to which this worker could not follow.
+- it reads one by a relative path, its caller has moved to a folder that the node lacks, and that one differs.
 """
 
 import contextlib
