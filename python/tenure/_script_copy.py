@@ -215,7 +215,7 @@ class Copy:
     def _with_settings(
         self, holder: object, name: str, last: _Variable, number: int, assignments: int
     ) -> _Variable:
-        """Takes the caller's new settings into an object in which this worker has only counted."""
+        """Takes the caller's new settings into an object in which this worker has only counted or cached."""
         own = last.piece
         if own is None or _read(holder, name) is not last.value or not assignments == last.assignments == 1:
             return last
@@ -227,14 +227,16 @@ class Copy:
             return last
         names = functools.cache(lambda: _script_settings.names_in(itertools.chain(*self._codes())))
         both = _script_settings.Comparison(name, own.value, load(), (last.merged or own.reload)(), _is_same)
-        if not (settings := list(both.settings(names))):
+        if not (settings := list(both.settings(names, are_named=False))):
             return last
         if not both.has_only_counted(names()):
             used = _script_settings.names_in(_script_settings.reachable(*self._codes()))
             read = used.read - used.filled  # Calls that set a part themselves do not rely on the caller's.
-            if any(both.settings(lambda: names()._replace(read=read, unpacked=used.unpacked))):
+            if not any(both.settings(lambda: names()._replace(read=read, unpacked=used.unpacked))):
+                return last
+            if not both.forget_caches(names()):
                 raise _conflict(f"the script's {name!r}")
-            return last
+            return last._replace(merged=load)
         for part in settings:
             part.take()
         return last._replace(merged=load)

@@ -5,6 +5,7 @@ is harmless for a cache or a count. But the two must not disagree on a *setting*
 reads by its name and does not keep up itself, such as `SETTINGS["paths"]` or `MODEL.rate`.
 """
 
+import contextlib
 import dis
 import functools
 from collections.abc import Callable, Iterable, Iterator
@@ -12,7 +13,7 @@ from itertools import pairwise
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_reads, _inheritance, _reach
+from tenure import _import_reads, _inheritance, _pickling, _reach
 
 _MISSING: Any = object()
 _MOST_ENTRIES = 1000
@@ -45,7 +46,7 @@ class Part(NamedTuple):
         if self.key in self.callers:
             self.own[self.key] = self.callers[self.key]
         else:
-            del self.own[self.key]
+            self.own.pop(self.key, None)
 
 
 def reachable(of_the_script: list[CodeType], of_modules: list[CodeType]) -> list[CodeType]:
@@ -105,28 +106,44 @@ class Comparison:
         self, variable: str, own: object, callers: object, base: object, is_same: Callable[[Any, Any], bool]
     ) -> None:
         self._variable, self._is_same, self._seen = variable, is_same, set[int]()
-        self._of_the_worker: list[tuple[tuple[object, ...], object]] = []
-        """The keys that lead to each, and its value."""
+        self._of_the_worker: list[tuple[tuple[object, ...], Part, object]] = []
+        """The keys that lead to each, the part, and what it began as."""
+        self._entries_of_caches: list[Part] = []
+        """The caller has added or removed these, and the worker others."""
         self._of_the_caller: list[Part] = []
         """The worker has left these alone."""
         self._compare(own, callers, base, ())
 
-    def settings(self, names: Callable[[], Names]) -> Iterator[Part]:
-        """Those that only the caller has changed."""
+    def settings(self, names: Callable[[], Names], *, are_named: bool = True) -> Iterator[Part]:
+        """Those that only the caller has changed. Unless `are_named`, also those that seem unread."""
         for part in self._of_the_caller:
             it, key = names(), part.key
             is_empty = any(part.own.get(key) is empty for empty in (None, False))
             is_of_the_calls = key in it.kept_up or key in it.counted or (is_empty and key in it.filled)
-            if (key in it.read or self._variable in it.unpacked) and not is_of_the_calls:
+            if (not are_named or key in it.read or self._variable in it.unpacked) and not is_of_the_calls:
                 yield part
 
     def has_only_counted(self, names: Names) -> bool:
         """Otherwise the worker may have worked something out from the old settings, and kept it."""
+        return not self._other_than_counts(names)
+
+    def _other_than_counts(self, names: Names) -> list[tuple[Part, object]]:
         logs = names.counted - names.read
-        return all(
-            not logs.isdisjoint(path) or (path[-1] in names.counted and type(value) in (int, float))
-            for path, value in self._of_the_worker
-        )
+        return [
+            (part, first)
+            for path, part, first in self._of_the_worker
+            if logs.isdisjoint(path)
+            and not (part.key in names.counted and type(part.own.get(part.key)) in (int, float))
+        ]
+
+    def forget_caches(self, names: Names) -> bool:
+        """Makes the object the caller's, but for its counts, if the worker has only filled in empty parts."""
+        changes = self._other_than_counts(names)
+        if not all(_is_cached(part.own.get(part.key), first) for part, first in changes):
+            return False
+        for part in (*(it for it, _ in changes), *self._of_the_caller, *self._entries_of_caches):
+            part.take()
+        return True
 
     def _compare(self, own: Any, callers: Any, base: Any, path: tuple[object, ...]) -> bool:
         """Returns whether they have named parts."""
@@ -139,12 +156,24 @@ class Comparison:
         is_cache = isinstance(own, dict) and mine.keys() != first.keys()
         for key in {**mine, **theirs, **first}:
             parts = [it.get(key, _MISSING) for it in (mine, theirs, first)]
+            part = Part(_inheritance._entries_of(own), theirs, key)
             if parts[0] is not parts[2] and not self._is_same(parts[0], parts[2]):
                 if not self._compare(parts[0], parts[1], parts[2], (*path, key)):
-                    self._of_the_worker.append(((*path, key), parts[0]))
-            elif not (is_cache and (key in theirs) != (key in first)) and not self._is_same(*parts[1:]):
-                self._of_the_caller.append(Part(_inheritance._entries_of(own), theirs, key))
+                    self._of_the_worker.append(((*path, key), part, parts[2]))
+            elif is_cache and (key in theirs) != (key in first):
+                self._entries_of_caches.append(part)
+            elif not self._is_same(*parts[1:]):
+                self._of_the_caller.append(part)
         return True
+
+
+def _is_cached(value: object, first: object) -> bool:
+    """A flag may stand for an effect. A generator that was made again would repeat its draws."""
+    if (first is not None and first is not _MISSING) or type(value) is bool or isinstance(value, Iterator):
+        return False
+    with contextlib.suppress(Exception):
+        return bool(_pickling.measure(value, with_generators=False))
+    return False
 
 
 def has_named_parts(value: object) -> bool:
