@@ -23,15 +23,6 @@ TORCH = """
 
 # For each bug: a module called `book`, a driver's program, and what that would report in one process.
 CASES = {
-    "W2": (
-        "",
-        """
-        import torch
-        run(lambda: bool(torch.manual_seed(5)))
-        report(run(lambda it: torch.manual_seed(5) and it.draw(), torch.default_generator) in (6, "error"))
-        """,
-        True,
-    ),
     "W24": (
         """
         import tenure, uuid, numpy as np
@@ -124,6 +115,29 @@ def test_a_task_that_seeds_pytorch_does_not_draw_from_the_default_generator_as_i
         report(run(lambda it: torch.manual_seed(5) and it.draw(), torch.default_generator) in (6, "error"))
         """)
     assert driver.read() is True, driver.output()
+
+
+def test_a_task_that_sets_the_seed_which_pytorch_has_already_does_not_draw_from_a_copy(site):
+    install_torch(site)
+    site.add_nodes()
+    driver = site.start("""
+        import torch
+        run(lambda: bool(torch.manual_seed(5)))
+        report(run(lambda it: torch.manual_seed(5) and it.draw(), torch.default_generator) in (6, "error"))
+        """)
+    assert driver.read() is True, driver.output()
+
+
+@pytest.mark.xfail(reason="W2", raises=AssertionError, strict=True)
+def test_a_task_that_seeds_another_library_draws_from_its_global_generator(site):
+    for machine in ("driver", "node"):
+        site.write(f"{machine}/site-packages/dice.py", TORCH)
+    site.add_nodes()
+    driver = site.start("""
+        import dice
+        report(run(lambda it: dice.manual_seed(5) and it.draw(), dice.default_generator))
+        """)
+    assert driver.read() in (6, "error"), driver.output()
 
 
 def test_a_pools_call_is_not_refused_for_what_an_earlier_one_drew_before_it_raised(site):

@@ -44,8 +44,11 @@ The test is `seeds_pytorch` in `tests/test_remainders.py`. It uses a stand-in wi
 The same check now covers a copy in an argument, in a `put` value and in a pool, where the initializer's seed counts too. The test is `in_an_argument_or_in_a_pool`.
 Such a task reads the generator's state twice more.
 
-Still open: the generators of other libraries, which nothing marks as global, and a task that sets the very seed which another function has left in its worker.
-That changes nothing that can be seen. `test_the_remainder_of_a_bug_is_gone[W2]` now shows that case, and is expected to fail.
+A task may set the very seed which another function has left in its worker. So once a worker has loaded such a copy, it counts the calls of `torch.manual_seed`.
+The test is `the_seed_which_pytorch_has_already`, and this was run with the stand-in only.
+
+Still open: the generators of other libraries, which nothing marks as global. `seeds_another_library` is expected to fail. By reasoning, the same seed is also
+missed if it is set by the generator's own method, or by a name for `manual_seed` that was imported before the first copy arrived.
 
 ## Review of arguments and pools
 

@@ -5,6 +5,7 @@ means its state.
 """
 
 import copy
+import functools
 import sys
 from typing import Any
 
@@ -15,6 +16,27 @@ loading: list["Copy"] = []
 
 _kept: list["Copy"] = []
 """Those of the second kind that are still in use, as in a pool's globals."""
+
+_seedings = 0
+"""To set the seed that the worker has already leaves no other trace."""
+
+
+@functools.cache
+def _count_seedings() -> None:
+    homes = [it for it in map(sys.modules.get, ("torch", "torch.random")) if it and "manual_seed" in vars(it)]
+    wrappers = {seed: _counting(seed) for seed in (vars(it)["manual_seed"] for it in homes)}
+    for home in homes:
+        vars(home)["manual_seed"] = wrappers[vars(home)["manual_seed"]]
+
+
+def _counting(seed: Any) -> Any:
+    @functools.wraps(seed)
+    def count_and_seed(*args: object, **kwargs: object) -> object:
+        global _seedings
+        _seedings += 1
+        return seed(*args, **kwargs)
+
+    return count_and_seed
 
 
 def reduce(value: object) -> Any:
@@ -52,13 +74,14 @@ def confirm_others(ignored_seeds: set[int]) -> None:
 class Copy:
     def __init__(self, generator: Any) -> None:
         self._generator = generator
+        _count_seedings()
         self.note_start()
 
     def is_in_use(self) -> bool:
         return sys.getrefcount(self._generator) > 2  # The attribute, and that function's argument.
 
     def note_start(self) -> None:
-        self._workers_seed = _global_generator().initial_seed()
+        self._workers_seed = _global_generator().initial_seed(), _seedings
         self._seed = self._generator.initial_seed()
         self.note_state()
 
@@ -70,7 +93,8 @@ class Copy:
         before, self._state = self._state, self._generator.get_state().tolist()
         if self._generator.initial_seed() != self._seed or self._state == before:
             return
-        if (seed := _global_generator().initial_seed()) != self._workers_seed or seed in ignored_seeds:
+        seed = _global_generator().initial_seed()
+        if (seed, _seedings) != self._workers_seed or seed in ignored_seeds:
             ignored_seeds.add(seed)
             raise RuntimeError(
                 "This task seeded PyTorch, but drew from a copy of its caller's torch.default_generator, "
