@@ -197,6 +197,14 @@ PROGRAMS = {
         """,
         [True],
     ),
+    "W182-secret": (
+        """
+        from tenure import _sending
+        os.environ["PASSWORD"] = "only for the driver"
+        seen.append(b"only for the driver" in _sending.dump_function(_sending.Sending(read))[0])
+        """,
+        [False],
+    ),
     "W182-workers": (
         """
         seen.append(len({os.environ.update(STEP=step) or call(os.getpid) for step in "123"}))

@@ -1567,6 +1567,27 @@ STILL_DIFFERENT = {
         parent = remote(lambda number: os.environ.update(RUN=str(number)) or get(child.remote()))
         see(len({get(parent.remote(number)) for number in range(4)}) <= 2)
     """,
+    "W112-flag": """
+        import mimetypes, os
+        def is_ready(): return "IS_READY" in os.environ
+        def kind():
+            if not is_ready(): os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            return mimetypes.guess_type("a.trades")[0]
+        child = remote(lambda function: function())
+        see(call(lambda: [kind(), get(child.remote(kind))]))
+    """,
+    "W112-library": """
+        import calendar
+        child = remote(lambda: calendar.firstweekday())
+        see(call(lambda: calendar.setfirstweekday(6) or get(child.remote())))
+    """,
+    "W112-default": """
+        import decimal
+        child = remote(lambda: decimal.getcontext().prec)
+        call(lambda: setattr(decimal.getcontext(), "prec", 4))
+        decimal.getcontext().prec = 28
+        see(get(child.remote()))
+    """,
     "W112-recursion": """
         import os
         @remote
@@ -1593,13 +1614,15 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-recursion", "W112-workers"}
+ALWAYS_DIFFERENT = {"W39-cache", "W39-name"}
 
 
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT))
+        pytest.param(
+            it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT or it.startswith("W112"))
+        )
         for it in STILL_DIFFERENT
     ],
 )

@@ -460,6 +460,13 @@ STILL_DIFFERENT = {
         "    draws = [outcome(pool.submit(draw).result) for STATE['verbosity'] in range(4)]\n"
         "report('error' not in draws)",
     ),
+    "W107-key": (
+        "",
+        "STATE = dict(rate=0, cache={})\n"
+        "def price(): return STATE['cache'].setdefault(0, 1) * STATE['RATE'.lower()]\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    report([outcome(pool.submit(price).result) for STATE['rate'] in range(4)] == [0, 1, 2, 3])",
+    ),
     "W107": (
         "",
         "STATE = [1, 0]\ndef price(): STATE[1] += 1; return STATE[0]\n"

@@ -17,18 +17,20 @@ A worker that has changed an object keeps its own. One that starts later begins 
 has changed, that the calls' code reads by its name, and that this code does not fill or count in itself.
 
 - If the worker has only counted or logged in the object, it takes the new settings. So every call has 2, as if `paths` were a global of its own.
-- Otherwise the call raises `RuntimeError`. The worker may have cached something that it worked out from the old setting.
+  It also takes the parts that no code seems to read, since the name may be computed.
+- If it has only filled caches, it drops them ([W133](W133-results-taken-for-a-setting.md)).
+- Otherwise the call raises `RuntimeError`. The worker may have kept something that it worked out from the old setting.
 
 An `Executor(1)`, and what an initializer can reach, are as before. Their workers never disagreed.
 
 ## Still open
 
-The workers still disagree if the code computes the setting's name, or reads it only in a lambda or a library. So they do about a list, an array, or a dict of over 1,000 entries.
+Workers that have cached still disagree if the code computes the setting's name, or reads it only in a lambda or a library. So they do about a list, an array, or a dict of over 1,000 entries.
 There a setting looks like an entry of a cache, and raising would fail the programs that W92 made work. Nothing was done about the bounded cache's error.
 
 ## Tests
 
-`agree_on_a_setting_beside_a_count` and `follows_a_setting_unless` in `tests/test_sent_state.py`. The first has a case with a computed key, which is expected to fail.
+`agree_on_a_setting_beside_a_count` and `follows_a_setting_unless` in `tests/test_sent_state.py`. The first has a case with a computed key. `what_travels_is_gone[W107]` has a list, and is expected to fail.
 "each load other parts of one object" in `tests/test_pools.py` guards against a false error, which the first version of the fix gave.
 
 ## Cost

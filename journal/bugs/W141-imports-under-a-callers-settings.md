@@ -14,24 +14,27 @@ A worker had the caller's settings before it imported what the caller had import
 
 A function that is sent with settings also says what each of its caller's modules was imported with, where that differs (`of_imports` in `_call_settings.py`).
 The worker imports it with those, as a pool's worker does. A parent passes on what it was told.
-An installed package gets the decimal context and NumPy's error modes with which the caller last imported one of its modules.
+Each module of an installed package gets the decimal context and NumPy's error modes of its import in the caller. One that the caller has not imported gets those of the package's latest.
+The package's own import also gets the variables that a parent had then.
+
+If tasks' code may make a setting, and imports inside a function, the driver tells them which of those modules it has imported, and with what (`imported_already`).
+A parent passes that on, so its child's import of such a module ignores the parent's settings. A module that nobody has imported gets them.
 
 ## What is left
 
-- A parent makes the setting, and its child imports, inside a function, a module that the driver has imported and the parent has not. Nothing tells the child's worker
-  whether one process would have imported it by then. Importing every such module with the defaults would be wrong where the import really is the first.
-- By reasoning: an installed package has one record for all its modules, and one imported before tenure has that of tenure's import. So it gets a setting that
-  came before either. It also gets a parent's variables.
+- A module that was imported before tenure has the record of tenure's import. So it gets a setting that came between the two. Nobody saw their order, and the opposite order needs the opposite answer.
+- A module of an installed package gets a parent's later variables, unless the package's own import imports it. To send the names of all such modules would add thousands to each child's pickle. That was not built.
 
 W112's fix stays, since it was worse that no task had the precision which its script had set.
 
 ## Tests
 
-"A module is not imported with", twice, in `tests/test_one_process.py`. The case `W141` there is expected to fail.
+In `tests/test_one_process.py`: "A module is not imported with", twice, "that only a child imports", "nor with its parent's variables" and `the_settings_of_its_time`.
+"A child's first import" is a guard. The two cases of `came_after_its_import` are expected to fail.
 
 ## Cost
 
-By reasoning: a pass over the caller's modules each time that a function is pickled with settings.
+By reasoning: a pass over the caller's modules each time that a function is pickled with settings. A function that may make a setting, and that imports one of the driver's modules inside its code, is pickled twice.
 
 ## Review
 

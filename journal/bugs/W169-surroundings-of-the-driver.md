@@ -21,10 +21,15 @@ imported before the change would be wrong, where it had been right. Variables of
 unless the driver had the same value at its start or at `init`. The options of pandas and scikit-learn travel too, and a worker makes them once it has the library (`_library_options.py`).
 Workers have the script's `sys.argv` as it was at `init` ([W152](W152-command-line-of-tasks.md)).
 
-These are still open, and no fix was built:
+A caller's directory travels with its settings (`follow` in `_surroundings.py`), and a module of the job's is imported in the directory of its import in the caller.
+A worker whose node lacks the new directory stays where it is, so that tasks which read no files still run. There a task fails if it reads or looks for a relative path
+and the driver has another file under that name. With a `working_dir` only a parent's move counts, since that is the tasks' directory.
+An option of pandas that is a function travels as its pickle, and [W5g](W5g-changes-that-are-not-seen.md) has assignments such as `mpmath.mp.dps = 50`.
 
-- `os.chdir`. A node often lacks the new directory. An error there would refuse programs whose tasks read no files. To follow only where it exists would make the answer depend on the node.
-- An option that is a function, such as `display.float_format`, and the settings of other libraries.
+These are still open:
+
+- On a node that lacks the new directory, `os.getcwd`, writes, native code and subprocesses have the old one.
+- A setting that a library's own function makes, or that is an object, such as QuantLib's date.
 - A variable that a module sets as it is imported, if the task does not import that module. It may be a path on one machine.
 - A variable that an installed library sets, or a function that tasks can call too. It may mark a set-up as done.
 - A variable that is set before `import tenure`, unless the script's top level names it. Nobody saw whether a library set it. For the same reason a module that was
@@ -34,12 +39,14 @@ Use `runtime_env`, pass the value as an argument, or make the setting in the tas
 
 ## Tests
 
-`tests/test_drivers_surroundings.py`. The `W169` cases there and in `tests/test_one_process.py` are expected to fail.
+`tests/test_drivers_surroundings.py`. The tests of directories are there and in `tests/test_one_process.py`. The `W169` cases there and in `tests/test_one_process.py` are expected to fail.
 
 ## Cost
 
 Each new value costs the start of a worker, so a driver that sets a variable to something new before each call has a worker for each. Once a variable has changed, a function's pickle has the
 names of the driver's modules: 9 KB with pandas, scikit-learn, SciPy and Dask. With those imported, a call's check of all its settings took 4 µs.
+Each new directory costs a worker too. The checks of the directory, and those of W5g and W170, took a call from 6.3 to 8.6 µs of the driver's thread, measured once on a loaded machine.
+By reasoning, a running task loses its directory if the caller removes that meanwhile.
 A variable that the program sets now reaches the nodes, also if it is a secret. See [W182](W182-variables-for-the-driver-alone.md).
 
 ## Review

@@ -1,4 +1,4 @@
-# W170: workers miss what is inside a cached function or an abstract class's registry (open)
+# W170: workers miss what is inside a cached function or an abstract class's registry (partly open)
 
 ## How it showed
 
@@ -14,12 +14,22 @@ Python keeps those entries in native code, and offers no way to list a cache. A 
 
 ## Fix
 
-None has been tried. Keep such an object in a global, give the cached function an argument that changes with the file, and inherit from the abstract class.
+- The driver notes each `register` that the program calls outside an import. A task's or a pool's worker repeats it once it has both classes, and imports nothing for it (`_registrations.py`).
+- A cached function that tasks can reach gets a `cache_clear` that counts. Workers clear their copies before the next call (`_caches.py`).
+- A plain value that the script assigns in the result of a cached function without parameters travels like one in a library ([W5g](W5g-changes-that-are-not-seen.md)). The worker calls the function
+  itself, and then assigns. Sending the cached object was rejected, since the function may be a set-up, or return a connection or a generator.
+
+## What is left
+
+- A change to a cached object by a method, in a function other than `main`, or with a value that is not plain. A pool also misses an assignment if the function is a module's.
+- A parent's `register` and `cache_clear`, and a `cache_clear` that was looked up before the first call.
 
 ## Tests
 
-The three `W170` cases in `tests/test_one_process.py` are expected to fail.
+In `tests/test_one_process.py`: "the script clears", "the script registers" and "the script changes the object", two of each. In `tests/test_pools.py`, "registrations with abstract classes".
+The `W170` cases in the first file are expected to fail.
 
 ## Cost
 
-None.
+By reasoning: after each clearing or registration, every function is pickled and loaded again. A worker looks through its objects once for each clearing.
+A registration between two importable classes needs new workers. `ABCMeta.register` is wrapped in every process that imports tenure.

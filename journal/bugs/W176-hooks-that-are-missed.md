@@ -12,12 +12,12 @@ The hook is taken away while a worker makes its copy of a class, unless its code
 
 ## Fix
 
-Registrations in class methods are now found. Nothing was tried for the rest. The fix of W162 stays, since without it every list that such a hook fills has each class twice.
+Registrations in class methods are now found. Those with abstract classes travel since [W170](W170-caches-and-registered-classes.md). Nothing was tried for the rest. The fix of W162 stays, since without it every list that such a hook fills has each class twice.
 Define the classes in a module.
 
 ## Tests
 
-The two `W176` cases in `tests/test_one_process.py` are expected to fail.
+The `W176` case in `tests/test_one_process.py` is expected to fail.
 
 ## Cost
 

@@ -16,6 +16,9 @@ is found by comparing it with the source. See W51 too.
 A plain value that the script assigns in an installed package, outside its functions, as in `mpmath.mp.dps = 50`, is sent too (`_library_values.py`). A worker sets it when it
 imports that package. Functions, objects and absolute paths are not sent.
 
+Tasks now get those values too (`_assigned.py`), and an assignment in the script's `main` counts for both. Each set of values has its own workers. There a module of the job's is imported with
+the values that the driver had at its import, so a table that was computed before the assignment stays right. The test is "what the script has assigned in a library" in `tests/test_one_process.py`.
+
 Watching installed packages as we do the program's own modules was built, and taken out. It carried the new type of `mimetypes`. But it took the libraries' own state for
 the script's changes, such as `encodings._cache` and `threading._shutdown_locks`: 42 variables, in a script that had changed none. So 4 of 35 programs of
 `tests/test_pools.py` failed, and raising at such a change would refuse nearly every program. Importing pandas and scikit-learn took 8 s where it takes 2, and a pool's first call 13 s where it takes 0.4.
@@ -24,7 +27,7 @@ the script's changes, such as `encodings._cache` and `threading._shutdown_locks`
 
 These are still not seen, and a call then has the value that importing gives:
 - Other changes to an installed package, such as those that its own functions make, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
-- An assignment to a library inside a function of the script, or to a name that one of the program's modules mentions outside its functions.
+- An assignment to a library inside a function of the script other than `main`. In a pool, also one to a name that one of the program's modules mentions outside its functions.
 - Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB (1 MiB in a very large module, W90).
 - Changes to anything but a constant before tenure is imported.
 - A global of the script that only a module's function looks up, in `__main__`.
@@ -39,7 +42,8 @@ Make such changes in the initializer.
 
 ## Cost
 
-As after a fork, all workers start from one state of a module's generator that the caller has drawn from. The first pool parses the script.
+As after a fork, all workers start from one state of a module's generator that the caller has drawn from. The script is parsed once. Each call reads the values that it assigns in libraries, and each new one costs the start of a worker.
+As with [W182](W182-variables-for-the-driver-alone.md), tasks also get a value that the script meant for itself.
 
 ## Review
 
