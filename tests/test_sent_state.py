@@ -452,13 +452,21 @@ STILL_DIFFERENT = {
         "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
         "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
     ),
+    "W133-harmless": (
+        "",
+        "STATE = dict(verbosity=0, cache={})\n"
+        "def price(): return STATE['verbosity'] > 9 and print() or STATE['cache'].setdefault(0, 1)\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    prices = [outcome(pool.submit(price).result) for STATE['verbosity'] in range(4)]\n"
+        "report(prices == [1] * 4)",
+    ),
     "W133": (
         "",
-        "import random; STATE = dict(verbosity=0, generator=random.Random(1))\n"
-        "def draw(): return STATE['verbosity'] > 9 or STATE['generator'].random()\n"
+        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
+        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
         "with tenure.Executor(2) as pool:\n"
-        "    draws = [outcome(pool.submit(draw).result) for STATE['verbosity'] in range(4)]\n"
-        "report('error' not in draws)",
+        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
+        "report(RUN.values == [1] * 4)",
     ),
     "W107-key": (
         "",
@@ -593,49 +601,18 @@ def test_a_workers_import_makes_what_the_callers_did_of(site, what):
     assert driver.read() is True, driver.output()
 
 
-BESIDE_A_CACHE = {
-    "a verbosity beside a cache": (
-        "",
-        "STATE = dict(verbosity=0, cache={})\n"
-        "def price(): return STATE['verbosity'] > 9 and print() or STATE['cache'].setdefault(0, 1)\n"
-        "with tenure.Executor(2) as pool:\n"
-        "    prices = [outcome(pool.submit(price).result) for STATE['verbosity'] in range(4)]\n"
-        "report(prices == [1] * 4)",
-    ),
-    "results beside a cache": (
-        "",
-        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
-        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
-        "with tenure.Executor(2) as pool:\n"
-        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
-        "report(RUN.values == [1] * 4)",
-    ),
-    "a rate beside a cache and a count": (
-        "",
-        "STATE = dict(rate=0, calls=0, cache={})\n"
-        "def price(day):\n"
-        "    STATE['calls'] += 1; return STATE['cache'].setdefault(day, STATE['rate'] * day)\n"
-        "with tenure.Executor(2) as pool:\n"
-        "    prices = [list(pool.map(price, (1, 2, 1))) for STATE['rate'] in range(4)]\n"
-        "report(prices == [[it, 2 * it, it] for it in range(4)])",
-    ),
-    "a generator that is made on first use": (
-        "",
-        "import os, random; STATE = dict(rate=0, generator=None)\n"
-        "def draw():\n"
-        "    STATE['generator'] = STATE['generator'] or random.Random(1)\n"
-        "    return STATE['rate'] > 9 or f\"{os.getpid()} {STATE['generator'].random()}\"\n"
-        "with tenure.Executor(2) as pool:\n"
-        "    draws = [outcome(pool.submit(draw).result) for STATE['rate'] in range(4)]\n"
-        "report(all(it == 'error' or draws.count(it) == 1 for it in draws))",
-    ),
-}
-
-
-@pytest.mark.parametrize("what", BESIDE_A_CACHE)
-def test_a_pools_worker_forgets_only_its_caches_when_the_script_changes(site, what):
-    case, program = BESIDE_A_CACHE[what]
-    driver = start(site, program, case=case)
+def test_a_pools_worker_does_not_drop_its_results_when_the_script_changes_a_setting(site):
+    program = """
+        import os
+        STATE = dict(rate=1, results={})
+        def price(day):
+            STATE["results"][day] = STATE["rate"]
+            return os.getpid(), len(STATE["results"])
+        with tenure.Executor(2) as pool:
+            seen = [outcome(pool.submit(price, STATE["rate"]).result) for STATE["rate"] in range(4)]
+        report(all(it == "error" or seen.count(it) == 1 for it in seen))
+        """
+    driver = start(site, program)
     assert driver.read() is True, driver.output()
 
 

@@ -18,7 +18,6 @@ has changed, that the calls' code reads by its name, and that this code does not
 
 - If the worker has only counted or logged in the object, it takes the new settings. So every call has 2, as if `paths` were a global of its own.
   It also takes the parts that no code seems to read, since the name may be computed.
-- If it has only filled caches, it drops them ([W133](W133-results-taken-for-a-setting.md)).
 - Otherwise the call raises `RuntimeError`. The worker may have kept something that it worked out from the old setting.
 
 An `Executor(1)`, and what an initializer can reach, are as before. Their workers never disagreed.

@@ -1,4 +1,4 @@
-# W133: a pool takes the script's results for a setting (partly open)
+# W133: a pool takes the script's results for a setting (open)
 
 ## How it showed
 
@@ -11,20 +11,17 @@ The fix of [W107](W107-settings-beside-a-count.md) knows which names the calls r
 
 ## Fix
 
-Code that the calls do not reach no longer counts. And if a worker has only filled in parts that were missing or `None`, it drops those and takes the caller's object, keeping its counts
-(`forget_caches`). It is then like a worker that has just started, so it need not know whether the change was harmless.
-
-The call still raises if the worker has changed a part that had a value, or has made a flag, an iterator, a generator or something that cannot be pickled. To take those back could repeat draws or effects.
+Code that the calls do not reach no longer counts. Nothing was built for a name that they do read. The error was kept, since without it a real setting gives wrong numbers.
 
 ## Tests
 
-`forgets_only_its_caches` in `tests/test_sent_state.py` has both programs that showed it. `what_travels_is_gone[W133]` there now has a generator, and is expected to fail.
-
-## Cost
-
-Such a cache is filled again after each change. Results that calls have stored under new keys of that object look like a cache, and are dropped too, where the call used to raise.
+`what_travels_is_gone[W133]` and `[W133-harmless]` in `tests/test_sent_state.py` are expected to fail.
 
 ## Review
 
 It is wider than first recorded. A verbosity or a best result so far, which the calls do read, raises too, though the cache does not depend on it.
 So does a parameter of a library's model that the script and the calls each set through the library's method, if the calls read it by name.
+
+A fix was built, and undone in review. A worker that had only filled in parts that were missing or `None` dropped them, and took the caller's object.
+But results that calls store under new keys look just like a cache. Six calls stored one each, the script changed a rate, and later calls collected them:
+`ProcessPoolExecutor` gave all six, and the pool gave none, with no error. The error is the lesser bug. `does_not_drop_its_results` guards against that.

@@ -215,7 +215,7 @@ class Copy:
     def _with_settings(
         self, holder: object, name: str, last: _Variable, number: int, assignments: int
     ) -> _Variable:
-        """Takes the caller's new settings into an object in which this worker has only counted or cached."""
+        """Takes the caller's new settings into an object in which this worker has only counted."""
         own = last.piece
         if own is None or _read(holder, name) is not last.value or not assignments == last.assignments == 1:
             return last
@@ -232,11 +232,9 @@ class Copy:
         if not both.has_only_counted(names()):
             used = _script_settings.names_in(_script_settings.reachable(*self._codes()))
             read = used.read - used.filled  # Calls that set a part themselves do not rely on the caller's.
-            if not any(both.settings(lambda: names()._replace(read=read, unpacked=used.unpacked))):
-                return last
-            if not both.forget_caches(names()):
+            if any(both.settings(lambda: names()._replace(read=read, unpacked=used.unpacked))):
                 raise _conflict(f"the script's {name!r}")
-            return last._replace(merged=load)
+            return last
         for part in settings:
             part.take()
         return last._replace(merged=load)

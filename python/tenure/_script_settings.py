@@ -5,7 +5,6 @@ is harmless for a cache or a count. But the two must not disagree on a *setting*
 reads by its name and does not keep up itself, such as `SETTINGS["paths"]` or `MODEL.rate`.
 """
 
-import contextlib
 import dis
 import functools
 from collections.abc import Callable, Iterable, Iterator
@@ -13,7 +12,7 @@ from itertools import pairwise
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_reads, _inheritance, _pickling, _reach
+from tenure import _import_reads, _inheritance, _reach
 
 _MISSING: Any = object()
 _MOST_ENTRIES = 1000
@@ -46,7 +45,7 @@ class Part(NamedTuple):
         if self.key in self.callers:
             self.own[self.key] = self.callers[self.key]
         else:
-            self.own.pop(self.key, None)
+            del self.own[self.key]
 
 
 def reachable(of_the_script: list[CodeType], of_modules: list[CodeType]) -> list[CodeType]:
@@ -106,10 +105,8 @@ class Comparison:
         self, variable: str, own: object, callers: object, base: object, is_same: Callable[[Any, Any], bool]
     ) -> None:
         self._variable, self._is_same, self._seen = variable, is_same, set[int]()
-        self._of_the_worker: list[tuple[tuple[object, ...], Part, object]] = []
-        """The keys that lead to each, the part, and what it began as."""
-        self._entries_of_caches: list[Part] = []
-        """The caller has added or removed these, and the worker others."""
+        self._of_the_worker: list[tuple[tuple[object, ...], object]] = []
+        """The keys that lead to each, and its value."""
         self._of_the_caller: list[Part] = []
         """The worker has left these alone."""
         self._compare(own, callers, base, ())
@@ -125,25 +122,11 @@ class Comparison:
 
     def has_only_counted(self, names: Names) -> bool:
         """Otherwise the worker may have worked something out from the old settings, and kept it."""
-        return not self._other_than_counts(names)
-
-    def _other_than_counts(self, names: Names) -> list[tuple[Part, object]]:
         logs = names.counted - names.read
-        return [
-            (part, first)
-            for path, part, first in self._of_the_worker
-            if logs.isdisjoint(path)
-            and not (part.key in names.counted and type(part.own.get(part.key)) in (int, float))
-        ]
-
-    def forget_caches(self, names: Names) -> bool:
-        """Makes the object the caller's, but for its counts, if the worker has only filled in empty parts."""
-        changes = self._other_than_counts(names)
-        if not all(_is_cached(part.own.get(part.key), first) for part, first in changes):
-            return False
-        for part in (*(it for it, _ in changes), *self._of_the_caller, *self._entries_of_caches):
-            part.take()
-        return True
+        return all(
+            not logs.isdisjoint(path) or (path[-1] in names.counted and type(value) in (int, float))
+            for path, value in self._of_the_worker
+        )
 
     def _compare(self, own: Any, callers: Any, base: Any, path: tuple[object, ...]) -> bool:
         """Returns whether they have named parts."""
@@ -156,24 +139,12 @@ class Comparison:
         is_cache = isinstance(own, dict) and mine.keys() != first.keys()
         for key in {**mine, **theirs, **first}:
             parts = [it.get(key, _MISSING) for it in (mine, theirs, first)]
-            part = Part(_inheritance._entries_of(own), theirs, key)
             if parts[0] is not parts[2] and not self._is_same(parts[0], parts[2]):
                 if not self._compare(parts[0], parts[1], parts[2], (*path, key)):
-                    self._of_the_worker.append(((*path, key), part, parts[2]))
-            elif is_cache and (key in theirs) != (key in first):
-                self._entries_of_caches.append(part)
-            elif not self._is_same(*parts[1:]):
-                self._of_the_caller.append(part)
+                    self._of_the_worker.append(((*path, key), parts[0]))
+            elif not (is_cache and (key in theirs) != (key in first)) and not self._is_same(*parts[1:]):
+                self._of_the_caller.append(Part(_inheritance._entries_of(own), theirs, key))
         return True
-
-
-def _is_cached(value: object, first: object) -> bool:
-    """A flag may stand for an effect. A generator that was made again would repeat its draws."""
-    if (first is not None and first is not _MISSING) or type(value) is bool or isinstance(value, Iterator):
-        return False
-    with contextlib.suppress(Exception):
-        return bool(_pickling.measure(value, with_generators=False))
-    return False
 
 
 def has_named_parts(value: object) -> bool:
