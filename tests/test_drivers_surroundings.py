@@ -220,11 +220,11 @@ PROGRAMS = {
         """,
         ["a/b"],
     ),
-    "and the script's in an argument": (
+    "W182-argument": (
         SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n",
         ["a/b", "a/b"],
     ),
-    "a child runs a library's set-up that its parent has run": (
+    "W112-parent": (
         """
         import library
         seen += call(lambda: [library.kind(), call(lambda: library.kind())])

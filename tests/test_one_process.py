@@ -383,27 +383,17 @@ PROGRAMS = {
         child = remote(lambda function: function())
         see(call(lambda: [flagged.table(), get(child.remote(flagged.table))]))
     """,
-    "a child does not take a set-up of the script's in its argument for done": """
-        import mimetypes, os
-        def kind():
-            if "IS_READY" not in os.environ:
-                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
-            return mimetypes.guess_type("a.trades")[0]
-        child = remote(lambda function: function())
-        see(call(lambda: [kind(), get(child.remote(kind))]))
-    """,
-    "a set-up in an argument runs once in a worker, and again in a grandchild's": """
-        import mimetypes, os, sys
-        def kind():
-            if os.getenv("IS_READY") == "yes": return mimetypes.guess_type("a.trades")[0], sys.set_ups
-            mimetypes.add_type("text/csv", ".trades")
-            sys.set_ups = getattr(sys, "set_ups", 0) + 1
-            os.environ["IS_READY"] = "yes"
-            return kind()
-        leaf = remote(lambda function: [os.environ["IS_READY"], function(), function()])
-        middle = remote(lambda function: get(leaf.remote(function)))
-        kind()
-        see([get(it.remote(kind)) for it in (middle, leaf, middle, leaf)])
+    "an argument does not empty a file again if its variable says that it has": """
+        import os, pathlib, tempfile
+        class Report:
+            def add(self, path, row):
+                if "HAS_REPORT" not in os.environ:
+                    open(path, "w").close()
+                    os.environ["HAS_REPORT"] = "1"
+                with open(path, "a") as file: file.write(row)
+        with tempfile.NamedTemporaryFile() as file:
+            Report().add(file.name, "a"), call(lambda it, path: it.add(path, "b"), Report(), file.name)
+            see(pathlib.Path(file.name).read_text())
     """,
     "an argument whose method sets a variable has its caller's value": """
         import os, uuid
@@ -1569,9 +1559,9 @@ STILL_DIFFERENT = {
     """,
     "W112-flag": """
         import mimetypes, os
-        def is_ready(): return "IS_READY" in os.environ
         def kind():
-            if not is_ready(): os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
+            if "IS_READY" not in os.environ:
+                os.environ["IS_READY"] = mimetypes.add_type("text/csv", ".trades") or "yes"
             return mimetypes.guess_type("a.trades")[0]
         child = remote(lambda function: function())
         see(call(lambda: [kind(), get(child.remote(kind))]))

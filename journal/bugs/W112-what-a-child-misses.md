@@ -27,8 +27,7 @@ And a parent that resets a value to what it already is makes the same pickle as 
 - The locale and a parent's options of other libraries do not travel. The directory and the options of pandas and scikit-learn do since [W169](W169-surroundings-of-the-driver.md).
 - A variable that a recursive task sets does not reach its children. We built a version that sent it while its setter was still running. A recursive task that
   ran a set-up and marked it then had children that skipped it, with no error, so that was taken out.
-- A set-up is skipped if it is a library's or in an argument, and one function tests its variable while another sets it, or the value is no constant.
-  [W182](W182-variables-for-the-driver-alone.md) has the fix for the usual form, and the attempt at fewer workers.
+- A set-up that a variable marks is skipped if it is a library's or in an argument. [W182](W182-variables-for-the-driver-alone.md) has a fix that was undone, and the attempt at fewer workers.
 - A caller that sets the default sends nothing. Its task may run where an earlier task or an import has left another value.
 - A worker makes its settings once. So a task has what an earlier one has left, even if its caller has made the same setting again since.
 - A reset is not seen if it is made through another name, or by a function that the child has too. That looks just like a table which both load on first use, and which must not be loaded for each parent.
@@ -36,7 +35,7 @@ And a parent that resets a value to what it already is makes the same pickle as 
 ## Tests
 
 In `tests/test_one_process.py`: "a child has its parent's environment variables", "a task has its caller's decimal context", "a module that its default argument names"
-and "a parent resets". Each failed before. "A set-up that ran once is not undone" guards the choice of groups. So did "its parent's directory" and "a set-up of the script's in its argument".
+and "a parent resets". Each failed before. "A set-up that ran once is not undone" guards the choice of groups. So did "its parent's directory".
 The `W112` cases there show what is left, and are expected to fail.
 
 ## Cost
@@ -70,4 +69,4 @@ It now is if it may be reset. Both old programs are back word for word, and pass
 
 A second review found [W142](W142-default-decimal-context.md), and two more children that skipped a set-up: one of the script's, and one in a module's function that was an argument.
 Both are mended. In return a recursive task's variable no longer reaches its children, as at 69e2c57 (`W112-recursion`). Two regressions stay, as expected failures: a set-up in a function of the script's
-that is an argument (since mended in its usual form), and a worker for each new value (`W112-workers`). The fix stays, since a task that ignores its script's precision is more common, and silent.
+that is an argument (`W112-flag`; also a library's, `W112-parent`), and a worker for each new value (`W112-workers`). The fix stays, since a task that ignores its script's precision is more common, and silent.

@@ -1,4 +1,4 @@
-# W182: tasks get a variable that the script meant for itself (partly open)
+# W182: tasks get a variable that the script meant for itself (open)
 
 ## How it showed
 
@@ -14,13 +14,11 @@ Nothing tells these from `os.environ["SCENARIO"] = "up"`, which tasks must see.
 
 ## Fix
 
-A function that tests a variable and then assigns it a constant has marked a set-up (`_set_ups.py`). The variable travels as before, but in a worker that one test finds it
-missing until the function has run there. That mends a set-up in an argument, and a library's that a parent has run. A function that is still running has marked nothing, since it may be telling its children not to nest.
-
-Three more changes were built, run and taken out. Each turned a right answer into a wrong one, with no error:
+None. Four changes were built, run and taken out. Each turned a right answer into a wrong one, with no error:
 
 | What was built | What it broke |
 |---|---|
+| Where a function tests a variable and then assigns it a constant, let that test find it missing in a worker. That mended a set-up in an argument, and a library's that a parent had run. | A method that empties a report once, and marks that for other processes, emptied it again. See the review. |
 | Send only the variables that the tasks' code names. That would keep secrets in the driver. | A task ignored `TZ`, and missed a variable whose name a module puts together. Native code and subprocesses name none, and that is how libraries usually find credentials. |
 | Send all, but let only the named ones select a worker. Three values then took one worker. | A module kept the first value of such a variable in a closure, which the driver had reset. The second task had the first one's rate. |
 | Leave a path behind if the node lacks it. | A task took its default file for the scenario's, where it now fails to open that. |
@@ -33,9 +31,15 @@ Keep a secret that only the driver needs out of the environment, or set it befor
 
 ## Tests
 
-In `tests/test_drivers_surroundings.py`, "the script's in an argument" and "a library's set-up that its parent has run". The `W182` cases there are expected to fail.
-In `tests/test_one_process.py`, "a set-up in an argument runs once", with "whose method sets a variable" and "still running" as guards.
+The `W182` cases in `tests/test_drivers_surroundings.py` are expected to fail.
+In `tests/test_one_process.py`, "does not empty a file again", "whose method sets a variable" and "still running" are guards for a later attempt.
 
 ## Cost
 
-By reasoning: in a worker that has such a set-up still to run, each lookup of a variable takes one more call.
+None.
+
+## Review
+
+The first change in the table was undone here. A program often keeps such a mark in the environment just so that other processes skip the work, and nothing tells that from a set-up
+which each process needs. The driver's rows were lost from the report. A method that assigned its parameter, and also compared the variable with a constant, replaced the
+caller's scenario with another. Both programs had been right. A skipped set-up is not clearly worse, nor more likely.

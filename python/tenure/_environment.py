@@ -17,7 +17,7 @@ from collections.abc import Callable, Container, Iterable
 from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _call_settings, _classes, _set_ups
+from tenure import _call_settings, _classes
 from tenure._native import checksum
 from tenure._surroundings import _inherited_variables
 
@@ -184,9 +184,7 @@ def _watch() -> None:
     assign, delete = kind.__setitem__, kind.__delitem__
 
     def assign_and_note(environment: Any, name: Any, value: Any) -> None:
-        was_missing = (key := environment.encodekey(name)) not in _data
-        _recorder.changing(key, lambda: assign(environment, name, value))
-        _set_ups.note(key, was_missing)
+        _recorder.changing(environment.encodekey(name), lambda: assign(environment, name, value))
 
     def delete_and_note(environment: Any, name: Any) -> None:
         _recorder.changing(environment.encodekey(name), lambda: delete(environment, name))

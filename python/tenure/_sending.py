@@ -27,7 +27,6 @@ from tenure import (
     _loaded,
     _put_globals,
     _registrations,
-    _set_ups,
     _wrappers,
 )
 from tenure._code import sender
@@ -242,10 +241,6 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
     if imported := _call_settings.imported_already(reach, pickler.script_code):
         steps.append(_Loads(_call_settings.note_imports_of_driver, imported))
-    if marks := _set_ups.among(
-        {*(history.now if history else ()), *(settings.variables if settings else ())}
-    ):
-        steps.append(_Loads(_set_ups.expect, marks))
     if assigned := sending.surroundings.assigned:
         steps.append(_Loads(_assigned.expect, assigned, _assigned.at_imports(assigned)))
     if registered := sending.surroundings.registered:
