@@ -74,6 +74,8 @@ MODULES = {
         PATHS = 1
         @functools.lru_cache
         def settings(): return {"paths": PATHS, "days": 1}
+        @functools.cache
+        def log(): return open("run.log", "w")
     """,
     "dispatch": """
         import functools
@@ -521,20 +523,24 @@ PROGRAMS = {
         settings()["paths"] = 2
         see(call(lambda: settings()["paths"]))
     """,
-    "the script changes the object that a module's cached function returns": """
-        import cached
-        child = remote(lambda: dict(cached.settings()))
-        parent = remote(lambda: get(child.remote()))
-        def main():
-            cached.PATHS = 7
-            settings = cached.settings()
-            for settings["days"] in (2, 3, 2):
-                see([get(child.remote()), get(parent.remote())])
-            cached.settings.cache_clear()
-            see(get(child.remote()))
-            cached.settings()["days"] = 2
-            see(get(child.remote()))
-        main()
+    "a task that clears that cache is rid of the change": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings()["paths"] = 2
+        see(call(lambda: [settings.__name__, settings(), settings.cache_clear(), settings()]))
+    """,
+    "a worker does not call a module's cached function for the sake of such a change": """
+        import cached, os, pathlib
+        cached.log().is_verbose = True
+        print("started", file=cached.log(), flush=True)
+        see([call(lambda: cached.PATHS), pathlib.Path(cached.log().name).read_text()])
+        os.remove(cached.log().name)
+    """,
+    "the default decimal context does not replace the one that the script has": """
+        import decimal
+        decimal.getcontext()
+        decimal.DefaultContext.prec = 4
+        see(call(lambda: str(decimal.Decimal(1) / 3)))
     """,
     "a task has what the script has assigned in a library, and a module what it had at its import": """
         import calendar, pathlib, string
@@ -1837,6 +1843,21 @@ NOT_SENT_WITH_A_CALL = {
         def settings(): return {"paths": 1}
         settings().update(paths=2)
         see(call(lambda: settings()["paths"]))
+    """,
+    "W170-module": """
+        import cached
+        child = remote(lambda: dict(cached.settings()))
+        parent = remote(lambda: get(child.remote()))
+        def main():
+            cached.PATHS = 7
+            settings = cached.settings()
+            for settings["days"] in (2, 3, 2):
+                see([get(child.remote()), get(parent.remote())])
+            cached.settings.cache_clear()
+            see(get(child.remote()))
+            cached.settings()["days"] = 2
+            see(get(child.remote()))
+        main()
     """,
     "W170-parent": """
         import numbers

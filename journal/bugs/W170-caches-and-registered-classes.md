@@ -16,20 +16,26 @@ Python keeps those entries in native code, and offers no way to list a cache. A 
 
 - The driver notes each `register` that the program calls outside an import. A task's or a pool's worker repeats it once it has both classes, and imports nothing for it (`_registrations.py`).
 - A cached function that tasks can reach gets a `cache_clear` that counts. Workers clear their copies before the next call (`_caches.py`).
-- A plain value that the script assigns in the result of a cached function without parameters travels like one in a library ([W5g](W5g-changes-that-are-not-seen.md)). The worker calls the function
-  itself, and then assigns. Sending the cached object was rejected, since the function may be a set-up, or return a connection or a generator.
+- A plain value that the script assigns in the result of one of its own cached functions without parameters travels with that function. The worker assigns it when a task
+  first calls the function. Sending the cached object was rejected, since the function may be a set-up, or return a connection or a generator.
 
 ## What is left
 
-- A change to a cached object by a method, in a function other than `main`, or with a value that is not plain. A pool also misses an assignment if the function is a module's.
+- A change to a cached object by a method, in a function other than `main`, or with a value that is not plain. Any change, if the function is a module's.
 - A parent's `register` and `cache_clear`, and a `cache_clear` that was looked up before the first call.
 
 ## Tests
 
-In `tests/test_one_process.py`: "the script clears", "the script registers" and "the script changes the object", two of each. In `tests/test_pools.py`, "registrations with abstract classes".
+In `tests/test_one_process.py`: "the script clears" and "the script registers", two of each, and "the script changes the object". In `tests/test_pools.py`, "registrations with abstract classes".
 The `W170` cases in the first file are expected to fail.
 
 ## Cost
 
 By reasoning: after each clearing or registration, every function is pickled and loaded again. A worker looks through its objects once for each clearing.
 A registration between two importable classes needs new workers. `ABCMeta.register` is wrapped in every process that imports tenure.
+
+## Review
+
+Assignments used to travel for a module's cached function too, and every worker called it for their sake, though no task did. After `log().verbose = True` each worker opened the
+driver's log again, and emptied it. That part was undone, and its test is now the case `W170-module`. For the script's own function, a task that cleared the cache got the assigned value again,
+and the function had lost its name. Both are mended. Registrations by a decorator held. 200 calls with a clearing before each took 1.6 s, against 0.6 s, on a loaded machine.

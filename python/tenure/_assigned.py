@@ -1,4 +1,4 @@
-"""A task has the plain values that the script has assigned in installed packages and in cached objects.
+"""A task has the plain values that the script has assigned in installed packages.
 
 `_library_values` finds them. Each set of values has its own workers, which make it once. **A module of the
 job's is imported with the values that the driver had at its import.**
@@ -18,7 +18,6 @@ _at_import: dict[str, Values] = {}
 _defaults: Values = {}
 """What this worker's libraries had at first."""
 _made: set[Place] = set()
-_has_function = False
 _importing = threading.local()
 
 
@@ -28,8 +27,8 @@ def now() -> Values:
 
 
 def to_send(values: Values) -> Values:
-    """The script's own cached functions take theirs along."""
-    return {place: it for place, it in values.items() if place[0] != "__main__"}
+    """The script's cached functions take theirs along. `_call_settings` has the decimal context."""
+    return {place: it for place, it in values.items() if place[0] not in ("__main__", "decimal")}
 
 
 def at_imports(values: Values) -> dict[str, Values]:
@@ -53,17 +52,10 @@ def expect(values: Values, at_import: dict[str, Values]) -> None:
         _catch_up()
 
 
-def finish() -> None:
-    """A cached function is called only once the modules have the caller's changes, which it may read."""
-    global _has_function
-    _has_function = True
-    _catch_up()
-
-
 def _load(load: Callable[[Any], object], spec: Any) -> object:
-    outer, depth = getattr(_importing, "values", None), getattr(_importing, "depth", 0)
+    outer = getattr(_importing, "values", None)
     then = _at_import.get(spec.name)
-    _importing.values, _importing.depth = outer if then is None else then, depth + 1
+    _importing.values = outer if then is None else then
     try:
         with contextlib.ExitStack() as stack:
             for place in _defaults.keys() | _made if then is not None else ():
@@ -74,27 +66,25 @@ def _load(load: Callable[[Any], object], spec: Any) -> object:
                         _write(place, wanted)
             module = load(spec)
         _note_defaults(spec.name)
-        for place in (it for it in outer or () if it[0] == spec.name and not _library_values.is_cached(it)):
+        for place in (it for it in outer or () if it[0] == spec.name):
             _write(place, (outer or {})[place])
     finally:
-        _importing.values, _importing.depth = outer, depth
+        _importing.values = outer
     if outer is None:
         _catch_up()
     return module
 
 
 def _note_defaults(module: str) -> None:
-    for place in (it for it in _sent if it[0] == module and not _library_values.is_cached(it)):
+    for place in (it for it in _sent if it[0] == module):
         with contextlib.suppress(Exception):  # The script has added it.
             _defaults[place] = _library_values.read(place)
 
 
 def _catch_up() -> None:
-    may_call = _has_function and not getattr(_importing, "depth", 0)
     for place in (it for it in _sent if it not in _made and _is_imported(it[0])):
-        if may_call or not _library_values.is_cached(place):
-            _made.add(place)
-            _write(place, _sent[place])
+        _made.add(place)
+        _write(place, _sent[place])
 
 
 def _is_imported(module: str) -> bool:

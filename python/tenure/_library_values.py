@@ -2,8 +2,8 @@
 
 A library's globals also have the locks, caches and flags of its process, which must stay behind. So only what
 the script assigns outside its functions, or in `main`, is sent. A worker sets it as it imports that library.
-The same goes for the object that a cached function returns, as in `settings().paths = 2`. A worker calls that
-function itself, since it may be a set-up. `_assigned` has the side of tasks.
+The same goes for the object that a cached function of the script's returns, as in `settings().paths = 2`.
+A worker sets that when a task calls the function. `_assigned` has the side of tasks.
 """
 
 import ast
@@ -13,6 +13,7 @@ import functools
 import inspect
 import sys
 import warnings
+import weakref
 from collections.abc import Callable, Iterator
 from importlib.machinery import ModuleSpec
 from types import ModuleType
@@ -56,7 +57,8 @@ def now() -> Values:
     for path in _assigned_by_script(getattr(sys.modules.get("__main__"), "__file__", None)):
         module, rest = place = _split(path)
         is_own = module == "__main__" or module in _modules.records
-        if rest and (_CALL in rest or not (is_own or module.partition(".")[0] in _LEFT_OUT)):
+        is_left_out = is_own or module.partition(".")[0] in _LEFT_OUT
+        if rest and (module == "__main__" if _CALL in rest else not is_left_out):
             with contextlib.suppress(Exception):  # That assignment has not been made.
                 # A property that is never the same would keep a call from being sent.
                 if _is_plain(value := read(place)) and repr(value) == repr(read(place)):
@@ -66,10 +68,6 @@ def now() -> Values:
 
 def read(place: Place) -> object:
     return functools.reduce(_part, place[1], sys.modules[place[0]])
-
-
-def is_cached(place: Place) -> bool:
-    return _CALL in place[1]
 
 
 def inside(cached: object) -> list[tuple[_Path, object]]:
@@ -156,9 +154,9 @@ def _split(path: _Path) -> tuple[str, _Path]:
     return module, rest
 
 
-def _part(holder: Any, step: str | _Key, may_fill: bool = False) -> Any:
-    if step == _CALL:  # Only a worker may run the function.
-        if type(holder) is not Cached or not (may_fill or _is_filled(holder)):
+def _part(holder: Any, step: str | _Key) -> Any:
+    if step == _CALL:  # This must not run the function.
+        if type(holder) is not Cached or not _is_filled(holder):
             raise LookupError
         return holder()
     if not isinstance(step, _Key):
@@ -209,8 +207,15 @@ class _Setter(_modules.Finder):
 _replay.hide(_Setter.execute)
 
 
+_written: weakref.WeakSet[Callable[[], object]] = weakref.WeakSet()
+
+
 def call_and_write(function: Callable[[], object], values: list[tuple[_Path, object]]) -> object:
-    write(result := function(), values)
+    """Only once, since a task that clears the cache is rid of the values."""
+    result = function()
+    if function not in _written:
+        _written.add(function)
+        write(result, values)
     return result
 
 
@@ -219,7 +224,7 @@ def write(root: object, values: list[tuple[_Path, object]]) -> None:
         with contextlib.suppress(
             Exception
         ):  # Its place is one that only the caller has, such as in its connection.
-            holder: Any = functools.reduce(functools.partial(_part, may_fill=True), path[:-1], root)
+            holder: Any = functools.reduce(_part, path[:-1], root)
             with contextlib.suppress(AttributeError, LookupError):
                 if _is_plain(own := _part(holder, path[-1])) and repr(own) == repr(value):
                     continue

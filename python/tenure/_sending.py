@@ -23,7 +23,6 @@ from tenure import (
     _environment,
     _globals,
     _library_options,
-    _library_values,
     _loaded,
     _put_globals,
     _registrations,
@@ -98,8 +97,6 @@ class _Surroundings:
             sorted(self.options.items()),
             _registrations.of_modules(self.registered),
             self.assigned,
-            # A clearing would undo an assignment that a worker has made already.
-            any(map(_library_values.is_cached, self.assigned)) and sorted(self.clearings.items()),
         )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
@@ -186,8 +183,6 @@ def dump_function(sending: object) -> Pickled:
         function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
         function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
-    if sending.has_changes and sending.surroundings.assigned:
-        function = _Loads(operator.getitem, (function, _Loads(_assigned.finish)), 0)
     handles = dump(pickler, function)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
     if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):

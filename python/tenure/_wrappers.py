@@ -34,7 +34,8 @@ def recipe_for(wrapper: Any) -> tuple[Any, ...]:
 
         function = wrapper.__wrapped__
         if values := _library_values.inside(wrapper):
-            function = functools.partial(_library_values.call_and_write, function, values)
+            writer = functools.partial(_library_values.call_and_write, function, values)
+            function = functools.update_wrapper(writer, function)
         return _cache, (function, wrapper.cache_parameters())
     return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))
 
