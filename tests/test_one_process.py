@@ -77,6 +77,11 @@ MODULES = {
         @functools.cache
         def log(): return open("run.log", "w")
     """,
+    "formats": """
+        import pandas as pd
+        def money(value): return f"{value:.2f}"
+        pd.options.display.float_format = money
+    """,
     "dispatch": """
         import functools
         @functools.singledispatch
@@ -562,6 +567,13 @@ PROGRAMS = {
         import pandas as pd
         pd.set_option("display.float_format", "{:.2f}".format)
         see(call(lambda: pd.Series([1 / 3]).to_string()))
+    """,
+    "a task may import the module that has set it": """
+        import formats
+        def show():
+            import formats
+            return formats.pd.Series([1 / 3]).to_string()
+        see(call(show))
     """,
     "a task may use a module's function with the name of a result's method": """
         import statistics

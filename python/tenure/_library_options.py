@@ -83,6 +83,8 @@ def _make(library: str) -> None:
     for key in [it for it in _waiting.copy() if it[0] == library]:
         name, value = key[1], _waiting.pop(key)
         # The node's version may lack the option. The driver has been told of a deprecated one.
-        with contextlib.suppress(ImportError, KeyError, TypeError), warnings.catch_warnings(action="ignore"):
+        # A function may be in the very module that is importing the library.
+        missing = AttributeError, ImportError, KeyError, TypeError
+        with contextlib.suppress(*missing), warnings.catch_warnings(action="ignore"):
             value = pickle.loads(value) if type(value) is bytes else value
             module.set_option(name, value) if library == "pandas" else module.set_config(**{name: value})
