@@ -475,6 +475,16 @@ PROGRAMS = {
             os.chdir(home), shutil.rmtree(day)
         os.chdir(start), shutil.rmtree(home)
     """,
+    "a task has the new directory at the path of one that was renamed": """
+        import contextlib, os, pathlib, tempfile
+        task = remote(lambda: open("rate").read())
+        with tempfile.TemporaryDirectory() as home:
+            for day in "123":
+                os.mkdir(work := f"{home}/work"), pathlib.Path(work, "rate").write_text(day)
+                call(int)
+                with contextlib.chdir(work): see(get(task.remote()))
+                os.rename(work, f"{home}/{day}")
+    """,
     "the script clears a cache": """
         import pathlib, tempfile
         with tempfile.TemporaryDirectory() as folder:

@@ -59,7 +59,7 @@ class Settings(NamedTuple):
     def group(self) -> int:
         """Tasks that only pass on the driver's share its workers."""
         parts = [sorted(it.items()) for it in (self.decimal, self.error_modes, self.printing, self.variables)]
-        return int(checksum(repr((parts, self.move and self.move.place())).encode())[:16], 16)
+        return int(checksum(repr((parts, self.move)).encode())[:16], 16)
 
     def without_set_ups(self, code: Iterable[CodeType]) -> "Settings":
         """Leaves out the variables that this code has set. A child must not take its set-up for done."""
@@ -207,7 +207,7 @@ class Reading:
         modes, printing = self._options or ({}, {})
         modes = {error: mode for error, mode in modes.items() if mode not in ("call", "log")}
         numpy = _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing)
-        self._path = _surroundings.current_path()
+        self._place = _surroundings.current_place()
         found = _unlike_default_context(self._context), *numpy, self._variables, _surroundings.move()
         _has_differed |= _classes.running is not None and any(found)
         self.settings = Settings(*found) if any(found) or _has_differed else None
@@ -220,7 +220,7 @@ class Reading:
             if _options_of_numpy() != self._options:
                 return False
             self._numpy = numpy
-        return _variables == self._variables and _surroundings.current_path() == self._path
+        return _variables == self._variables and _surroundings.current_place() == self._place
 
 
 def _unlike_default_context(context: Any) -> dict[str, Any]:

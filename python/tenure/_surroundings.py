@@ -128,9 +128,6 @@ class Move(NamedTuple):
     folder: folders.Current | str
     """A string is a path within the job's working directory."""
 
-    def place(self) -> str:
-        return self.folder if isinstance(self.folder, str) else self.folder[0]
-
 
 _followed: tuple[Move, str | None] | None = None
 """With the path at which that has left this worker."""
@@ -141,6 +138,12 @@ def current_path() -> str | None:
         return os.getcwd()
     except OSError:
         return None
+
+
+def current_place() -> object:
+    """A program may rename a directory that it has left, and make another at that path."""
+    path = current_path()
+    return path if _start.folder is None or path == _start.folder[0] else (path, folders.identity("."))
 
 
 def move() -> Move | None:
@@ -165,7 +168,7 @@ def follow(moved: Move) -> None:
     except OSError:
         Changes(folder=_AT_START).apply()
         if not isinstance(moved.folder, str):
-            unsent.note_move(moved.place())
+            unsent.note_move(moved.folder[0])
     _followed = moved, current_path()
 
 
