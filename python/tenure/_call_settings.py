@@ -85,6 +85,8 @@ class Settings(NamedTuple):
                 continue
             if package not in _modules.records and not _import_context.of_installed(name):
                 then, latest = _imported_with(name), _imported_with(f"{package}.*")
+                if name != package and then == latest:
+                    continue
                 if name == package and (kept := self._unlike(now, latest, None)):
                     found[f"{package}.*"] = Context(range(0), kept)
                 kept = self._unlike(now, then, then.get("environment") if name == package else None)
