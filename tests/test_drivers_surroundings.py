@@ -19,6 +19,14 @@ def kind():
 def trace(number): os.environ["TRACE"] = str(number)
 """
 
+TABLES = """
+is_loaded, RATE = False, 0
+def rate():
+    global is_loaded, RATE
+    if not is_loaded: is_loaded, RATE = True, 1
+    return RATE
+"""
+
 MODULES = {
     "set_up": SET_UP,
     "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
@@ -265,6 +273,41 @@ PROGRAMS = {
         """,
         ["up"],
     ),
+    "W223-cache": (
+        """
+        import functools, pathlib, tempfile
+        load = functools.cache(lambda: pathlib.Path("rate").read_text())
+        with tempfile.TemporaryDirectory() as shared:
+            os.chdir(shared), os.mkdir("up"), pathlib.Path("rate").write_text("1"), load()
+            tenure.shutdown(), tenure.init()
+            os.chdir("up"), pathlib.Path("rate").write_text("2")
+            seen.append(call(lambda: load()))
+        """,
+        ["1"],
+    ),
+    "W223-removed": (
+        """
+        import contextlib, tempfile, time
+        def wait(path):
+            open(f"{path}/started", "w").close()
+            while os.path.exists(path): time.sleep(0.01)
+            with contextlib.suppress(OSError): return bool(os.path.abspath("result"))
+        tenure.init()
+        with tempfile.TemporaryDirectory() as shared, contextlib.chdir(shared):
+            handle = tenure.remote(wait).remote(shared)
+            while not os.path.exists("started"): time.sleep(0.01)
+        seen.append(tenure.get(handle, timeout=60))
+        """,
+        [True],
+    ),
+    "W224": (
+        """
+        import tables
+        tables.is_loaded = False
+        seen += [tables.rate(), call(tables.rate)]
+        """,
+        [1, 1],
+    ),
     "W169-helper": (
         """
         import helper
@@ -323,6 +366,7 @@ def test_tasks_follow_the_driver(site, name):
     for side in ("driver", "node"):
         site.write(f"{side}/site-packages/fails.py", "raise KeyError")
         site.write(f"{side}/site-packages/library.py", SET_UP)
+        site.write(f"{side}/site-packages/tables.py", TABLES)
     site.add_nodes()
     program, expected = PROGRAMS[name]
     driver = site.start(START + textwrap.dedent(program) + "report(seen)")

@@ -1860,6 +1860,12 @@ NOT_SENT_WITH_A_CALL = {
         __import__("importlib").invalidate_caches(), __import__("scenario")
         see(call(lambda: os.environ.get("SCENARIO", "base")))
     """,
+    "W169-format": """
+        import pandas as pd
+        pd.set_option("display.float_format", lambda it: f"{it:.{DIGITS}f}")
+        task = remote(lambda: pd.Series([1 / 3]).to_string())
+        for DIGITS in (2, 4): see(get(task.remote()))
+    """,
     "W170-method": """
         @functools.cache
         def settings(): return {"paths": 1}

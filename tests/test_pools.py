@@ -1016,7 +1016,8 @@ STILL_DIFFERENT = {
 
 
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+    "bug",
+    [pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it == "W5g")) for it in STILL_DIFFERENT],
 )
 def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
     assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()

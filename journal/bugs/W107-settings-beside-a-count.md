@@ -47,3 +47,7 @@ One of the four is left: [W133](W133-results-taken-for-a-setting.md). Ten calls,
 
 A second attack found six sound programs that raise. One is mended: a part that the calls' own code sets is no cause for the error ("each set the rate"). The others are W133.
 The fix stays, since they fail with a remedy, while a changed rate beside a cache gave old and new numbers with no error.
+
+## A later review
+
+A worker that has only counted still takes the parts that seem unread. A script that changed a name and appended results there agreed with `ProcessPoolExecutor`.

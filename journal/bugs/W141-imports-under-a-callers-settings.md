@@ -40,3 +40,8 @@ By reasoning: a pass over the caller's modules each time that a function is pick
 
 An installed package still gave `0.3333`, or could not be imported under `all="raise"`. The reviewer mended that, and nobody has attacked the mend. Its test is `an_installed_package_is_imported_with`.
 pandas, SciPy and scikit-learn gave what one process gives. Each import of an installed module now reads the two settings.
+
+## A later review
+
+Children that import the job's modules, pandas and SciPy inside their code, under a parent's precision, error modes, variable and directory, agreed with one process.
+With pandas, SciPy, scikit-learn and Dask imported, pickling a function with a setting took 11 ms, against 3 ms before the fix. Modules that are like the rest of their package are now passed over sooner.

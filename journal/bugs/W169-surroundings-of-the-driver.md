@@ -46,7 +46,7 @@ Use `runtime_env`, pass the value as an argument, or make the setting in the tas
 Each new value costs the start of a worker, so a driver that sets a variable to something new before each call has a worker for each. Once a variable has changed, a function's pickle has the
 names of the driver's modules: 9 KB with pandas, scikit-learn, SciPy and Dask. With those imported, a call's check of all its settings took 4 µs.
 Each new directory costs a worker too. The checks of the directory, and those of W5g and W170, took a call from 6.3 to 8.6 µs of the driver's thread, measured once on a loaded machine.
-By reasoning, a running task loses its directory if the caller removes that meanwhile.
+After a move, each call also reads the status of the directory.
 A variable that the program sets now reaches the nodes, also if it is a secret. See [W182](W182-variables-for-the-driver-alone.md).
 
 ## Review
@@ -64,3 +64,13 @@ The first version broke 13 of 17 programs that a reviewer wrote about variables 
 
 The other two remain, as [W182](W182-variables-for-the-driver-alone.md). A thread can still see the older value of a variable that the node lacked, during another's import.
 After a task that succeeded and one that failed, a secret that the script had set was in no log, no file of the cluster's and not in `tenure status`. It is in each function's pickle, like a global.
+
+## A later review
+
+We tried temporary directories in the driver and in parents, a `working_dir`, a relative import path, and a pool's call with a child. Two things broke, and are mended:
+
+- The script renamed `work` after each day, and made a new one. Workers stayed in the first, and gave its numbers for every day. A directory is now known by its inode too ("one that was renamed").
+- A task failed if it imported a module that imports pandas and then sets its own formatter ("the module that has set it").
+
+Two regressions stay, as [W223](W223-a-directory-for-the-driver-alone.md). A formatter is not sent again when one of its globals changes (`W169-format`).
+Forty parents that each called a child from a temporary directory took 1.8 s, against 0.4 s, on a loaded machine.

@@ -58,3 +58,7 @@ in each call, and the test is `drew_before_it_raised`. A task that draws from su
 The old program of the case `W2` is kept, and passes: `default_generator_as_its_argument`.
 
 A second reviewer read the mend for a pool's call that raised, ran its tests, and found no fault.
+
+## A later review
+
+The count of seedings was only read, and its test run with the stand-in. It can only add the error, for a task that both seeds PyTorch and draws from a copy.

@@ -52,3 +52,9 @@ Sending every plain assignment broke two programs that had been right, with no e
 - A module had read the library's value before the script assigned it, and in a worker read the new one. Such a name is no longer sent.
 
 An import that reads the value indirectly, through a function, still gets the script's final one.
+
+## A later review
+
+With mpmath, tasks agreed with one process under `workdps`, with `prec` beside `dps`, with modules that set the precision as they are imported, and before the script's assignment had run.
+An assignment to `decimal.DefaultContext` gave tasks a precision that the script's own context did not have. So tasks get no assignment in `decimal`, as before.
+A library's flag that the script assigns now reaches tasks. That stays, as [W224](W224-a-librarys-flag.md).

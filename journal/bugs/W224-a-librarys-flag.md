@@ -1,0 +1,23 @@
+# W224: tasks get a library's flag that the script has assigned (open)
+
+## How it showed
+
+In a review of [W5g](W5g-changes-that-are-not-seen.md), a script set `tables.is_loaded = False` to make an installed library load its tables again. The library did, and set the flag.
+A task then skipped the loading and had an empty table, with no error. It was right before tasks got the script's assignments. We wrote that library for the purpose.
+
+## Cause
+
+The script's source says which places it assigns. What travels is the value that each has now, whoever has set it.
+
+## Fix
+
+None was built. Sending only the constant that the script assigns would lose `with mpmath.workdps(10)`, and any value that is computed.
+W5g's fix stays. A task that ignores `mpmath.mp.dps = 50` is silent too, and far more scripts make a setting than reset a library's flag.
+
+## Tests
+
+The case `W224` in `tests/test_drivers_surroundings.py` is expected to fail.
+
+## Cost
+
+None.
