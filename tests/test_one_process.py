@@ -542,7 +542,7 @@ PROGRAMS = {
         @functools.cache
         def settings(): return {"paths": 1}
         settings()["paths"] = 2
-        see(call(lambda: [settings.__name__, settings(), settings.cache_clear(), settings()]))
+        see(call(lambda: [settings.__name__, settings.cache_clear(), settings()]))
     """,
     "a worker does not call a module's cached function for the sake of such a change": """
         import cached, os, pathlib

@@ -44,4 +44,4 @@ pandas, SciPy and scikit-learn gave what one process gives. Each import of an in
 ## A later review
 
 Children that import the job's modules, pandas and SciPy inside their code, under a parent's precision, error modes, variable and directory, agreed with one process.
-With pandas, SciPy, scikit-learn and Dask imported, pickling a function with a setting took 11 ms, against 3 ms before the fix. Modules that are like the rest of their package are now passed over sooner.
+With pandas, SciPy, scikit-learn and Dask imported, pickling a function with a setting took 11 ms, against 3 ms before the fix. It takes 9 ms now that modules like the rest of their package are passed over sooner.

@@ -207,16 +207,20 @@ class _Setter(_modules.Finder):
 _replay.hide(_Setter.execute)
 
 
-_written: weakref.WeakSet[Callable[[], object]] = weakref.WeakSet()
+_cleared: weakref.WeakSet[Callable[[], object]] = weakref.WeakSet()
 
 
 def call_and_write(function: Callable[[], object], values: list[tuple[_Path, object]]) -> object:
-    """Only once, since a task that clears the cache is rid of the values."""
     result = function()
-    if function not in _written:
-        _written.add(function)
+    if function not in _cleared:
         write(result, values)
     return result
+
+
+def clear(cached: Any, function: Callable[[], object]) -> None:
+    """That is also rid of what the script has assigned."""
+    _cleared.add(function)
+    Cached.cache_clear(cached)
 
 
 def write(root: object, values: list[tuple[_Path, object]]) -> None:

@@ -67,7 +67,12 @@ def _new_type(name: str, supertype: object) -> object:
 
 
 def _cache(function: Callable[..., object], parameters: dict[str, Any]) -> object:
-    return functools.lru_cache(**parameters)(function)
+    from tenure import _library_values
+
+    cached = functools.lru_cache(**parameters)(function)
+    if type(function) is functools.partial and function.func is _library_values.call_and_write:
+        vars(cached)["cache_clear"] = functools.partial(_library_values.clear, cached, function.args[0])
+    return cached
 
 
 def _dispatch(function: Callable[..., object], registry: dict[type, Callable[..., object]]) -> object:
