@@ -792,7 +792,7 @@ These were read by somebody who did not make them.
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
 | `…is_gone[W112-flag]`, `W182-argument`, `what_travels_is_gone[W133]`, `[W133-harmless]` | Their fixes were undone. Each old program is an expected failure again, word for word, and strict. |
-| `W112-directory`, `W141`, `W169-library`, `W170-object`, `-clear`, `-register`, `W176-loop`, the case `W2`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. |
+| `W112-directory`, `W141`, `W169-library`, `W170-object`, `-clear`, `-register`, `W176-loop`, the case `W2`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. `W176-table` shows what is left of that bug. |
 | `W169-directory` | As strict. It is still an expected failure, in `tests/test_drivers_surroundings.py`, with the same move to a folder that the node lacks. The exact value stands for the run in one process. |
 
 ### The oracle's change for K11

@@ -62,7 +62,7 @@ MODULES = {
         def read(): return set_up() or [os.environ["DESK"], str(decimal.Decimal(1) / 3)]
     """,
     "cached": """
-        import abc, functools, pathlib, sys
+        import abc, functools, os, pathlib, sys
         class Kind(abc.ABC): pass
         class Files:
             @staticmethod
@@ -75,7 +75,7 @@ MODULES = {
         @functools.lru_cache
         def settings(): return {"paths": PATHS, "days": 1}
         @functools.cache
-        def log(): return open("run.log", "w")
+        def log(): return open(os.environ["LOG"], "w")
     """,
     "formats": """
         import pandas as pd
@@ -545,11 +545,12 @@ PROGRAMS = {
         see(call(lambda: [settings.__name__, settings.cache_clear(), settings()]))
     """,
     "a worker does not call a module's cached function for the sake of such a change": """
-        import cached, os, pathlib
-        cached.log().is_verbose = True
-        print("started", file=cached.log(), flush=True)
-        see([call(lambda: cached.PATHS), pathlib.Path(cached.log().name).read_text()])
-        os.remove(cached.log().name)
+        import cached, os, tempfile
+        with tempfile.NamedTemporaryFile("r") as file:
+            os.environ["LOG"] = file.name
+            cached.log().is_verbose = True
+            print("started", file=cached.log(), flush=True)
+            see([call(lambda: cached.load and 1), file.read()])
     """,
     "the default decimal context does not replace the one that the script has": """
         import decimal
@@ -1810,6 +1811,15 @@ NOT_SENT_WITH_A_CALL = {
         bond = put(Bond())
         MARKET["name"] = "base"
         see(call(lambda bond: bond.stressed(), bond))
+    """,
+    "W176-table": """
+        import copyreg
+        TABLES = [lambda cls: copyreg.pickle(cls, lambda it: (int, ()))]
+        class Amount:
+            def __init_subclass__(cls):
+                for add in TABLES: add(cls)
+        class Euros(Amount): pass
+        see(call(lambda: Euros in copyreg.dispatch_table))
     """,
     "W176-thread": """
         import numbers, sys, threading

@@ -17,7 +17,7 @@ Define the classes in a module.
 
 ## Tests
 
-The `W176` case in `tests/test_one_process.py` is expected to fail.
+The two `W176` cases in `tests/test_one_process.py` are expected to fail.
 
 ## Cost
 
