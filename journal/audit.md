@@ -793,6 +793,9 @@ These were read by somebody who did not make them.
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
 | The expected failures for W42, W120 and W135 | As strict. Each old program must now pass, W120's and W135's word for word, W42's as `LARGE_CURVE`, which assigns where it extended. The new ones are cases that are still open. Several marks became strict. |
 | The expected failures for W24, W105, W109, W131 and W178 | Restored word for word, since their fixes were undone. |
+| `…is_gone[W112-flag]`, `W182-argument`, `what_travels_is_gone[W133]`, `[W133-harmless]` | Their fixes were undone. Each old program is an expected failure again, word for word, and strict. |
+| `W112-directory`, `W141`, `W169-library`, `W170-object`, `-clear`, `-register`, `W176-loop`, the case `W2`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. `W176-table` shows what is left of that bug. |
+| `W169-directory` | As strict. It is still an expected failure, in `tests/test_drivers_surroundings.py`, with the same move to a folder that the node lacks. The exact value stands for the run in one process. |
 
 ### The oracle's change for K11
 

@@ -19,6 +19,14 @@ def kind():
 def trace(number): os.environ["TRACE"] = str(number)
 """
 
+TABLES = """
+is_loaded, RATE = False, 0
+def rate():
+    global is_loaded, RATE
+    if not is_loaded: is_loaded, RATE = True, 1
+    return RATE
+"""
+
 MODULES = {
     "set_up": SET_UP,
     "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
@@ -197,6 +205,14 @@ PROGRAMS = {
         """,
         [True],
     ),
+    "W182-secret": (
+        """
+        from tenure import _sending
+        os.environ["PASSWORD"] = "only for the driver"
+        seen.append(b"only for the driver" in _sending.dump_function(_sending.Sending(read))[0])
+        """,
+        [False],
+    ),
     "W182-workers": (
         """
         seen.append(len({os.environ.update(STEP=step) or call(os.getpid) for step in "123"}))
@@ -212,7 +228,86 @@ PROGRAMS = {
         """,
         ["a/b"],
     ),
-    "W182-argument": (SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n", ["a/b", "a/b"]),
+    "W182-argument": (
+        SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n",
+        ["a/b", "a/b"],
+    ),
+    "W112-parent": (
+        """
+        import library
+        seen += call(lambda: [library.kind(), call(lambda: library.kind())])
+        """,
+        ["a/b", "a/b"],
+    ),
+    "a node that lacks the driver's new directory runs what reads nothing there": (
+        """
+        import pathlib, tempfile, time
+        def outcome(function):
+            try: return call(function)
+            except RuntimeError as error: return "error" if "not sent" in str(error) else str(error)
+        with tempfile.TemporaryDirectory() as shared:
+            os.chdir(shared), pathlib.Path("rate").write_text("1"), time.sleep(0.1)
+            tenure.shutdown(), tenure.init()
+            os.mkdir(up := pathlib.Path(__file__).parent / "up"), os.chdir(up)
+            pathlib.Path("rate").write_text("2"), pathlib.Path("shock").touch()
+            seen += map(outcome, (read, lambda: open("rate").read(), lambda: os.path.exists("shock")))
+            os.chdir(shared)
+            seen.append(call(lambda: open("rate").read()))
+        """,
+        ["base", "error", "error", "1"],
+    ),
+    "a working_dir stays the tasks' directory": (
+        """
+        open("rate", "w").close()
+        tenure.shutdown(), tenure.init(runtime_env={"working_dir": "."})
+        os.chdir("/")
+        seen.append(call(lambda: os.path.exists("rate")))
+        """,
+        [True],
+    ),
+    "W169-directory": (
+        """
+        tenure.init()
+        os.mkdir("up"), os.chdir("up")
+        seen.append(call(lambda: os.path.basename(os.getcwd())))
+        """,
+        ["up"],
+    ),
+    "W223-cache": (
+        """
+        import functools, pathlib, tempfile
+        load = functools.cache(lambda: pathlib.Path("rate").read_text())
+        with tempfile.TemporaryDirectory() as shared:
+            os.chdir(shared), os.mkdir("up"), pathlib.Path("rate").write_text("1"), load()
+            tenure.shutdown(), tenure.init()
+            os.chdir("up"), pathlib.Path("rate").write_text("2")
+            seen.append(call(lambda: load()))
+        """,
+        ["1"],
+    ),
+    "W223-removed": (
+        """
+        import contextlib, tempfile, time
+        def wait(path):
+            open(f"{path}/started", "w").close()
+            while os.path.exists(path): time.sleep(0.01)
+            with contextlib.suppress(OSError): return bool(os.path.abspath("result"))
+        tenure.init()
+        with tempfile.TemporaryDirectory() as shared, contextlib.chdir(shared):
+            handle = tenure.remote(wait).remote(shared)
+            while not os.path.exists("started"): time.sleep(0.01)
+        seen.append(tenure.get(handle, timeout=60))
+        """,
+        [True],
+    ),
+    "W224": (
+        """
+        import tables
+        tables.is_loaded = False
+        seen += [tables.rate(), call(tables.rate)]
+        """,
+        [1, 1],
+    ),
     "W169-helper": (
         """
         import helper
@@ -259,7 +354,11 @@ PROGRAMS = {
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in PROGRAMS]
+    "name",
+    [
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it[0] == "W"))
+        for it in PROGRAMS
+    ],
 )
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():
@@ -267,6 +366,7 @@ def test_tasks_follow_the_driver(site, name):
     for side in ("driver", "node"):
         site.write(f"{side}/site-packages/fails.py", "raise KeyError")
         site.write(f"{side}/site-packages/library.py", SET_UP)
+        site.write(f"{side}/site-packages/tables.py", TABLES)
     site.add_nodes()
     program, expected = PROGRAMS[name]
     driver = site.start(START + textwrap.dedent(program) + "report(seen)")

@@ -61,6 +61,27 @@ MODULES = {
             decimal.getcontext().prec = 5
         def read(): return set_up() or [os.environ["DESK"], str(decimal.Decimal(1) / 3)]
     """,
+    "cached": """
+        import abc, functools, os, pathlib, sys
+        class Kind(abc.ABC): pass
+        class Files:
+            @staticmethod
+            @functools.lru_cache
+            def read(path): return pathlib.Path(path).read_text()
+        def load(path): return Files.read(path)
+        @functools.cache
+        def set_up(): sys.set_ups = getattr(sys, "set_ups", 0) + 1
+        PATHS = 1
+        @functools.lru_cache
+        def settings(): return {"paths": PATHS, "days": 1}
+        @functools.cache
+        def log(): return open(os.environ["LOG"], "w")
+    """,
+    "formats": """
+        import pandas as pd
+        def money(value): return f"{value:.2f}"
+        pd.options.display.float_format = money
+    """,
     "dispatch": """
         import functools
         @functools.singledispatch
@@ -368,6 +389,202 @@ PROGRAMS = {
         import flagged
         child = remote(lambda function: function())
         see(call(lambda: [flagged.table(), get(child.remote(flagged.table))]))
+    """,
+    "an argument does not empty a file again if its variable says that it has": """
+        import os, pathlib, tempfile
+        class Report:
+            def add(self, path, row):
+                if "HAS_REPORT" not in os.environ:
+                    open(path, "w").close()
+                    os.environ["HAS_REPORT"] = "1"
+                with open(path, "a") as file: file.write(row)
+        with tempfile.NamedTemporaryFile() as file:
+            Report().add(file.name, "a"), call(lambda it, path: it.add(path, "b"), Report(), file.name)
+            see(pathlib.Path(file.name).read_text())
+    """,
+    "an argument whose method sets a variable has its caller's value": """
+        import os, uuid
+        class Scenario:
+            def choose(self):
+                if "MODE" not in os.environ: os.environ["MODE"] = "stress"
+            def name(self):
+                if "RUN" not in os.environ: os.environ["RUN"] = uuid.uuid4().hex
+                return os.environ["RUN"]
+            def is_wide(self, widen=False):
+                if os.getenv("WIDE"): return True
+                if widen: os.environ["WIDE"] = "1"
+                return False
+        (scenario := Scenario()).choose(), scenario.is_wide(True)
+        see(scenario.name() == call(lambda it: it.name(), scenario))
+        see(call(lambda it: [os.environ["MODE"], it.is_wide()], scenario))
+    """,
+    "a function that is still running keeps its children from nesting": """
+        import os
+        child = remote(lambda function: function(function))
+        def spread(function):
+            if "IS_NESTED" in os.environ: return "serial"
+            os.environ["IS_NESTED"] = "1"
+            return ["parallel", get(child.remote(function))]
+        see(spread(spread))
+    """,
+    "a module that only a child imports is not imported with its parent's settings": """
+        import constants, decimal
+        def values():
+            import constants
+            return constants.values()
+        child = remote(values)
+        see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
+    """,
+    "nor with its parent's variables, unless that import is the first": """
+        import decimal, importlib, os
+        child = remote(lambda: importlib.import_module("constants").values())
+        def parent(mode):
+            os.environ["MODE"] = mode
+            with decimal.localcontext(prec=4): return get(child.remote())
+        decimal.getcontext().prec = 9
+        import constants
+        decimal.getcontext().prec = 6
+        inner = remote(parent)
+        see([call(lambda: get(inner.remote("flat"))), call(parent, "up"), call(parent, "down")])
+    """,
+    "a child's first import has its parent's settings": """
+        import decimal, os
+        child = remote(lambda: __import__("constants").values())
+        def parent():
+            os.environ["MODE"], decimal.getcontext().prec = "up", 4
+            return get(child.remote())
+        see(call(parent))
+    """,
+    "a child has its parent's directory": """
+        import os
+        child = remote(lambda: os.getcwd())
+        parent = remote(lambda folder: os.chdir(folder) or get(child.remote()))
+        see([get(parent.remote(folder)) for folder in ("/usr", "/etc")])
+    """,
+    "a task has the driver's directory, and a module that of its import": """
+        import os, pathlib, shutil, tempfile
+        home, start = pathlib.Path(tempfile.mkdtemp()), os.getcwd()
+        call(int), os.chdir(home), pathlib.Path("rate").write_text("0")
+        pathlib.Path(start, "rates.py").write_text("RATE = open('rate').read()")
+        __import__("importlib").invalidate_caches(), __import__("sys").path.insert(0, start)
+        import rates
+        child = remote(lambda: [rates.RATE, open("rate").read()])
+        for day, rate in ("a1", "b2", "a3"):
+            os.mkdir(day), os.chdir(day), pathlib.Path("rate").write_text(rate)
+            see([get(child.remote()), call(lambda: get(child.remote()))])
+            os.chdir(home), shutil.rmtree(day)
+        os.chdir(start), shutil.rmtree(home)
+    """,
+    "a task has the new directory at the path of one that was renamed": """
+        import contextlib, os, pathlib, tempfile
+        task = remote(lambda: open("rate").read())
+        with tempfile.TemporaryDirectory() as home:
+            for day in "123":
+                os.mkdir(work := f"{home}/work"), pathlib.Path(work, "rate").write_text(day)
+                call(int)
+                with contextlib.chdir(work): see(get(task.remote()))
+                os.rename(work, f"{home}/{day}")
+    """,
+    "the script clears a cache": """
+        import pathlib, tempfile
+        with tempfile.TemporaryDirectory() as folder:
+            load = functools.cache(lambda: pathlib.Path(folder, "rate").read_text())
+            task = remote(lambda: load())
+            for rate in "12":
+                pathlib.Path(folder, "rate").write_text(rate), load.cache_clear()
+                see(get(task.remote()))
+    """,
+    "the script registers its class with an abstract one": """
+        import numbers
+        class Money: pass
+        numbers.Number.register(Money)
+        see(call(lambda: isinstance(Money(), numbers.Number)))
+    """,
+    "the script clears a module's cache, which needs no new worker and clears no other": """
+        import cached, os, pathlib, sys, tempfile
+        child = remote(lambda path: [cached.load(path), cached.set_up() or sys.set_ups, os.getpid()])
+        parent = remote(lambda path: get(child.remote(path)))
+        with tempfile.NamedTemporaryFile() as file:
+            found = []
+            for rate in "123":
+                pathlib.Path(file.name).write_text(rate), cached.Files.read.cache_clear()
+                found += [get(it.remote(file.name)) for it in (child, parent)]
+        see([[it[:2] for it in found], len({it[2] for it in found}) <= 3])
+    """,
+    "the script registers classes between calls": """
+        import cached, collections.abc, decimal, numbers
+        class Money: pass
+        def kinds(it):
+            import cached
+            return [isinstance(it, kind) for kind in (cached.Kind, numbers.Real, collections.abc.Sequence)]
+        child = remote(kinds)
+        parent = remote(lambda it: get(child.remote(it)))
+        for kind, cls in (cached.Kind, Money), (numbers.Real, decimal.Decimal), (cached.Kind, list):
+            kind.register(cls)
+            see([get(task.remote(it)) for it in (Money(), decimal.Decimal(), []) for task in (child, parent)])
+    """,
+    "a hook registers each class with several abstract ones": """
+        import numbers
+        KINDS = [numbers.Number]
+        class Amount:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+        class Euros(Amount): pass
+        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
+    """,
+    "the script changes the object that its cached function returns": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings()["paths"] = 2
+        see(call(lambda: settings()["paths"]))
+    """,
+    "a task that clears that cache is rid of the change": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings()["paths"] = 2
+        see(call(lambda: [settings.__name__, settings.cache_clear(), settings()]))
+    """,
+    "a worker does not call a module's cached function for the sake of such a change": """
+        import cached, os, tempfile
+        with tempfile.NamedTemporaryFile("r") as file:
+            os.environ["LOG"] = file.name
+            cached.log().is_verbose = True
+            print("started", file=cached.log(), flush=True)
+            see([call(lambda: cached.load and 1), file.read()])
+    """,
+    "the default decimal context does not replace the one that the script has": """
+        import decimal
+        decimal.getcontext()
+        decimal.DefaultContext.prec = 4
+        see(call(lambda: str(decimal.Decimal(1) / 3)))
+    """,
+    "a task has what the script has assigned in a library, and a module what it had at its import": """
+        import calendar, pathlib, string
+        for name in ("early", "middle", "late"):
+            source = "import calendar, string; SEEN = calendar.monthrange(2021, 2)[1], string.digits"
+            pathlib.Path(f"{name}.py").write_text(source)
+        __import__("importlib").invalidate_caches()
+        import early
+        calendar.mdays[2] = 20
+        import middle
+        calendar.mdays[2], string.digits = 30, "01"
+        import late
+        child = remote(lambda: [middle.SEEN, late.SEEN, early.SEEN, calendar.mdays[2], string.digits])
+        parent = remote(lambda: get(child.remote()))
+        for calendar.mdays[2] in (30, 31, 28):
+            see([get(child.remote()), get(parent.remote())])
+    """,
+    "a task has an option of pandas that is a function": """
+        import pandas as pd
+        pd.set_option("display.float_format", "{:.2f}".format)
+        see(call(lambda: pd.Series([1 / 3]).to_string()))
+    """,
+    "a task may import the module that has set it": """
+        import formats
+        def show():
+            import formats
+            return formats.pd.Series([1 / 3]).to_string()
+        see(call(show))
     """,
     "a task may use a module's function with the name of a result's method": """
         import statistics
@@ -1355,12 +1572,6 @@ STILL_DIFFERENT = {
         types()
         see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
-    "W112-directory": """
-        import os
-        child = remote(lambda: os.getcwd())
-        parent = remote(lambda folder: os.chdir(folder) or get(child.remote()))
-        see([get(parent.remote(folder)) for folder in ("/usr", "/etc")])
-    """,
     "W112-again": """
         import decimal
         def widen():
@@ -1369,14 +1580,6 @@ STILL_DIFFERENT = {
         child = remote(widen)
         parent = remote(lambda: setattr(decimal.getcontext(), "prec", 10) or get(child.remote()))
         see([get(parent.remote()) for _ in range(3)])
-    """,
-    "W141": """
-        import constants, decimal
-        def values():
-            import constants
-            return constants.values()
-        child = remote(values)
-        see(call(lambda: setattr(decimal.getcontext(), "prec", 4) or get(child.remote())))
     """,
     "W112-workers": """
         import os
@@ -1392,6 +1595,18 @@ STILL_DIFFERENT = {
             return mimetypes.guess_type("a.trades")[0]
         child = remote(lambda function: function())
         see(call(lambda: [kind(), get(child.remote(kind))]))
+    """,
+    "W112-library": """
+        import calendar
+        child = remote(lambda: calendar.firstweekday())
+        see(call(lambda: calendar.setfirstweekday(6) or get(child.remote())))
+    """,
+    "W112-default": """
+        import decimal
+        child = remote(lambda: decimal.getcontext().prec)
+        call(lambda: setattr(decimal.getcontext(), "prec", 4))
+        decimal.getcontext().prec = 28
+        see(get(child.remote()))
     """,
     "W112-recursion": """
         import os
@@ -1419,25 +1634,15 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {
-    "W38",
-    "W42",
-    "W106-attribute",
-    "W106-global",
-    "W106-script",
-    "W39-cache",
-    "W39-name",
-    "W112-flag",
-    "W112-recursion",
-    "W112-workers",
-    "W141",
-}
+ALWAYS_DIFFERENT = {"W106-attribute", "W106-global", "W106-script", "W38", "W39-cache", "W39-name", "W42"}
 
 
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT))
+        pytest.param(
+            it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT or it.startswith("W112"))
+        )
         for it in STILL_DIFFERENT
     ],
 )
@@ -1465,6 +1670,49 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
         report(run(lambda: [early.THIRD, wide.table.THIRD, late.THIRD, str(decimal.Decimal(1) / 3)]))
         """)
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
+
+
+WITH_A_SETTING = "import decimal, os; SEEN = [decimal.getcontext().prec, os.getenv('MODE')]"
+
+
+def test_each_module_of_an_installed_package_is_imported_with_the_settings_of_its_time(site):
+    for name in ("lib/__init__", "lib/early", "lib/late", "lib/last", "lazy", "named"):
+        for machine in ("driver", "node"):
+            site.write(f"{machine}/site-packages/{name}.py", WITH_A_SETTING)
+    site.add_nodes()
+    driver = site.start("""
+        import decimal, lazy, lib.early, named, os
+        def child():
+            import lazy, lib.last
+            return [lazy.SEEN, named.SEEN, lib.SEEN, lib.last.SEEN[1]]
+        def parent():
+            os.environ["MODE"], decimal.getcontext().prec = "up", 6
+            return tenure.get(tenure.remote(child).remote())
+        report(run(parent))
+        decimal.getcontext().prec = 4
+        import lib.late
+        report(run(lambda: [lib.SEEN[0], lib.early.SEEN[0], lib.late.SEEN[0]]))
+        """)
+    assert driver.read() == [[28, None]] * 3 + ["up"], driver.output()
+    assert driver.read() == [28, 28, 4], driver.output()
+
+
+@pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("case", ["before tenure", "inner module"])
+def test_an_installed_module_misses_a_setting_that_came_after_its_import(site, case):
+    for name in ("lib/__init__", "lib/early"):
+        for machine in ("driver", "node"):
+            site.write(f"{machine}/site-packages/{name}.py", WITH_A_SETTING)
+    if case == "before tenure":
+        early = "import decimal, lib.early; decimal.getcontext().prec = 4"
+        site.write("driver/site-packages/sitecustomize.py", early)
+    site.add_nodes()
+    driver = site.start("""
+        import lib.early, os
+        child = tenure.remote(lambda: lib.early.SEEN)
+        report(run(lambda: os.environ.update(MODE="up") or tenure.get(child.remote())))
+        """)
+    assert driver.read()[case == "inner module"] in (28, None), driver.output()
 
 
 def test_a_script_may_set_the_default_decimal_context_after_an_import_of_tenure_and_a_call(site):
@@ -1565,14 +1813,14 @@ NOT_SENT_WITH_A_CALL = {
         MARKET["name"] = "base"
         see(call(lambda bond: bond.stressed(), bond))
     """,
-    "W176-loop": """
-        import numbers
-        KINDS = [numbers.Number]
+    "W176-table": """
+        import copyreg
+        TABLES = [lambda cls: copyreg.pickle(cls, lambda it: (int, ()))]
         class Amount:
             def __init_subclass__(cls):
-                for kind in KINDS: kind.register(cls)
+                for add in TABLES: add(cls)
         class Euros(Amount): pass
-        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
+        see(call(lambda: Euros in copyreg.dispatch_table))
     """,
     "W176-thread": """
         import numbers, sys, threading
@@ -1623,36 +1871,37 @@ NOT_SENT_WITH_A_CALL = {
         __import__("importlib").invalidate_caches(), __import__("scenario")
         see(call(lambda: os.environ.get("SCENARIO", "base")))
     """,
-    "W169-directory": """
-        import os
-        os.mkdir("up"), os.chdir("up")
-        see(call(lambda: os.path.basename(os.getcwd())))
-    """,
-    "W169-library": """
+    "W169-format": """
         import pandas as pd
-        pd.set_option("display.float_format", "{:.2f}".format)
-        see(call(lambda: pd.Series([1 / 3]).to_string()))
+        pd.set_option("display.float_format", lambda it: f"{it:.{DIGITS}f}")
+        task = remote(lambda: pd.Series([1 / 3]).to_string())
+        for DIGITS in (2, 4): see(get(task.remote()))
     """,
-    "W170-object": """
+    "W170-method": """
         @functools.cache
         def settings(): return {"paths": 1}
-        settings()["paths"] = 2
+        settings().update(paths=2)
         see(call(lambda: settings()["paths"]))
     """,
-    "W170-clear": """
-        import pathlib, tempfile
-        with tempfile.TemporaryDirectory() as folder:
-            load = functools.cache(lambda: pathlib.Path(folder, "rate").read_text())
-            task = remote(lambda: load())
-            for rate in "12":
-                pathlib.Path(folder, "rate").write_text(rate), load.cache_clear()
-                see(get(task.remote()))
+    "W170-module": """
+        import cached
+        child = remote(lambda: dict(cached.settings()))
+        parent = remote(lambda: get(child.remote()))
+        def main():
+            cached.PATHS = 7
+            settings = cached.settings()
+            for settings["days"] in (2, 3, 2):
+                see([get(child.remote()), get(parent.remote())])
+            cached.settings.cache_clear()
+            see(get(child.remote()))
+            cached.settings()["days"] = 2
+            see(get(child.remote()))
+        main()
     """,
-    "W170-register": """
+    "W170-parent": """
         import numbers
-        class Money: pass
-        numbers.Number.register(Money)
-        see(call(lambda: isinstance(Money(), numbers.Number)))
+        child = remote(lambda: isinstance("1", numbers.Number))
+        see(call(lambda: numbers.Number.register(str) and get(child.remote())))
     """,
     "W171-slice": """
         import numpy as np

@@ -460,6 +460,27 @@ STILL_DIFFERENT = {
         "    prices = [outcome(pool.submit(price).result) for STATE['verbosity'] in range(4)]\n"
         "report(prices == [1] * 4)",
     ),
+    "W133": (
+        "",
+        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
+        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
+        "report(RUN.values == [1] * 4)",
+    ),
+    "W107-key": (
+        "",
+        "STATE = dict(rate=0, cache={})\n"
+        "def price(): return STATE['cache'].setdefault(0, 1) * STATE['RATE'.lower()]\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    report([outcome(pool.submit(price).result) for STATE['rate'] in range(4)] == [0, 1, 2, 3])",
+    ),
+    "W107": (
+        "",
+        "STATE = [1, 0]\ndef price(): STATE[1] += 1; return STATE[0]\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    report([outcome(pool.submit(price).result) for STATE[0] in range(4)] == [0, 1, 2, 3])",
+    ),
     "W134-append": (
         WITH_A_FILE + "import pyarrow\nopen(PATH, 'w').close()\n"
         "with pyarrow.OSFile(PATH, 'ab') as file: file.write(b'row')\n"
@@ -501,14 +522,6 @@ STILL_DIFFERENT = {
         "import data, os\ndef name(): return data.PRICES and os.getpid()\nRUN = name()\n"
         "def read(): return RUN",
         "import data; data.PRICES = 1; import case; data.PRICES = 2; report(run(case.read) == case.RUN)",
-    ),
-    "W133": (
-        "",
-        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
-        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
-        "with tenure.Executor(2) as pool:\n"
-        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
-        "report(RUN.values == [1] * 4)",
     ),
 }
 
@@ -596,9 +609,22 @@ def test_a_workers_import_makes_what_the_callers_did_of(site, what):
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.parametrize(
-    "key", ['"paths"', pytest.param('"PATHS".lower()', marks=pytest.mark.xfail(reason="W107"))]
-)
+def test_a_pools_worker_does_not_drop_its_results_when_the_script_changes_a_setting(site):
+    program = """
+        import os
+        STATE = dict(rate=1, results={})
+        def price(day):
+            STATE["results"][day] = STATE["rate"]
+            return os.getpid(), len(STATE["results"])
+        with tenure.Executor(2) as pool:
+            seen = [outcome(pool.submit(price, STATE["rate"]).result) for STATE["rate"] in range(4)]
+        report(all(it == "error" or seen.count(it) == 1 for it in seen))
+        """
+    driver = start(site, program)
+    assert driver.read() is True, driver.output()
+
+
+@pytest.mark.parametrize("key", ['"paths"', '"PATHS".lower()'])
 def test_a_pools_workers_agree_on_a_setting_beside_a_count(site, key):
     program = f"""
         SETTINGS = {{"paths": 1, "calls": 0}}

@@ -21,3 +21,7 @@ Code that the calls do not reach no longer counts. Nothing was built for a name 
 
 It is wider than first recorded. A verbosity or a best result so far, which the calls do read, raises too, though the cache does not depend on it.
 So does a parameter of a library's model that the script and the calls each set through the library's method, if the calls read it by name.
+
+A fix was built, and undone in review. A worker that had only filled in parts that were missing or `None` dropped them, and took the caller's object.
+But results that calls store under new keys look just like a cache. Six calls stored one each, the script changed a rate, and later calls collected them:
+`ProcessPoolExecutor` gave all six, and the pool gave none, with no error. The error is the lesser bug. `does_not_drop_its_results` guards against that.

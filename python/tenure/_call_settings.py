@@ -1,4 +1,4 @@
-"""The settings that travel with a call: the decimal context, NumPy's, and a task's environment variables.
+"""The settings that travel with a call: the decimal context, NumPy's, the directory and a task's variables.
 
 **Tasks with different settings never share a worker.** A worker makes them once. It neither takes them back
 nor makes them again, since a set-up that runs only once may have changed the same setting meanwhile. A module
@@ -7,6 +7,7 @@ that the caller imported with other settings is imported with those.
 
 import contextlib
 import importlib
+import itertools
 import operator
 import os
 import sys
@@ -15,7 +16,7 @@ from collections.abc import Iterable
 from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _import_context, _modules
+from tenure import _classes, _import_context, _modules, _reach, _surroundings
 from tenure._import_context import _DECIMAL_FIELDS, _DEFAULT_DECIMAL, Context
 from tenure._native import checksum
 from tenure._settings import _DEFAULT_PRINTING, DEFAULT_ERROR_MODES
@@ -27,6 +28,8 @@ _PRINTING = _DEFAULT_PRINTING | {
     "nanstr": "nan",
     "sign": "-",
 }
+_ARITHMETIC = ("decimal", "numpy")
+_MAKERS_OF_SETTINGS = {"chdir", "environ", "errstate", "getcontext", "localcontext", "setcontext", "seterr"}
 _fields_of = operator.attrgetter(*_DECIMAL_FIELDS)
 _first = _import_context.snapshot()
 """Stands for the imports that came before tenure's."""
@@ -37,6 +40,8 @@ _variables: dict[bytes, bytes | None] = {}
 """Those that its tasks have changed. `None` stands for a deleted one."""
 _setters: dict[bytes, CodeType] = {}
 """The code that last changed each of those."""
+_of_the_driver: dict[str, Context] = {}
+"""What it had imported. In one process a child's import of these would do nothing."""
 _has_entered = False
 _has_differed = False
 """From then on a worker's calls say so even if they have the defaults, and so avoid workers such as it."""
@@ -49,11 +54,12 @@ class Settings(NamedTuple):
     error_modes: dict[str, str]
     printing: dict[str, object]
     variables: dict[bytes, bytes | None]
+    move: _surroundings.Move | None
 
     def group(self) -> int:
         """Tasks that only pass on the driver's share its workers."""
         parts = [sorted(it.items()) for it in (self.decimal, self.error_modes, self.printing, self.variables)]
-        return int(checksum(repr(parts).encode())[:16], 16)
+        return int(checksum(repr((parts, self.move)).encode())[:16], 16)
 
     def without_set_ups(self, code: Iterable[CodeType]) -> "Settings":
         """Leaves out the variables that this code has set. A child must not take its set-up for done."""
@@ -63,26 +69,86 @@ class Settings(NamedTuple):
 
     def of_imports(self) -> dict[str, Context]:
         """What the caller's modules were imported with, where that differs from these."""
-        imports = {
-            name: [_first] * 2 if record.predates_tenure or not record.snapshots else record.snapshots
-            for name, record in _modules.records.copy().items()
-            if len(record.snapshots) != 1
-        }
-        found = {}
+        now, found = _import_context.arithmetic(), dict[str, Context]()
         for name, (span, parts, _) in _import_context.contexts_of(
-            imports, lambda _: b"", is_fork=True
+            _imports(), lambda _: b"", is_fork=True
         ).items():
-            kept: dict[str, Any] = {part: parts[part] for part in ("decimal", "numpy") if part in parts}
+            kept: dict[str, Any] = {part: parts[part] for part in now if part in parts}
             if variables := {k: v for k, v in parts.get("environment", {}).items() if k in self.variables}:
                 kept["environment"] = variables
+            if self.move and "folder" in parts:
+                kept["folder"] = _surroundings.unless_at_start(parts["folder"])
             if kept:
                 found[name] = Context(span, kept)
-        now = _import_context.arithmetic()
-        for name in sys.modules.copy().keys() - _modules.records.keys() - _modules._ALWAYS_IMPORTED_ALIKE:
-            then = _import_context.of_packages.get(name, _first.parts)
-            if "." not in name and (kept := {it: then[it] for it in now if then[it] != now[it]}):
-                found[name] = Context(range(0), kept)
-        return found | _import_context.of_the_caller
+        for name in sys.modules.copy().keys() - _modules.records.keys():
+            if (package := name.partition(".")[0]) in _modules._ALWAYS_IMPORTED_ALIKE:
+                continue
+            if package not in _modules.records and not _import_context.of_installed(name):
+                then, latest = _imported_with(name), _imported_with(f"{package}.*")
+                if name != package and then == latest:
+                    continue
+                if name == package and (kept := self._unlike(now, latest, None)):
+                    found[f"{package}.*"] = Context(range(0), kept)
+                kept = self._unlike(now, then, then.get("environment") if name == package else None)
+                if kept != self._unlike(now, latest, None):
+                    found[name] = Context(range(0), kept)
+        found |= _import_context.of_the_caller
+        for name, (span, parts, _) in _of_the_driver.copy().items():
+            kept = self._unlike(now, parts, _base)
+            kept |= {"folder": parts["folder"]} if self.move and "folder" in parts else {}
+            if kept and name not in sys.modules:
+                known = found.get(name, Context(span, {})).parts
+                variables = kept.get("environment", {}) | known.get("environment", {})
+                found[name] = Context(span, kept | known | ({"environment": variables} if variables else {}))
+        return found
+
+    def _unlike(
+        self, now: dict[str, Any], then: dict[str, Any], environment: dict[bytes, bytes] | None
+    ) -> dict[str, Any]:
+        kept = {it: then[it] for it in now if then[it] != now[it]}
+        if environment is not None:
+            variables = {k: environment.get(k) for k, v in self.variables.items() if environment.get(k) != v}
+            kept |= {"environment": variables} if variables else {}
+        return kept
+
+
+def _imports() -> dict[str, list[_import_context.Snapshot]]:
+    return {
+        name: [_first] * 2 if record.predates_tenure or not record.snapshots else record.snapshots
+        for name, record in _modules.records.copy().items()
+        if len(record.snapshots) != 1
+    }
+
+
+def _imported_with(installed: str) -> dict[str, Any]:
+    return _import_context.of_packages.get(installed, _first.parts)
+
+
+def imported_already(reach: _reach.Reach | None, script_code: Iterable[CodeType]) -> dict[str, Context]:
+    """What the driver's modules were imported with, if tasks may make a setting and import them after it."""
+    if _classes.running is not None:
+        return _of_the_driver.copy()
+    if reach is None or _MAKERS_OF_SETTINGS.isdisjoint(reach.names):
+        return {}
+    codes = [(it.__code__, it.__globals__.get("__package__") or "") for it in list(reach.functions.values())]
+    codes += ((it, "") for it in script_code)
+    names = set[str]().union(*itertools.starmap(_reach._imports_in, codes))
+    names |= reach.names if reach.names & {"__import__", "import_module"} else set()
+    own = {it for name in names & _modules.records.keys() for it in (name, *_modules._all_used_by(name))}
+    names |= {it for name in own for it in _modules.records[name].imported_names()}
+    packages = {it.partition(".")[0] for it in names} - _modules._ALWAYS_IMPORTED_ALIKE
+    found = {
+        name: Context(range(0), {part: _imported_with(name)[part] for part in _ARITHMETIC})
+        for name in sorted(packages & sys.modules.keys() - _modules.records.keys())
+    }
+    unknown = dict.fromkeys((*_ARITHMETIC, "folder"))
+    contexts = (
+        _import_context.contexts_of(_imports(), lambda _: b"", is_fork=False, now=unknown) if own else {}
+    )
+    for name in sorted(own & contexts.keys()):
+        parts = found.setdefault(name, contexts[name]).parts
+        parts["folder"] = _surroundings.unless_at_start(parts.get("folder"))
+    return found
 
 
 # The worker's side
@@ -99,7 +165,13 @@ def enter(settings: Settings, of_imports: dict[str, Context]) -> None:
         _import_context.of_the_caller[name] = Context(span, usable)
 
 
+def note_imports_of_driver(contexts: dict[str, Context]) -> None:
+    _of_the_driver.update(contexts)
+
+
 def _apply(settings: Settings) -> None:
+    if settings.move is not None:
+        _surroundings.follow(settings.move)
     for name, value in settings.decimal.items():
         context = importlib.import_module("decimal").getcontext()
         if name == "traps":
@@ -137,7 +209,8 @@ class Reading:
         modes, printing = self._options or ({}, {})
         modes = {error: mode for error, mode in modes.items() if mode not in ("call", "log")}
         numpy = _unlike(DEFAULT_ERROR_MODES, modes), _unlike(_PRINTING, printing)
-        found = _unlike_default_context(self._context), *numpy, self._variables
+        self._place = _surroundings.current_place()
+        found = _unlike_default_context(self._context), *numpy, self._variables, _surroundings.move()
         _has_differed |= _classes.running is not None and any(found)
         self.settings = Settings(*found) if any(found) or _has_differed else None
 
@@ -149,7 +222,7 @@ class Reading:
             if _options_of_numpy() != self._options:
                 return False
             self._numpy = numpy
-        return _variables == self._variables
+        return _variables == self._variables and _surroundings.current_place() == self._place
 
 
 def _unlike_default_context(context: Any) -> dict[str, Any]:

@@ -90,6 +90,8 @@ class Record:
         """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
+        self.assigned: dict[Any, object] = {}
+        """What the script had assigned in libraries as its import began."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -166,13 +168,12 @@ class _Watcher(Finder):
         if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
             vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
         elif isinstance(spec.loader, SourceFileLoader):
-            package = spec.name.partition(".")[0]
-            if package in _import_context.of_the_caller:
+            if _import_context.of_installed(spec.name):
                 vars(spec.loader).setdefault(
                     "exec_module", functools.partial(_execute_installed, spec.loader)
                 )
-            elif package not in _ALWAYS_IMPORTED_ALIKE:
-                _import_context.of_packages[package] = _import_context.arithmetic()
+            elif spec.name.partition(".")[0] not in _ALWAYS_IMPORTED_ALIKE:
+                _import_context.note_installed(spec.name)
 
 
 _watcher = _Watcher()
@@ -216,7 +217,8 @@ def _is_users(spec: ModuleSpec) -> bool:
 def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
     """An inner import goes on with what the outer one has, since that may have changed it."""
     vars(loader).pop("exec_module", None)
-    context = _import_context.of_the_caller[loader.name.partition(".")[0]]
+    context = _import_context.of_installed(loader.name)
+    assert context is not None
     with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
         loader.exec_module(module)
 
@@ -278,6 +280,9 @@ def _note_start(name: str) -> None:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
+        from tenure import _library_values  # That module needs this one.
+
+        records[name].assigned = _library_values.now()
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     homes = used & {home for home, _ in _large.copy().values()}

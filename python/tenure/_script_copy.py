@@ -227,7 +227,7 @@ class Copy:
             return last
         names = functools.cache(lambda: _script_settings.names_in(itertools.chain(*self._codes())))
         both = _script_settings.Comparison(name, own.value, load(), (last.merged or own.reload)(), _is_same)
-        if not (settings := list(both.settings(names))):
+        if not (settings := list(both.settings(names, are_named=False))):
             return last
         if not both.has_only_counted(names()):
             used = _script_settings.names_in(_script_settings.reachable(*self._codes()))
