@@ -1810,7 +1810,6 @@ def test_a_module_that_reads_the_command_line_has_the_scripts_in_a_task(site):
     assert driver.read() == [["2"], ["2"]], driver.output()
 
 
-@pytest.mark.xfail(reason="W152", raises=AssertionError)
 def test_a_module_that_removes_its_arguments_has_them_in_a_task(site):
     site.write("home/job/cli.py", "import sys; SHOCK = sys.argv.pop() if sys.argv[2:] else 'default'")
     site.add_nodes()
@@ -1827,7 +1826,6 @@ def test_a_module_is_imported_though_only_the_driver_has_the_file_that_an_argume
     assert driver.read() == 10, driver.output()
 
 
-@pytest.mark.xfail(reason="W152", raises=AssertionError)
 def test_a_module_ignores_arguments_that_were_added_after_its_import(site):
     site.write("home/job/cli.py", "import sys; SHOCK = sys.argv[2:] or ['default']")
     site.add_nodes()
@@ -1841,10 +1839,7 @@ def test_a_module_ignores_arguments_that_were_added_after_its_import(site):
         "import cli; tenure.init()",
         "tenure.init(); import cli",
         "import cli; tenure.init(runtime_env={'working_dir': '.'})",
-        pytest.param(
-            "tenure.init(runtime_env={'working_dir': '.'}); import cli",
-            marks=pytest.mark.xfail(reason="W155", raises=AssertionError),
-        ),
+        "tenure.init(runtime_env={'working_dir': '.'}); import cli",
     ],
     ids=["before init", "after init", "before a working_dir", "after a working_dir"],
 )

@@ -19,7 +19,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _copies, _import_context, _open_files
+from tenure import _command_line, _copies, _import_context, _open_files
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
@@ -88,6 +88,7 @@ class Record:
         """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
+        self.start_time: float | None = None
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -185,6 +186,7 @@ def watch() -> None:
         spec = local.spec_of(name) if type(module) is ModuleType and name not in records else None
         if spec is not None and spec.name == name and _is_users(spec):
             record = _add_record(spec)
+            _command_line.note_earlier_import(name, record.source)
             if type(spec) is ModuleSpec and getattr(spec, "_initializing", False):
                 spec.__class__ = _UnfinishedSpec
             else:
@@ -227,13 +229,15 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
-        if _open_files.of_driver:
-            _importing.stack.enter_context(_open_files.protecting(_open_files.of_driver))
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
     context = _import_context.of_the_caller.get(name) if old is None else None
     try:
-        with _import_context.within(context) if context else contextlib.nullcontext():
+        with (
+            _import_context.within(context) if context else contextlib.nullcontext(),
+            _command_line.around_import(name, functools.partial(_sources_of, name), is_first=old is None),
+            _open_files.protecting_the_drivers(name) if old is None else contextlib.nullcontext(),
+        ):
             with contextlib.suppress(Exception):
                 _note_start(name)
             loader.exec_module(module)
@@ -256,6 +260,10 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
 _execute.__code__ = _execute.__code__.replace(co_filename=HIDDEN_FILE)
 
 
+def _sources_of(name: str) -> Iterator[bytes]:
+    return (records[it].source() if it in records else b"" for it in (name, *_all_used_by(name)))
+
+
 def _may_write_natively(name: str) -> bool:
     from tenure._import_reads import names_read_by  # That module needs this one.
 
@@ -276,6 +284,7 @@ def _note_start(name: str) -> None:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
+        records[name].start_time = _open_files.file_time()
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     homes = used & {home for home, _ in _large.copy().values()}

@@ -1,8 +1,9 @@
 """A worker that imports one of the caller's modules again must not empty a file of the caller's.
 
-That is one that the caller is writing, or that one of its imports has written. A forked worker would not run
-the module at all. So what the import writes to such a file is dropped, since the caller has written it
-already, and later writes begin at the file's end. Until then the import can read back what it wrote.
+That is one that the driver has too and that has changed since the driver's own import began, or one that a
+pool's caller is writing or its imports have written. A forked worker would not run the module at all. So what
+the import does to such a file happens to a scratch file, since the caller has done it already, and later
+writes begin at the real file's end. Until then the import can read back what it wrote.
 """
 
 import builtins
@@ -11,12 +12,18 @@ import fcntl
 import io
 import os
 import re
+import shutil
 import stat
 import sys
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator
-from typing import IO, Any
+import time
+from collections.abc import Callable, Iterator
+from typing import IO, Any, NamedTuple
+
+from tenure import _command_line
+from tenure._code import questions
+from tenure._native import Client
 
 File = tuple[str, int]
 """Its name and inode. Machines that share a disk number its device differently."""
@@ -25,6 +32,7 @@ Files = dict[File, int]
 
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
 NATIVE_WRITERS = {
+    "OSFile",
     "Popen",
     "check_call",
     "duckdb",
@@ -36,11 +44,22 @@ NATIVE_WRITERS = {
 }
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
+_CLOCK_REALTIME_COARSE = 5
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
 
-of_driver: Files = {}
-"""In a worker, the files that a driver with arguments had at `init`, or as it sent a module."""
+
+class _Claim(NamedTuple):
+    """Why the caller wants a file left alone."""
+
+    is_still_open: bool = False
+    is_output: bool = True
+    """Otherwise it may be a temporary file of this import's, which must be removed."""
+    is_named: bool = False
+    """By the command line."""
+
+
+# The caller's side
 
 
 def of_this_process() -> Files:
@@ -50,54 +69,137 @@ def of_this_process() -> Files:
         with contextlib.suppress(OSError):  # It has been removed.
             if stat.S_ISREG((status := os.stat(path)).st_mode):
                 found[os.path.basename(path), status.st_ino] = status.st_mtime_ns
-    for number in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):  # It has been closed.
-            status, mode = os.fstat(number), fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
-            file = os.path.basename(os.readlink(_path_of(number))), status.st_ino
-            is_written = mode == os.O_WRONLY or (mode == os.O_RDWR and file in found)
-            if number > 2 and is_written and stat.S_ISREG(status.st_mode) and status.st_nlink:
-                found[file] = _STILL_OPEN
+    for _, file, mode in _descriptors():
+        if mode == os.O_WRONLY or (mode == os.O_RDWR and file in found):
+            found[file] = _STILL_OPEN
     return found
 
 
-def at_risk_from_arguments() -> list[tuple[str, int, int]]:
-    """Workers have this process's command line, and a module may open a file that it names."""
-    return [(*file, time) for file, time in of_this_process().items()] if sys.argv[1:] else []
+def _descriptors() -> Iterator[tuple[int, File, int]]:
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # It has been closed.
+            status, mode = os.fstat(number), fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
+            if number > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink:
+                yield number, (os.path.basename(os.readlink(_path_of(number))), status.st_ino), mode
 
 
-def note_drivers(files: Iterable[tuple[str, int, int]]) -> None:
-    of_driver.update(((name, inode), time) for name, inode, time in files)
+def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: bool) -> _Claim | None:
+    """The driver's answer to a worker whose import is about to empty or remove this file or folder.
+
+    `since` is when the driver's own import began, if that is known.
+    """
+    known = of_this_process().get((os.path.basename(path), inode))
+    if (status := _status_of(path)) is None or status.st_ino != inode:
+        return None if known is None else _Claim(known == _STILL_OPEN)  # It may be mounted elsewhere.
+    if known is None and status.st_ctime < (since or _start_of_process()):
+        return None
+    named = set(map(os.path.realpath, _command_line.named_paths()))
+    is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
+    is_named = path in named
+    if may_write_natively and known is None and not is_named:
+        is_filled = since is None or _command_line.was_given_to_native_code(path)
+        if is_filled or not is_within:
+            return None
+    return _Claim(known == _STILL_OPEN, known is not None or is_within, is_named)
+
+
+def file_time() -> float:
+    """What a file would be stamped with now. That clock lags behind `time.time`."""
+    return time.clock_gettime(_CLOCK_REALTIME_COARSE)
+
+
+def _start_of_process() -> float:
+    with open("/proc/self/stat") as file:
+        since_boot_s = int(file.read().rpartition(")")[2].split()[19]) / os.sysconf("SC_CLK_TCK")
+    return file_time() - time.clock_gettime(time.CLOCK_BOOTTIME) + since_boot_s
+
+
+def append_from_now_on(path: str) -> bool:
+    """A worker is about to write there too, and two positions in one file would overwrite each other."""
+    wanted = (os.path.basename(path), os.stat(path).st_ino), os.O_WRONLY
+    numbers = [number for number, *it in _descriptors() if tuple(it) == wanted]
+    for number in numbers:
+        fcntl.fcntl(number, fcntl.F_SETFL, fcntl.fcntl(number, fcntl.F_GETFL) | os.O_APPEND)
+    return bool(numbers)
 
 
 def noting() -> contextlib.AbstractContextManager[None]:
     """For an import of the caller's."""
-    return _standing_in(_Opened(written_by_imports, {}))
+    return _standing_in(_Opened(written_by_imports, lambda path, status: None))
+
+
+# The worker's side
+
+_client: Client | None = None
+_importing = threading.local()
+
+
+def follow_driver(client: Client) -> None:
+    global _client
+    _client = client
+
+
+@contextlib.contextmanager
+def protecting_the_drivers(module: str) -> Iterator[None]:
+    """The driver is asked only if the import is about to destroy something."""
+    names, start = vars(_importing).setdefault("names", []), file_time()
+
+    def ask(path: str, status: os.stat_result) -> _Claim | None:
+        is_sent = path.startswith(os.path.realpath(os.environ["TENURE_CODE_FOLDER"]) + "/")
+        if is_sent or _client is None or path.startswith(("/proc/", "/sys/")):
+            return None
+        if not (answer := questions.ask(_client, "claim", names[-1], path, status.st_ino)):
+            return None
+        claim = _Claim(*answer)
+        return claim._replace(is_output=claim.is_output or status.st_ctime < start)
+
+    with _standing_in(_Opened(set(), ask)) if _client and not names else contextlib.nullcontext():
+        names.append(module)
+        try:
+            yield
+        finally:
+            names.pop()
 
 
 def protecting(files: Files) -> contextlib.AbstractContextManager[None]:
-    return _standing_in(_Opened(set(), files))
+    def look_up(path: str, status: os.stat_result) -> _Claim | None:
+        known = files.get((os.path.basename(path), status.st_ino))
+        return None if known is None or status.st_mtime_ns < known else _Claim(known == _STILL_OPEN)
+
+    return _standing_in(_Opened(set(), look_up))
 
 
 @contextlib.contextmanager
 def _standing_in(opened: "_Opened") -> Iterator[None]:
-    stand_ins = {module: _Open(module.open, opened) for module in (builtins, io)}
-    for module, stand_in in stand_ins.items():
-        vars(module)["open"] = stand_in
+    methods: dict[tuple[Any, str], Any] = {(builtins, "open"): opened.open, (io, "open"): opened.open}
+    methods |= {(os, name): opened.rename for name in ("rename", "replace")}
+    if _client is not None:
+        methods |= {(os, name): opened.remove for name in ("remove", "rmdir", "unlink")}
+        methods |= {(os, "mkdir"): opened.make_folder, (os, "open"): opened.open_descriptor}
+    stand_ins = {at: _StandIn(*at, method, opened) for at, method in methods.items()}
+    for (module, name), stand_in in stand_ins.items():
+        vars(module)[name] = stand_in
     try:
         yield
     finally:
-        for module, stand_in in stand_ins.items():
-            if module.open is stand_in:
-                vars(module)["open"] = stand_in.__wrapped__
+        for (module, name), stand_in in stand_ins.items():
+            # Another thread's import may have begun before this one, and ended.
+            while type(it := vars(module)[name]) is _StandIn and (it is stand_in or it._opened.has_ended):
+                vars(module)[name] = it.__wrapped__
         opened.finish()
 
 
-def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) -> None:
-    """It does not add `O_APPEND`, with which a write after a `seek` would go to the wrong place."""
+def _move_to(path: str, opened: Any, is_still_open: bool) -> None:
+    """With `O_APPEND` a write after a `seek` would go to the wrong place, so only lines of text get that."""
+    scratch, is_readable = opened.fileno(), opened.readable()
     flags = os.O_CREAT | (os.O_RDWR if is_readable else os.O_WRONLY)
     with os.fdopen(os.open(path, flags, 0o666), "wb") as file, open(_path_of(scratch), "rb") as written:
         end, position = file.seek(0, os.SEEK_END), os.lseek(scratch, 0, os.SEEK_CUR)
         appends = fcntl.fcntl(scratch, fcntl.F_GETFL) & os.O_APPEND
+        is_text = isinstance(opened, io.TextIOBase) and not is_readable
+        may_append = is_still_open and is_text and not appends and end >= position
+        if may_append and _client is not None and questions.ask(_client, "append", path):
+            appends = os.O_APPEND
         if is_still_open and not appends:
             # The caller may still have its heading in a buffer, and will write that over whatever is there.
             written.seek(end)
@@ -120,71 +222,180 @@ def _path_of(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
 
 
-class _Opened:
-    """The files that one import opens."""
+def _status_of(path: str) -> os.stat_result | None:
+    with contextlib.suppress(OSError):
+        return os.lstat(path)
+    return None
 
-    def __init__(self, emptied: set[str], protected: Files) -> None:
-        self._emptied, self._protected = emptied, protected
+
+def _real_path(file: Any, dir_fd: int | None = None, *, follows_link: bool = True) -> str:
+    """Empty for a descriptor, and for what the real function has a better error for."""
+    with contextlib.suppress(OSError, TypeError, ValueError):
+        path = os.path.join("" if dir_fd is None else _path_of(dir_fd), os.fsdecode(file))
+        if path.startswith(("/dev/std", "/dev/fd/")):
+            return ""
+        return os.path.realpath(path) if follows_link or not os.path.islink(path) else ""
+    return ""
+
+
+def _is_for_a_map() -> bool:
+    """Whether the code that is opening a file maps files. A map cannot be moved to the real file later."""
+    frame: Any = sys._getframe(1)
+    while frame.f_back is not None and frame.f_globals.get("__name__") in (__name__, "pathlib"):
+        frame = frame.f_back
+    return "mmap" in frame.f_code.co_names
+
+
+class _Opened:
+    """The files that one import opens. Each method stands for the function that it is given first."""
+
+    def __init__(self, emptied: set[str], claim_on: Callable[[str, os.stat_result], _Claim | None]) -> None:
+        self._emptied, self._find_claim = emptied, claim_on
         self.thread: int | None = threading.get_ident()
+        self.has_ended = False
+        self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
+        self._removed: set[str] = set()
         self._held_back: list[tuple[Any, str]] = []
 
-    def open(self, real: Any, file: Any, mode: str, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
-        if "w" not in mode and not self._scratch_files:
+    def open(self, real: Any, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        is_reading = not set(mode) & set("awx")
+        if (
+            (is_reading and not self._scratch_files)
+            or options.get("opener")
+            or not (path := _real_path(file))
+        ):
             return real(file, mode, *args, **options)
-        try:
-            path = os.path.realpath(os.fsdecode(file))
-        except (OSError, TypeError, ValueError):  # It is a descriptor, or `open` has a better error.
-            return real(file, mode, *args, **options)
-        if path in self._scratch_files and self._time_of(path) is None:  # The import has removed or moved it.
-            self._scratch_files.pop(path).close()
+        self._note_if_new(path)
         if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
+            if "w" in mode:
+                self._check_not_named(path)
             if path in self._scratch_files:
                 self._scratch_files.pop(path).close()
         elif "w" in mode:
             self._emptied.add(path)
-            if path not in self._scratch_files and self._time_of(path) is not None:
-                self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
-        if (scratch := self._scratch_files.get(path)) is not None:
-            options["opener"] = lambda _, flags: os.open(_path_of(scratch.fileno()), flags)
+            if path not in self._scratch_files and self._claim_on(path):
+                self._begin_scratch_file(path)
+        scratch = None if mode == "rb" and _is_for_a_map() else self._scratch_files.get(path)
+        if scratch is not None:
+            kept = ~os.O_EXCL if path in self._removed else -1
+            options["opener"] = lambda _, flags: os.open(_path_of(scratch.fileno()), flags & kept)
         opened = real(file, mode, *args, **options)
         self._held_back += [] if scratch is None else [(opened, path)]
         return opened
 
+    def open_descriptor(self, real: Any, path: Any, flags: int, *args: Any, **options: Any) -> Any:
+        if flags & (os.O_CREAT | os.O_TRUNC):
+            self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
+            if flags & os.O_TRUNC:
+                self._check_not_named(real_path)
+            if flags & os.O_EXCL and real_path in self._removed:  # It is a lock that the import has broken.
+                self._removed.remove(real_path)
+                os.unlink(real_path)
+        return real(path, flags, *args, **options)
+
+    def remove(self, real: Any, path: Any, *, dir_fd: int | None = None) -> None:
+        real_path = _real_path(path, dir_fd, follows_link=False)
+        if not self._must_stay(real_path):
+            real(path, dir_fd=dir_fd)
+            self._claims[real_path] = None
+        else:
+            self._removed.add(real_path)
+        self._begin_scratch_file(real_path)
+
+    def make_folder(self, real: Any, path: Any, *args: Any, **options: Any) -> None:
+        self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
+        if real_path not in self._removed:
+            real(path, *args, **options)
+
+    def rename(self, real: Any, src: Any, dst: Any, **options: Any) -> None:
+        old = _real_path(src, options.get("src_dir_fd"), follows_link=False)
+        new = _real_path(dst, options.get("dst_dir_fd"), follows_link=False)
+        if old in self._emptied:
+            self._emptied.add(new)
+        replaces_a_file = self._claim_on(old) is None and self._claim_on(new) is not None
+        if old == new or not os.path.isfile(old) or not (self._must_stay(old) or replaces_a_file):
+            self._note_if_new(new)
+            real(src, dst, **options)
+            if new in self._scratch_files:
+                self._scratch_files.pop(new).close()
+            return
+        scratch = self._scratch_files.get(old)
+        with open(old if scratch is None else _path_of(scratch.fileno()), "rb") as source:
+            if self._claim_on(new):
+                self._begin_scratch_file(new)
+            with self.open(open, new, "wb") as target:
+                shutil.copyfileobj(source, target)
+        self.remove(os.unlink, old)
+
     def finish(self) -> None:
-        held_back, self._held_back, self.thread = self._held_back, [], None
+        held_back, self._held_back, self.thread, self.has_ended = self._held_back, [], None, True
         for opened, path in held_back:
             with contextlib.suppress(ValueError):  # It is closed.
                 opened.flush()
                 if opened.writable():
-                    _move_to(path, opened.fileno(), opened.readable(), self._time_of(path) == _STILL_OPEN)
+                    _move_to(path, opened, (self._claims[path] or _Claim()).is_still_open)
                 else:
                     _read_on_from(path, opened.fileno())
         for scratch in self._scratch_files.values():
             scratch.close()
 
-    def _time_of(self, path: str) -> int | None:
-        """`None` unless it is protected."""
-        with contextlib.suppress(OSError, KeyError):
-            status = os.stat(path)
-            time = self._protected[os.path.basename(path), status.st_ino]
-            return time if status.st_mtime_ns >= time else None
-        return None
+    def _begin_scratch_file(self, path: str) -> None:
+        """An empty one, unless the real file is gone."""
+        if path in self._scratch_files:
+            self._scratch_files.pop(path).close()
+        if os.path.isfile(path):
+            self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
+
+    def _note_if_new(self, path: str) -> None:
+        """What the import itself makes is nobody else's."""
+        if path not in self._claims and _status_of(path) is None:
+            self._claims[path] = None
+
+    def _claim_on(self, path: str) -> _Claim | None:
+        if path not in self._claims and (status := _status_of(path)) is not None:
+            is_plain = stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)
+            self._claims[path] = self._find_claim(path, status) if is_plain else None
+        return self._claims.get(path)
+
+    def _must_stay(self, path: str) -> bool:
+        return path in self._scratch_files or bool((claim := self._claim_on(path)) and claim.is_output)
+
+    def _check_not_named(self, path: str) -> None:
+        if (status := _status_of(path)) and status.st_size and (it := self._claim_on(path)) and it.is_named:
+            raise ImportError(
+                f"This import would empty {path}, which the driver has written. Open the file in a function, "
+                "and not at import."
+            )
 
 
-class _Open:
-    """Stands for `open`. A module may keep it, so once the import has ended it only passes calls on."""
+class _StandIn:
+    """For a function such as `open`. A module may keep it, so after the import it only passes calls on."""
 
-    def __init__(self, real: Any, opened: _Opened) -> None:
-        self.__wrapped__, self._opened = real, opened
+    def __init__(self, module: Any, name: str, method: Any, opened: _Opened) -> None:
+        self.__wrapped__, self._home = vars(module)[name], f"{module.__name__}:{name}"
+        self._method, self._opened = method, opened
 
-    def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if threading.get_ident() != self._opened.thread or options.get("opener"):
-            return self.__wrapped__(file, mode, *args, **options)
-        return self._opened.open(self.__wrapped__, file, mode, args, options)
+    def __call__(self, *args: Any, **options: Any) -> Any:
+        if (thread := threading.get_ident()) != self._opened.thread:
+            return self.__wrapped__(*args, **options)
+        self._opened.thread = None  # The method's own calls are real.
+        try:
+            return self._method(self.__wrapped__, *args, **options)
+        finally:
+            self._opened.thread = thread
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "__wrapped__"), name)
 
+    def __eq__(self, other: object) -> bool:
+        """For `os.open in os.supports_dir_fd`."""
+        return other is self or bool(self.__wrapped__ == other)
+
+    def __hash__(self) -> int:
+        return hash(self.__wrapped__)
+
     def __reduce__(self) -> tuple[Any, ...]:
-        return getattr, (builtins, "open")
+        import pkgutil
+
+        return pkgutil.resolve_name, (self._home,)

@@ -10,7 +10,7 @@ import sys
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure import _open_files
+from tenure import _command_line, _open_files
 from tenure._code import folders, imports, local, packages, parcels, unsent
 from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
@@ -38,8 +38,6 @@ class Setup(NamedTuple):
     env_vars: dict[str, str]
     command_line: list[str]
     """`sys.argv`, if it has arguments. A module may read them as it is imported."""
-    files_being_written: list[tuple[str, int, int]]
-    """Such a module may have opened one of these, and must not empty it in a worker."""
     log_to_driver: bool
     logging_level: int | None = None
     logging_format: str | None = None
@@ -59,7 +57,6 @@ class Setup(NamedTuple):
             packages_checksum=installed.checksum(),
             env_vars=env.env_vars,
             command_line=list(map(str, sys.argv)) if sys.argv[1:] else [],
-            files_being_written=_open_files.at_risk_from_arguments(),
             log_to_driver=log_to_driver,
         )
 
@@ -83,7 +80,8 @@ class Setup(NamedTuple):
         """Prepares a worker that has these modules of the job's, and returns the watch on its files."""
         imports.stop_recording()
         sys.argv[:] = self.command_line or sys.argv
-        _open_files.note_drivers(self.files_being_written)
+        _command_line.follow_driver(client)
+        _open_files.follow_driver(client)
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
         guard = Guard(client)

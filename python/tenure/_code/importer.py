@@ -14,7 +14,6 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _open_files
 from tenure._code import folders, local, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
@@ -169,7 +168,6 @@ class Importer:
     def _fetch(self, name: str) -> None:
         if (source := Source.decode(self._client.want(f"module/{name}"))) is None:
             return
-        _open_files.note_drivers(source.files_being_written)
         if source.parcel is None:
             self._unsent[name] = source
             return

@@ -31,6 +31,8 @@ def answer(key: str, job_start: float) -> bytes:
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
+        "claim": _claim,
+        "append": _append,
         "size": os.path.getsize,
         "stamp": stamp_of,
         "age": lambda: time.monotonic() - job_start,
@@ -46,6 +48,22 @@ def _imported(module: str) -> object:
     from tenure._code import import_results  # That module needs this one.
 
     return import_results.of_the_driver(module)
+
+
+def _claim(module: str, path: str, inode: int) -> object:
+    from tenure import _modules, _open_files  # Those modules need this one.
+
+    if (record := _modules.records.get(module)) is None:
+        return None
+    is_native = _modules._may_write_natively(module)
+    return _open_files.claim_on(path, inode, record.start_time, may_write_natively=is_native)
+
+
+def _append(path: str) -> bool:
+    from tenure import _inheritance, _modules, _open_files  # Those modules need this one.
+
+    records = (_inheritance._record_of_main(), *_modules.records.copy().values())
+    return not any(b"seek" in it.source() for it in records) and _open_files.append_from_now_on(path)
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:

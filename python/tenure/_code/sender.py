@@ -9,6 +9,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `runtime_env_names` | Those that may come from `runtime_env` instead |
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
+| `command_lines` | Those that the driver's imports had: see `_command_line` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
@@ -26,7 +27,7 @@ import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure import _open_files
+from tenure import _command_line
 from tenure._code import local, packages, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import LOADED_PREFIX, Source
@@ -67,6 +68,8 @@ class Sender:
         for archive in reversed(env.archives()):
             self._offer(archive)
         client.offer("names", b"[]")
+        self._command_line, self._command_lines = list(map(str, sys.argv)), b""
+        self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
         client.offer("packages", installed.encode())
@@ -94,6 +97,7 @@ class Sender:
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
+                self._offer_command_lines()
             if len(self._names) != len(self._names_offered):
                 self._check_not_too_late(self._names - self._names_offered)
                 self._client.offer("names", json.dumps(sorted(self._names)).encode())
@@ -101,6 +105,11 @@ class Sender:
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
             for warning in self._reloads.warnings():
                 _warn(warning)
+
+    def _offer_command_lines(self) -> None:
+        if (lines := _command_line.for_workers(self._command_line)) != self._command_lines:
+            self._client.offer(_command_line.KEY, lines)
+            self._command_lines = lines
 
     def _check_not_too_late(self, new_names: set[str]) -> None:
         """A worker gives up a module of its node's for the driver's only as it starts."""
@@ -150,8 +159,7 @@ class Sender:
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
         if not self._is_sent(name) and (source := self._source_of(name, spec)) is not None:
-            files = _open_files.at_risk_from_arguments()
-            source = source._replace(is_imported=name in sys.modules, files_being_written=files)
+            source = source._replace(is_imported=name in sys.modules)
             self._client.offer(f"module/{name}", source.encode())
             self._names.add(name)
             self._frozen.add(name)

@@ -2,7 +2,6 @@
 
 import json
 import os
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from tenure._code import folders, packages
@@ -23,8 +22,6 @@ class Source(NamedTuple):
     """If there is no parcel: of the driver's code files, by the names that they would have in one."""
     is_imported: bool = True
     """Whether the driver had imported it when it was frozen."""
-    files_being_written: Sequence[tuple[str, int, int]] = ()
-    """Those that its import must not empty in a worker."""
 
     @classmethod
     def sent(cls, location: str, parcel: Parcel) -> "Source":

@@ -191,7 +191,7 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
             if _checkouts and not args[2] & os.O_APPEND:  # A log is each machine's own.
                 _check_reading(args[0])
             if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
-                _note_if_missed(args[0], sys._getframe().f_back)
+                _note_if_missed(args[0], _caller_of_open(sys._getframe().f_back))
     elif event == "sqlite3.connect" and _checkouts:
         _check_reading(args[0])
     elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
@@ -200,6 +200,13 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
         with contextlib.suppress(OSError):
             for files in (missed, *missed_by_imports.values()):
                 files.pop(os.path.abspath(path), None)  # It was a scratch file.
+
+
+def _caller_of_open(frame: FrameType | None) -> FrameType | None:
+    """During an import `open` is wrapped."""
+    while frame is not None and frame.f_globals.get("__name__") == "tenure._open_files":
+        frame = frame.f_back
+    return frame
 
 
 def _text(path: object) -> str | None:

@@ -1,0 +1,224 @@
+"""The command line that each of the driver's imports had, and what the import did to the files that it names.
+
+A worker imports the module with that command line, since a module may remove its arguments from `sys.argv`,
+and a script may add some later. `_open_files` keeps the import's Python code from emptying such a file again.
+Nothing can do so for native code, so a worker that shares the file refuses that import.
+"""
+
+import contextlib
+import functools
+import json
+import os
+import re
+import stat
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple
+
+from tenure._code import folders
+from tenure._native import Client, add_audit_hook
+
+KEY = "command_lines"
+
+_MOST_ARGUMENTS = 100
+"""From each end. Only those are taken for paths, since every import looks at them."""
+_READS_IT = re.compile(rb"argv|parse_(known_)?args|docopt|\b(absl|click|typer)\b")
+_REMOVES_FROM_IT = re.compile(rb"argv\.(pop|remove)\(|del sys\.argv|sys\.argv(\[[^]]*\])? *=[^=]")
+_CLEARS_A_DATABASE = re.compile(rb"(?i)\b(drop +table|delete +from|remove\(|unlink\()")
+_EVENTS = ["open", "os.rename", "os.system", "sqlite3.connect", "subprocess.Popen"]
+
+
+class _Import(NamedTuple):
+    arguments: list[str]
+    inner: list[tuple[str, list[str]]]
+    """The imports within it that changed the command line, each with what it left."""
+    written_natively: list[tuple[str, str | None]]
+    """Each file with the `folders.identity` of its folder."""
+
+
+_imports: dict[str, _Import] = {}
+_under_way: list[str] = []
+
+
+def named_paths() -> set[str]:
+    """Those that any argument may stand for, now or during an import."""
+    lines = {id(it): it for it in (sys.argv, *(each.arguments for each in list(_imports.values())))}
+    return set().union(*map(_paths_in, lines.values()))
+
+
+def _paths_in(line: list[str]) -> set[str]:
+    words = map(str, line[1:][:_MOST_ARGUMENTS] + line[1:][-_MOST_ARGUMENTS:])
+    found = set()
+    for text in {it for word in words for it in (word, word.partition("=")[2]) if it and it[0] != "-"}:
+        with contextlib.suppress(OSError, ValueError):
+            found.add(os.path.abspath(os.path.expanduser(text)))
+    return found
+
+
+# The driver's side
+
+_events: list[tuple[str, str]] = []
+"""Those of the imports that are under way, each with its path or its command."""
+_given_to_native_code: set[str] = set()
+_latest: list[str] = []
+"""Imports share one list until the command line changes."""
+
+
+def _now() -> list[str]:
+    global _latest
+    if (line := getattr(sys, "argv", [])) != _latest:
+        _latest = list(map(str, line))
+    return _latest
+
+
+def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
+    """It came before tenure's, and may have removed arguments that the interpreter was given."""
+    if _client is not None:
+        return
+    now, given = _now(), sys.orig_argv
+    script = next((at for at, it in enumerate(given) if it in now[:1] or given[at - 1] == "-m"), None)
+    first = now if script is None else now[:1] + given[script + 1 :]
+    _imports[name] = _Import(first if first != now and _REMOVES_FROM_IT.search(source()) else now, [], [])
+
+
+@contextlib.contextmanager
+def _noting(name: str, sources: Callable[[], Iterable[bytes]]) -> Iterator[None]:
+    it = _imports[name] = _Import(_now(), [], [])
+    before, first_event = _statuses(_paths_in(it.arguments)), len(_events)
+    if it.arguments[1:]:
+        _watch_events()
+    _under_way.append(name)
+    try:
+        yield
+    finally:
+        _under_way.remove(name)
+        for outer in _under_way if _now() != it.arguments else ():
+            _imports[outer].inner.append((name, _now()))
+        for path in _written_natively(before, _events[first_event:], sources):
+            it.written_natively.append((path, folders.identity(os.path.dirname(path))))
+        if not _under_way:
+            _given_to_native_code.update(it for event, it in _events if event not in ("open", "os.rename"))
+            _events.clear()
+
+
+def was_given_to_native_code(path: str) -> bool:
+    """Whether an import has opened it as a database, or has run a command that names it or its folder."""
+    folder, name = os.path.split(path)
+    return any(name in it or folder in it for it in _given_to_native_code.copy())
+
+
+@functools.cache
+def _watch_events() -> None:
+    def note(event: str, args: tuple[Any, ...]) -> None:
+        if _under_way and (event != "open" or args[2] & os.O_ACCMODE != os.O_RDONLY):
+            subject = args[event in ("os.rename", "subprocess.Popen")]
+            is_command = event in ("os.system", "subprocess.Popen")
+            with contextlib.suppress(OSError, TypeError, ValueError):
+                _events.append(
+                    (event, str(subject) if is_command else os.path.realpath(os.fsdecode(subject)))
+                )
+
+    add_audit_hook(_EVENTS, note)
+
+
+def _statuses(paths: set[str]) -> dict[str, os.stat_result | None]:
+    """It leaves out what is open already, such as a log."""
+    found = {path: _status_of(path) for path in paths}
+    found = {path: it for path, it in found.items() if it is None or stat.S_ISREG(it.st_mode)}
+    numbers = os.listdir("/proc/self/fd") if any(found.values()) else []
+    in_use = {it.st_ino for number in numbers if (it := _status_of(f"/proc/self/fd/{number}"))}
+    return {path: it for path, it in found.items() if it is None or it.st_ino not in in_use}
+
+
+def _status_of(path: str) -> os.stat_result | None:
+    with contextlib.suppress(OSError, ValueError):
+        return os.stat(path)
+    return None
+
+
+def _written_natively(
+    before: dict[str, os.stat_result | None],
+    events: list[tuple[str, str]],
+    sources: Callable[[], Iterable[bytes]],
+) -> Iterator[str]:
+    for path, old in before.items():
+        if (new := _status_of(path)) is None or not stat.S_ISREG(new.st_mode):
+            continue
+        real = os.path.realpath(path)
+        kinds = {event for event, subject in events if subject == real}
+        commands = (subject for event, subject in events if event in ("os.system", "subprocess.Popen"))
+        if "sqlite3.connect" in kinds:
+            is_native = bool(_CLEARS_A_DATABASE.search(next(iter(sources()))))
+        else:
+            is_native = not kinds or any(os.path.basename(path) in it for it in commands)
+        is_kept = (
+            old
+            and old.st_ino == new.st_ino
+            and (old.st_mtime_ns == new.st_mtime_ns or (not kinds and 0 < old.st_size < new.st_size))
+        )
+        if is_native and not is_kept and any(map(_READS_IT.search, sources())):
+            yield path
+
+
+def for_workers(at_start: list[str]) -> bytes:
+    """It is empty unless an import needs more than the job's command line."""
+    imports = _imports.copy()
+    if all(it.arguments[1:] == at_start[1:] and not any(it[1:]) for it in imports.values()):
+        return b"[[], {}]"
+    lines = {id(it.arguments): it.arguments for it in imports.values()}
+    numbers = {key: number for number, key in enumerate(lines)}
+    entries = {name: (numbers[id(it.arguments)], *it[1:]) for name, it in imports.items()}
+    return json.dumps([list(lines.values()), entries]).encode()
+
+
+# The worker's side
+
+_client: Client | None = None
+_asked_in: str | None = None
+
+
+def follow_driver(client: Client) -> None:
+    global _client
+    _client = client
+    _imports.clear()
+
+
+def _ask_driver(client: Client) -> None:
+    """It offers a module's entry before it submits a task that needs it, so once a task is often enough."""
+    global _asked_in
+    if client.is_open and ((task := client.running_task()) is None or task[0] != _asked_in):
+        lines, entries = json.loads(client.want(KEY))
+        _imports.update((name, _Import(lines[number], *rest)) for name, (number, *rest) in entries.items())
+        _asked_in = task and task[0]
+
+
+@contextlib.contextmanager
+def _repeating(name: str, it: _Import) -> Iterator[None]:
+    for path, identity in it.written_natively:
+        if path in _paths_in(it.arguments) and folders.is_same(os.path.dirname(path), identity):
+            raise ImportError(
+                f"As it is imported, {name} writes to {path} in native code or a subprocess. A worker that "
+                "imported it again could empty that file. Write the file in a function, and not at import."
+            )
+    # An inner import that this worker has made already will not remove its arguments again.
+    arguments = next((left for inner, left in reversed(it.inner) if inner in sys.modules), it.arguments)
+    is_inner = any(name == inner for outer in _under_way for inner, _ in _imports[outer].inner)
+    line, before = sys.argv, sys.argv[:]
+    sys.argv[:] = arguments
+    _under_way.append(name)
+    try:
+        yield
+    finally:
+        _under_way.remove(name)
+        if not is_inner:
+            sys.argv, line[:] = line, before
+
+
+def around_import(
+    name: str, sources: Callable[[], Iterable[bytes]], *, is_first: bool
+) -> contextlib.AbstractContextManager[None]:
+    """`sources` gives the module's own, and then those of the modules that it uses."""
+    if _client is None:
+        return _noting(name, sources)
+    _ask_driver(_client)
+    return _repeating(name, _imports[name]) if is_first and name in _imports else contextlib.nullcontext()

@@ -1,0 +1,170 @@
+"""A worker imports the driver's modules again. That must not undo what has been written to their files."""
+
+import json
+
+import pytest
+
+START = "import json, logging, os, pathlib, shutil, sqlite3, subprocess, sys, tempfile\nRATE = 3\n"
+
+WRITES_A_HEADING = {
+    "open": "with open(OUT, 'w') as file: file.write('head ')",
+    "a library": "import numpy; numpy.zeros(0).dump(OUT); pathlib.Path(OUT).write_text('head ')",
+    "remove and append": "os.path.exists(OUT) and os.remove(OUT)\nwith open(OUT, 'a') as f: f.write('head ')",
+    "remove and create": "pathlib.Path(OUT).unlink(True)\nwith open(OUT, 'x') as f: f.write('head ')",
+    "rename over it": "with open(OUT + '.new', 'w') as f: f.write('head ')\nos.replace(OUT + '.new', OUT)",
+    "rotate": "os.path.exists(OUT) and os.rename(OUT, OUT + '.1')\nopen(OUT, 'a').write('head ')",
+    "clear the folder": "shutil.rmtree(os.path.dirname(OUT)); os.mkdir(os.path.dirname(OUT))\n"
+    "open(OUT, 'a').write('head ')",
+}
+
+
+def start(site, source: str, program: str, arguments=(), before_tenure=False):
+    site.write("home/job/cli.py", START + source)
+    site.add_nodes()
+    if not before_tenure:
+        return site.start(f"sys.argv += {json.dumps(list(map(str, arguments)))}\n{program}")
+    site.write("driver/site-packages/sitecustomize.py", f"ARGUMENTS = {list(map(str, arguments))}")
+    first = "import sys, sitecustomize; sys.argv += sitecustomize.ARGUMENTS; import cli\n"
+    site.write("home/job/first.py", first + "exec(open('driver0.py').read())")
+    again = "'cli' in sys.modules or os.execv(sys.executable, [sys.executable, 'first.py', *sys.argv[1:]])"
+    return site.start(f"{again}\n{program}")
+
+
+ADDS_ROWS = """
+import cli
+def add(row):
+    with open(cli.OUT, "a") as file: file.write(f"{row} ")
+add("first"), add(run(lambda: cli.RATE))
+report([open(cli.OUT).read(), os.listdir(os.path.dirname(cli.OUT))])
+"""
+
+
+@pytest.mark.parametrize("is_named", [True, False], ids=["named", "fixed"])
+@pytest.mark.parametrize("way", WRITES_A_HEADING)
+def test_a_workers_import_leaves_the_drivers_rows(site, tmp_path, way, is_named):
+    (out := tmp_path / "results/out").parent.mkdir()
+    source = f"OUT = {'sys.argv[2]' if is_named else repr(str(out))}\n{WRITES_A_HEADING[way]}"
+    driver = start(site, source, ADDS_ROWS, [out] if is_named else [])
+    text, names = driver.read()
+    assert text == "head first 3 ", driver.output()
+    assert names == ["out"] or way == "rotate"
+
+
+def test_a_task_does_not_empty_a_file_of_a_driver_that_has_no_arguments(site, tmp_path):
+    program = f"""
+import cli
+arguments = sys.argv[:]; del sys.argv[1:]
+print("heading", file=cli.OUT, flush=True)
+print(run(lambda: cli.RATE), file=cli.OUT, flush=True)
+sys.argv[:] = arguments; report(open("{tmp_path}/out").read())"""
+    driver = start(site, f"OUT = open('{tmp_path}/out', 'w')", program)
+    assert driver.read() == "heading\n3\n", driver.output()
+
+
+@pytest.mark.parametrize("named", ["results", "results/out"])
+def test_an_import_that_also_runs_a_command_leaves_the_drivers_rows(site, tmp_path, named):
+    (out := tmp_path / "results/out").parent.mkdir()
+    source = f"subprocess.run('true'); OUT = '{out}'\n{WRITES_A_HEADING['open']}"
+    driver = start(site, source, ADDS_ROWS, [tmp_path / named])
+    assert driver.read() == ["head first 3 ", ["out"]], driver.output()
+
+
+def test_a_module_that_was_imported_before_tenure_leaves_the_drivers_rows(site, tmp_path):
+    (out := tmp_path / "results/out").parent.mkdir()
+    source = f"OUT = sys.argv[2]\n{WRITES_A_HEADING['open']}"
+    driver = start(site, source, ADDS_ROWS, [out], before_tenure=True)
+    assert driver.read() == ["head first 3 ", ["out"]], driver.output()
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "os.system('printf \"head \" > ' + OUT)",
+        "import pyarrow\nwith pyarrow.output_stream(OUT) as file: file.write(b'head ')",
+        "with open(OUT, 'wb+') as file: file.write(b'head ')",
+        "os.write(os.open(OUT, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b'head ')",
+    ],
+    ids=["a subprocess", "native code", "for a map", "a descriptor"],
+)
+def test_an_import_that_cannot_be_kept_from_emptying_a_named_file_is_refused(site, tmp_path, line):
+    (out := tmp_path / "results/out").parent.mkdir()
+    driver = start(site, f"OUT = sys.argv[2]\n{line}", ADDS_ROWS, [out])
+    assert driver.read() == ["head first error ", ["out"]], driver.output()
+    assert "not at import" in driver.output()
+
+
+HARMLESS = {
+    "a log": "logging.basicConfig(filename=OUT); logging.warning('begun')",
+    "a log that begins afresh": "logging.basicConfig(filename=OUT, filemode='w'); logging.warning('begun')",
+    "a database": "sqlite3.connect(OUT).execute('create table if not exists trades(size)')",
+    "a temporary file": "number, name = tempfile.mkstemp(dir=os.path.dirname(OUT)); os.remove(name)\n"
+    "assert not os.path.exists(name)",
+    "a temporary folder": "with tempfile.TemporaryDirectory() as folder: os.system(f'touch {folder}/made')\n"
+    "assert not os.path.exists(folder)",
+    "a file of a subprocess": "os.system(f'touch {OUT}.made'); os.rename(OUT + '.made', OUT + '.moved')\n"
+    "os.remove(OUT + '.moved'); assert not os.listdir(os.path.dirname(OUT))",
+    "a lock": "import fcntl\nwith open(OUT, 'w') as file: fcntl.flock(file, fcntl.LOCK_EX)",
+    "a table that it reads back": "pathlib.Path(OUT).write_text('3'); RATE = json.load(open(OUT))",
+    "functions that it keeps": "from os import remove\nassert os.open in os.supports_dir_fd\n"
+    "import pickle; assert pickle.loads(pickle.dumps(remove)) == remove",
+}
+
+
+@pytest.mark.parametrize("what", HARMLESS)
+def test_an_import_may_use(site, tmp_path, what):
+    (out := tmp_path / "results/out").parent.mkdir()
+    program = "import cli; report(run(lambda: cli.RATE))"
+    driver = start(site, f"OUT = sys.argv[2]\n{HARMLESS[what]}", program, [out])
+    assert driver.read() == 3, driver.output()
+
+
+def test_an_import_writes_in_its_nodes_copy_of_the_working_dir(site):
+    site.write("home/job/table.txt", "old")
+    program = """
+tenure.init(runtime_env={"working_dir": "."}); import cli
+report(run(lambda: cli.RATE and open("table.txt").read()))"""
+    driver = start(site, "pathlib.Path('table.txt').write_text('new')", program)
+    assert driver.read() == "new", driver.output()
+
+
+def test_a_module_that_only_a_task_imports_writes_over_the_drivers_file(site, tmp_path):
+    program = f"""
+with open("{tmp_path}/out", "w") as file: file.write("old")
+run(lambda: __import__("cli").RATE), report(open("{tmp_path}/out").read())"""
+    driver = start(site, f"pathlib.Path('{tmp_path}/out').write_text('new')", program)
+    assert driver.read() == "new", driver.output()
+
+
+def test_a_driver_and_its_tasks_share_a_log_that_an_import_has_opened(site, tmp_path):
+    source = "logging.basicConfig(filename=sys.argv[2], filemode='w', format='%(message)s')\n"
+    program = """
+import cli
+for row in "ab": cli.log("driver " + row), run(cli.log, "task " + row)
+report(open(sys.argv[2]).read().splitlines())"""
+    driver = start(site, source + "def log(text): logging.warning(text)", program, [tmp_path / "log"])
+    assert driver.read() == ["driver a", "task a", "driver b", "task b"], driver.output()
+
+
+@pytest.mark.parametrize("first", ["cli", "rest"])
+def test_a_module_has_the_arguments_that_an_inner_import_has_left(site, first):
+    site.write("home/job/rest.py", "import sys, cli; OTHERS = sys.argv[2:]")
+    program = f"""
+import rest
+def read():
+    __import__("{first}")
+    return [__import__("cli").SHOCK, __import__("rest").OTHERS, sys.argv[2:]]
+report(run(read))"""
+    driver = start(site, "SHOCK = sys.argv.pop()", program, ["a", "b"])
+    assert driver.read() == ["b", ["a"], ["a"]], driver.output()
+
+
+def test_a_module_that_was_imported_before_tenure_has_the_arguments_that_it_removed(site):
+    site.write("home/job/cli.py", "import sys; SHOCK = sys.argv.pop() if sys.argv[2:] else 'default'")
+    site.write("home/job/first.py", "import cli; exec(open('driver0.py').read())")
+    site.add_nodes()
+    driver = site.start("""
+        if "cli" not in sys.modules: os.execv(sys.executable, [sys.executable, "first.py", sys.argv[1], "2"])
+        import cli
+        report(run(lambda: cli.SHOCK))
+        """)
+    assert driver.read() == "2", driver.output()
