@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-START = "import json, logging, os, pathlib, shutil, sqlite3, subprocess, sys, tempfile\nRATE = 3\n"
+START = "import json, logging, os, pathlib, shutil, subprocess, sys, tempfile\nRATE = 3\n"
 
 WRITES_A_HEADING = {
     "open": "with open(OUT, 'w') as file: file.write('head ')",
@@ -93,16 +93,60 @@ def test_an_import_that_cannot_be_kept_from_emptying_a_named_file_is_refused(sit
     assert "not at import" in driver.output()
 
 
+def test_an_import_whose_native_code_goes_on_writing_in_a_named_folder_is_refused(site, tmp_path):
+    program = """
+import cli
+cli.OUT.write(b"first"), cli.OUT.flush()
+report([run(lambda: __import__("cli").RATE), open(sys.argv[2] + "/out").read()])"""
+    source = "import pyarrow; OUT = pyarrow.output_stream(sys.argv[2] + '/out')"
+    driver = start(site, source, program, [tmp_path])
+    assert driver.read() == ["error", "first"], driver.output()
+
+
+EMPTIES = "os.system('printf \"head \" > ' + OUT)"
+
+
+@pytest.mark.parametrize("before_tenure", [False, True])
+def test_an_import_that_may_be_making_a_saved_result_is_refused_once_that_has_grown(
+    site, tmp_path, before_tenure
+):
+    (out := tmp_path / "results/out").parent.mkdir()
+    source = f"OUT = sys.argv[2]; os.path.exists('override')\n{EMPTIES}"
+    driver = start(site, source, ADDS_ROWS, [out], before_tenure)
+    assert driver.read() == ["head first error ", ["out"]], driver.output()
+
+
+STILL_EMPTIED = {
+    "W155": EMPTIES,
+    "W91-command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
+    "W91-map": "open(OUT, 'wb+').write(b'head ')",
+}
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
+        for it in STILL_EMPTIED
+    ],
+)
+def test_a_file_is_no_longer_emptied(site, tmp_path, bug):
+    (out := tmp_path / "results/out").parent.mkdir()
+    source = f"OUT = sys.argv[2] + '.csv'\n{STILL_EMPTIED[bug]}"
+    assert start(site, source, ADDS_ROWS, [out]).read()[0].startswith("head first")
+
+
 HARMLESS = {
     "a log": "logging.basicConfig(filename=OUT); logging.warning('begun')",
     "a log that begins afresh": "logging.basicConfig(filename=OUT, filemode='w'); logging.warning('begun')",
-    "a database": "sqlite3.connect(OUT).execute('create table if not exists trades(size)')",
+    "a database": "import sqlite3; sqlite3.connect(OUT).execute('create table if not exists trades(size)')",
     "a temporary file": "number, name = tempfile.mkstemp(dir=os.path.dirname(OUT)); os.remove(name)\n"
     "assert not os.path.exists(name)",
     "a temporary folder": "with tempfile.TemporaryDirectory() as folder: os.system(f'touch {folder}/made')\n"
     "assert not os.path.exists(folder)",
     "a file of a subprocess": "os.system(f'touch {OUT}.made'); os.rename(OUT + '.made', OUT + '.moved')\n"
     "os.remove(OUT + '.moved'); assert not os.listdir(os.path.dirname(OUT))",
+    "a saved result": "os.path.exists(OUT) or os.system(f'echo 3 > {OUT}'); RATE = int(open(OUT).read())",
     "a lock": "import fcntl\nwith open(OUT, 'w') as file: fcntl.flock(file, fcntl.LOCK_EX)",
     "a table that it reads back": "pathlib.Path(OUT).write_text('3'); RATE = json.load(open(OUT))",
     "functions that it keeps": "from os import remove\nassert os.open in os.supports_dir_fd\n"
@@ -168,3 +212,9 @@ def test_a_module_that_was_imported_before_tenure_has_the_arguments_that_it_remo
         report(run(lambda: cli.SHOCK))
         """)
     assert driver.read() == "2", driver.output()
+
+
+def test_a_task_lacks_the_arguments_that_an_import_removed_after_init(site):
+    program = "tenure.init(); import cli; report(run(lambda: [cli.SHOCK, sys.argv[2:]]))"
+    driver = start(site, "SHOCK = sys.argv.pop()", program, ["a", "b"])
+    assert driver.read() == ["b", ["a"]], driver.output()

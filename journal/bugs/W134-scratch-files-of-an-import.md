@@ -1,4 +1,4 @@
-# W134: a worker's import gets past the scratch file that stands for the caller's (open)
+# W134: a worker's import gets past the scratch file that stands for the caller's (partly open)
 
 ## How it showed
 
@@ -17,6 +17,18 @@ The fix of [W91](W91-imports-that-no-call-needs.md) gives a worker's import a sc
 Imports that mention a database or a subprocess get the real file. That was not extended to maps or process ids: such an import would empty the file again,
 and lose the results that calls had put there. W91's fix was kept, since that loss needs only a heading that is written at import.
 
+Three cases are mended. A rename or a removal now happens to the scratch file. Code that mentions `mmap` opens the real file. Arrow's `OSFile` counts as a database does, so such an import
+empties the file again.
+
+## What is left
+
+Other native code still appends twice, and reads the caller's contents. It does not go through Python, so the file must either be emptied or not. No contents could be right for
+the process id of each of two workers. Since [W200](W200-file-that-an-import-opens.md) all this holds for ordinary tasks too.
+
 ## Tests
 
-The four cases `what_travels_is_gone[W134-…]` in `tests/test_sent_state.py` are expected to fail.
+`makes_what_the_callers_did_of` in `tests/test_sent_state.py` has the three. There `what_travels_is_gone[W134-append]` and `[W134-own]` are expected to fail.
+
+## Cost
+
+That of [W155](W155-file-that-an-argument-names.md).

@@ -24,20 +24,26 @@ has changed since.
 The arguments travel with every function, and reach the nodes in every job. A module that acts on them as it is imported, such as by
 opening a file that they name, now does so in workers too. joblib and Dask share the job's workers again.
 
+## The command line of each import
+
+A module that removed its arguments before `init` did not find them in a worker, and one saw arguments that the script had added after its import. The driver now notes
+the command line as each import begins, and a worker's import has that one (`_command_line.py`). A module that was imported before tenure has the interpreter's own, if its source
+removes any. The tests are `removes_its_arguments`, `added_after_its_import`, `inner_import_has_left` and `arguments_that_it_removed`.
+
+It costs one more request to the driver in each task that imports one of the job's modules, with the new key `command_lines`.
+
 ## What is left
 
-A module that removes its arguments from `sys.argv` before `init` does not find them in a worker. Test: `removes_its_arguments`.
+A module cannot be imported if it reads a file that an argument names and only the driver has. Its tasks fail, even those that do
+not use what it read. That was right before the fix. Test: `only_the_driver_has_the_file`.
 
-These two were right before the fix:
-
-- A module sees arguments that the script added between its import and `init`. Test: `added_after_its_import`.
-- A module cannot be imported if it reads a file that an argument names and only the driver has. Its tasks fail, even those that do
-  not use what it read. Test: `only_the_driver_has_the_file`.
+Nothing was built for it. The import needs either that file or other input. Other input is the default that W152 was about, and a comparison of variables misses
+one in a closure ([W40](W40-files-that-seem-absent.md)). And no file is sent unasked, since it may be a secret, as with `--key-file`.
 
 ## Review
 
-The fix made workers empty the driver's output file: see [W155](W155-file-that-an-argument-names.md). It also caused the last two cases
-above. It is kept, since a default in place of a parameter is a wrong number with no error, in a far more common program.
+The fix made workers empty the driver's output file: see [W155](W155-file-that-an-argument-names.md). It also caused the case
+that is left. It is kept, since a default in place of a parameter is a wrong number with no error, in a far more common program.
 
 With 50,000 arguments (1.8 MB), 500 tasks of 500 different functions took 7.7 s, where they had taken 0.4 s. A `spawn` pool in a task and
 arguments that are not UTF-8 did no harm. By reading, the arguments go only where the job's `env_vars` go.

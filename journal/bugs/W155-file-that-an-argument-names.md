@@ -11,20 +11,30 @@ Since [W152](W152-command-line-of-tasks.md) a worker has the driver's arguments,
 
 ## Fix
 
-If the driver has arguments, it tells workers which files it is writing or its imports have written, at `init` and with each module that
-it sends. Their imports
-leave those alone, as a pool's do since [W91](W91-imports-that-no-call-needs.md) (`_open_files.py`).
+The first fix sent a list of the driver's files at `init` and with each module. It missed a `working_dir`, and every way of emptying a file but `open`.
+
+A worker now asks the driver when an import is about to empty, remove or replace a file (`_open_files.py`). If the driver has imported that module and has the very same
+file, which has changed since, the import works on a scratch file. That covers `open`, `os.remove`, `os.rename` and `shutil.rmtree`, and modules that were imported before tenure.
+
+Native code and subprocesses cannot be given a scratch file. So the driver looks at the files that its arguments name, before and after each import (`_command_line.py`).
+If one was written without Python, or native code holds one open whose path begins with an argument, a worker that shares it refuses the import with an `ImportError`.
+So it does for `"wb+"` and `os.open`. A module that looks for a file may only be making a saved result, so it is refused only once the file has grown. The same goes for one
+that was imported before tenure. A SQLite database is refused only if the module also removes a file or rows.
 
 ## Tests
 
-`does_not_empty_a_file_that_the_command_line_names` in `tests/test_one_process.py`.
+`does_not_empty_a_file_that_the_command_line_names` in `tests/test_one_process.py`, and `tests/test_files_of_imports.py`.
 
 ## Cost
 
-If there is any such file, `open` is wrapped during a worker's imports of the job's modules. The answer to `module/NAME`
-and the job's set-up each have one more field.
+`open` and some functions of `os` are wrapped during all of a worker's imports of the job's modules. Each existing file that one empties or removes takes a round trip to the driver's Python thread.
+A driver with arguments has an audit hook, and looks at up to 200 of them around each import. An import that natively rewrites a named file with the same bytes did no harm, and is now refused.
+A temporary file that native code makes at import, inside a folder that an argument names, is not removed. The job's set-up and `module/NAME` each lose a field.
 
 ## What is left
 
-A module of `working_dir` or `py_modules` is sent at `init`, so a file that it opens later is still emptied. The test's case
-`after a working_dir` shows that. By reading, so is a file in the cases that W91 leaves open.
+Native code or a subprocess still empties a file whose path is only made from an argument, if the import does not keep it open. `no_longer_emptied[W155]` shows that.
+Comparing whole folders would blame an import for what other programs write there. By reading, an import that is refused only once its file has grown loses rows that are added while it runs.
+
+Undoing W152 would end this only for paths that come from arguments: with a fixed path it is [W91](W91-imports-that-no-call-needs.md), which earlier versions had too.
+It would also give every module that reads the command line its defaults again, with no error. That is the far more common program, so W152 is kept.

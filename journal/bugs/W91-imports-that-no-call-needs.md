@@ -23,12 +23,18 @@ import writes to it with `open(path, "w")` is dropped, since the caller has writ
 A file that one of the caller's imports has written is protected too, even if it is closed. The caller notes those as it imports. The worker's import writes to a scratch file,
 and reads that if it opens the path again, so a module can still write a file and read it back.
 
+Since [W155](W155-file-that-an-argument-names.md) a worker also asks the driver, which protects the files of a module that was imported before tenure, and covers Dask's workers.
+
+If the driver and a worker both write text to such a file, both now append, so neither overwrites the other. That needs the import's heading to be flushed, and no `seek` in the program's
+source. It costs a round trip to the driver. The tests are `both_write_lines` and `share_a_log`.
+
 ## Still open
 
 An import still empties a file that it opens in native code, in a subprocess, or with `"wb+"`, which processes may share through `mmap`. The same goes for a closed file
-of a module that was imported before tenure, or whose import uses a database or a subprocess. Dask's workers do so for any file unless they have an initializer, as its own processes do.
+if the import uses a database or a subprocess. Where an argument names the file, W155 protects it or refuses the import. That refusal was not extended to all files,
+since it would hit every module that compiles or downloads something as it is imported. Tests: `no_longer_emptied[W91-…]`.
 
-Forked processes share their position in the file, and ours each have their own. So if the caller and a worker both go on writing, or two workers do, they overwrite each other's lines.
+Forked processes share their position in the file, and ours each have their own. So they still overwrite each other in a binary file, which may be written out of order, and in the other cases above.
 
 ## Tests
 

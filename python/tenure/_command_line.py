@@ -6,12 +6,14 @@ Nothing can do so for native code, so a worker that shares the file refuses that
 """
 
 import contextlib
+import fcntl
 import functools
 import json
 import os
 import re
 import stat
 import sys
+import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -20,11 +22,14 @@ from tenure._native import Client, add_audit_hook
 
 KEY = "command_lines"
 
+_CLOCK_REALTIME_COARSE = 5
 _MOST_ARGUMENTS = 100
 """From each end. Only those are taken for paths, since every import looks at them."""
 _READS_IT = re.compile(rb"argv|parse_(known_)?args|docopt|\b(absl|click|typer)\b")
 _REMOVES_FROM_IT = re.compile(rb"argv\.(pop|remove)\(|del sys\.argv|sys\.argv(\[[^]]*\])? *=[^=]")
-_CLEARS_A_DATABASE = re.compile(rb"(?i)\b(drop +table|delete +from|remove\(|unlink\()")
+_CLEARS_A_FILE = re.compile(rb"(?i)\b(drop +table|delete +from|remove\(|unlink\()")
+_LOOKS_FOR_A_FILE = re.compile(rb"\b(exists|is_?file|getmtime|st_mtime|FileNotFoundError)\b")
+_WRITES_HARMLESSLY = re.compile(rb"""["'][aw][bt]?["']|\b(write_text|write_bytes|to_csv|sqlite3)\b""")
 _EVENTS = ["open", "os.rename", "os.system", "sqlite3.connect", "subprocess.Popen"]
 
 
@@ -32,8 +37,19 @@ class _Import(NamedTuple):
     arguments: list[str]
     inner: list[tuple[str, list[str]]]
     """The imports within it that changed the command line, each with what it left."""
-    written_natively: list[tuple[str, str | None]]
-    """Each file with the `folders.identity` of its folder."""
+    written_natively: list["_Written"]
+
+
+class _Written(NamedTuple):
+    path: str
+    folder: str | None
+    """Its `folders.identity`."""
+    size: int
+    """A worker refuses the import if the file is larger. The import may only be making a saved result."""
+
+    @classmethod
+    def of(cls, path: str, size: int = -1) -> "_Written":
+        return cls(path, folders.identity(os.path.dirname(path)), size)
 
 
 _imports: dict[str, _Import] = {}
@@ -53,6 +69,17 @@ def _paths_in(line: list[str]) -> set[str]:
         with contextlib.suppress(OSError, ValueError):
             found.add(os.path.abspath(os.path.expanduser(text)))
     return found
+
+
+def file_time() -> float:
+    """What a file would be stamped with now. That clock lags behind `time.time`."""
+    return time.clock_gettime(_CLOCK_REALTIME_COARSE)
+
+
+def start_of_process() -> float:
+    with open("/proc/self/stat") as file:
+        since_boot_s = int(file.read().rpartition(")")[2].split()[19]) / os.sysconf("SC_CLK_TCK")
+    return file_time() - time.clock_gettime(time.CLOCK_BOOTTIME) + since_boot_s
 
 
 # The driver's side
@@ -76,16 +103,26 @@ def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
     if _client is not None:
         return
     now, given = _now(), sys.orig_argv
-    script = next((at for at, it in enumerate(given) if it in now[:1] or given[at - 1] == "-m"), None)
+    script = next((at for at, word in enumerate(given) if word in now[:1] or given[at - 1] == "-m"), None)
     first = now if script is None else now[:1] + given[script + 1 :]
-    _imports[name] = _Import(first if first != now and _REMOVES_FROM_IT.search(source()) else now, [], [])
+    it = _imports[name] = _Import(
+        first if first != now and _REMOVES_FROM_IT.search(source()) else now, [], []
+    )
+    for path in _paths_in(it.arguments) - _being_written().keys() if it.arguments[1:] else ():
+        status = _status_of(path)
+        is_new = status is not None and stat.S_ISREG(status.st_mode) and status.st_mtime >= start_of_process()
+        if status and is_new and _READS_IT.search(source()) and not _WRITES_HARMLESSLY.search(source()):
+            it.written_natively.append(_Written.of(path, status.st_size))
 
 
 @contextlib.contextmanager
 def _noting(name: str, sources: Callable[[], Iterable[bytes]]) -> Iterator[None]:
     it = _imports[name] = _Import(_now(), [], [])
-    before, first_event = _statuses(_paths_in(it.arguments)), len(_events)
-    if it.arguments[1:]:
+    named, first_event = _paths_in(it.arguments), len(_events)
+    in_use = _being_written() if named else {}
+    inodes = {status.st_ino for status in map(_status_of, in_use) if status}
+    before = {path: old for path in named if not (old := _status_of(path)) or old.st_ino not in inodes}
+    if named:
         _watch_events()
     _under_way.append(name)
     try:
@@ -94,8 +131,9 @@ def _noting(name: str, sources: Callable[[], Iterable[bytes]]) -> Iterator[None]
         _under_way.remove(name)
         for outer in _under_way if _now() != it.arguments else ():
             _imports[outer].inner.append((name, _now()))
-        for path in _written_natively(before, _events[first_event:], sources):
-            it.written_natively.append((path, folders.identity(os.path.dirname(path))))
+        events = _events[first_event:]
+        it.written_natively.extend(_written_natively(before, events, sources))
+        it.written_natively.extend(map(_Written.of, _kept_natively(named, in_use, events)))
         if not _under_way:
             _given_to_native_code.update(it for event, it in _events if event not in ("open", "os.rename"))
             _events.clear()
@@ -121,13 +159,23 @@ def _watch_events() -> None:
     add_audit_hook(_EVENTS, note)
 
 
-def _statuses(paths: set[str]) -> dict[str, os.stat_result | None]:
-    """It leaves out what is open already, such as a log."""
-    found = {path: _status_of(path) for path in paths}
-    found = {path: it for path, it in found.items() if it is None or stat.S_ISREG(it.st_mode)}
-    numbers = os.listdir("/proc/self/fd") if any(found.values()) else []
-    in_use = {it.st_ino for number in numbers if (it := _status_of(f"/proc/self/fd/{number}"))}
-    return {path: it for path, it in found.items() if it is None or it.st_ino not in in_use}
+def _being_written() -> dict[str, int]:
+    """Each path with the flags of its descriptor."""
+    found = {}
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # It has been closed.
+            if (flags := fcntl.fcntl(int(number), fcntl.F_GETFL)) & os.O_ACCMODE != os.O_RDONLY:
+                found[os.readlink(f"/proc/self/fd/{number}")] = flags
+    return found
+
+
+def _kept_natively(named: set[str], in_use: dict[str, int], events: list[tuple[str, str]]) -> Iterator[str]:
+    """What native code has opened and goes on writing, if its path begins with an argument."""
+    for path, flags in _being_written().items() if named else ():
+        is_new = path not in in_use and ("open", path) not in events
+        is_emptied = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY and os.path.isfile(path)
+        if is_new and is_emptied and path.startswith(tuple(named)):
+            yield path
 
 
 def _status_of(path: str) -> os.stat_result | None:
@@ -140,24 +188,28 @@ def _written_natively(
     before: dict[str, os.stat_result | None],
     events: list[tuple[str, str]],
     sources: Callable[[], Iterable[bytes]],
-) -> Iterator[str]:
+) -> Iterator[_Written]:
     for path, old in before.items():
         if (new := _status_of(path)) is None or not stat.S_ISREG(new.st_mode):
             continue
         real = os.path.realpath(path)
         kinds = {event for event, subject in events if subject == real}
+        if old is not None and old.st_ino == new.st_ino:
+            is_added_to = not kinds and 0 < old.st_size < new.st_size  # Perhaps by another program.
+            if is_added_to or old.st_mtime_ns == new.st_mtime_ns:
+                continue
         commands = (subject for event, subject in events if event in ("os.system", "subprocess.Popen"))
-        if "sqlite3.connect" in kinds:
-            is_native = bool(_CLEARS_A_DATABASE.search(next(iter(sources()))))
-        else:
-            is_native = not kinds or any(os.path.basename(path) in it for it in commands)
-        is_kept = (
-            old
-            and old.st_ino == new.st_ino
-            and (old.st_mtime_ns == new.st_mtime_ns or (not kinds and 0 < old.st_size < new.st_size))
+        is_native = (
+            not kinds or "sqlite3.connect" in kinds or any(os.path.basename(path) in it for it in commands)
         )
-        if is_native and not is_kept and any(map(_READS_IT.search, sources())):
-            yield path
+        if not is_native or not any(map(_READS_IT.search, sources())):
+            continue
+        # A worker finds a database or a saved result there, and so does not make it again.
+        own = next(iter(sources()))
+        if _CLEARS_A_FILE.search(own) or not ("sqlite3.connect" in kinds or _LOOKS_FOR_A_FILE.search(own)):
+            yield _Written.of(path)
+        elif "sqlite3.connect" not in kinds:
+            yield _Written.of(path, new.st_size)
 
 
 def for_workers(at_start: list[str]) -> bytes:
@@ -194,8 +246,10 @@ def _ask_driver(client: Client) -> None:
 
 @contextlib.contextmanager
 def _repeating(name: str, it: _Import) -> Iterator[None]:
-    for path, identity in it.written_natively:
-        if path in _paths_in(it.arguments) and folders.is_same(os.path.dirname(path), identity):
+    for path, folder, size in it.written_natively:
+        is_named = path.startswith(tuple(_paths_in(it.arguments)))
+        has_grown = (status := _status_of(path)) is not None and status.st_size > size
+        if is_named and has_grown and folders.is_same(os.path.dirname(path), folder):
             raise ImportError(
                 f"As it is imported, {name} writes to {path} in native code or a subprocess. A worker that "
                 "imported it again could empty that file. Write the file in a function, and not at import."
@@ -210,7 +264,7 @@ def _repeating(name: str, it: _Import) -> Iterator[None]:
         yield
     finally:
         _under_way.remove(name)
-        if not is_inner:
+        if not is_inner and before != arguments:  # Otherwise its changes last, as they did in the driver.
             sys.argv, line[:] = line, before
 
 

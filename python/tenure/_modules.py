@@ -13,6 +13,7 @@ import os
 import re
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
@@ -89,6 +90,7 @@ class Record:
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
         self.start_time: float | None = None
+        self.end_time = 0.0
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -244,6 +246,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             with contextlib.suppress(Exception):
                 _note_end(name, old)
                 records[name].snapshots.append(_import_context.snapshot())
+                records[name].end_time = time.time()
                 if _open_files.written_by_imports != files_before and _may_write_natively(name):
                     _open_files.written_by_imports &= files_before
     finally:
@@ -284,7 +287,7 @@ def _note_start(name: str) -> None:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
-        records[name].start_time = _open_files.file_time()
+        records[name].start_time = _command_line.file_time()
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     homes = used & {home for home, _ in _large.copy().values()}

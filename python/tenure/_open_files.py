@@ -17,7 +17,6 @@ import stat
 import sys
 import tempfile
 import threading
-import time
 from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple
 
@@ -44,7 +43,8 @@ NATIVE_WRITERS = {
 }
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
-_CLOCK_REALTIME_COARSE = 5
+_NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/")
+"""A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
 
@@ -91,7 +91,7 @@ def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: 
     known = of_this_process().get((os.path.basename(path), inode))
     if (status := _status_of(path)) is None or status.st_ino != inode:
         return None if known is None else _Claim(known == _STILL_OPEN)  # It may be mounted elsewhere.
-    if known is None and status.st_ctime < (since or _start_of_process()):
+    if known is None and status.st_ctime < (since or _command_line.start_of_process()):
         return None
     named = set(map(os.path.realpath, _command_line.named_paths()))
     is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
@@ -101,17 +101,6 @@ def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: 
         if is_filled or not is_within:
             return None
     return _Claim(known == _STILL_OPEN, known is not None or is_within, is_named)
-
-
-def file_time() -> float:
-    """What a file would be stamped with now. That clock lags behind `time.time`."""
-    return time.clock_gettime(_CLOCK_REALTIME_COARSE)
-
-
-def _start_of_process() -> float:
-    with open("/proc/self/stat") as file:
-        since_boot_s = int(file.read().rpartition(")")[2].split()[19]) / os.sysconf("SC_CLK_TCK")
-    return file_time() - time.clock_gettime(time.CLOCK_BOOTTIME) + since_boot_s
 
 
 def append_from_now_on(path: str) -> bool:
@@ -142,11 +131,11 @@ def follow_driver(client: Client) -> None:
 @contextlib.contextmanager
 def protecting_the_drivers(module: str) -> Iterator[None]:
     """The driver is asked only if the import is about to destroy something."""
-    names, start = vars(_importing).setdefault("names", []), file_time()
+    names, start = vars(_importing).setdefault("names", []), _command_line.file_time()
 
     def ask(path: str, status: os.stat_result) -> _Claim | None:
         is_sent = path.startswith(os.path.realpath(os.environ["TENURE_CODE_FOLDER"]) + "/")
-        if is_sent or _client is None or path.startswith(("/proc/", "/sys/")):
+        if is_sent or _client is None or _NOT_DATA.search(path):
             return None
         if not (answer := questions.ask(_client, "claim", names[-1], path, status.st_ino)):
             return None
