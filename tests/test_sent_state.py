@@ -311,7 +311,7 @@ def test_threads_may_append_to_a_file_that_git_ignores_at_once(site):
     assert driver.read() == ["x" * 8], driver.output()
 
 
-@pytest.mark.xfail(reason="W108")
+@pytest.mark.xfail(reason="W108", raises=AssertionError, strict=True)
 def test_native_code_may_write_a_file_that_git_ignores(site):
     source = """
         import os, sqlite3
@@ -348,7 +348,6 @@ def test_a_task_may_pack_its_package_beside_a_file_that_git_ignores(site):
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="W15")
 def test_a_listing_does_not_give_a_wrong_size_for_a_file_that_git_ignores(site):
     source = """
         import os
@@ -357,6 +356,30 @@ def test_a_listing_does_not_give_a_wrong_size_for_a_file_that_git_ignores(site):
         """
     site.write("home/job/package/prices.out", "1,2,3")
     assert with_ignored_files(site, source, []).read() in ("error", [5])
+
+
+def test_a_task_may_walk_and_list_a_package_with_a_file_that_git_ignores(site):
+    source = """
+        import glob, os, pathlib
+        def write():
+            with os.scandir(here := os.path.dirname(__file__)) as entries:
+                files = {os.path.basename(it): it.is_file() for it in entries}
+            walked = [name for _, _, names in os.walk(here) for name in names]
+            found = [*glob.glob(here + "/*.out"), *pathlib.Path(here).rglob("*.out")]
+            return [files["scratch.out"], "scratch.out" in walked, len(found)]
+        """
+    driver = with_ignored_files(site, source, ["scratch"])
+    assert driver.read() == [True, True, 2], driver.output()
+
+
+@pytest.mark.xfail(reason="W15", raises=AssertionError, strict=True)
+def test_native_code_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
+    source = """
+        import os
+        def write(): return int(os.popen(f"stat -Lc %s {os.path.dirname(__file__)}/prices.out").read())
+        """
+    site.write("home/job/package/prices.out", "1,2,3")
+    assert with_ignored_files(site, source, []).read() in ("error", 5)
 
 
 def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
@@ -461,26 +484,14 @@ STILL_DIFFERENT = {
         "report(prices == [1] * 4)",
     ),
     "W134-append": (
-        WITH_A_FILE + "import pyarrow\nopen(PATH, 'w').close()\n"
-        "with pyarrow.OSFile(PATH, 'ab') as file: file.write(b'row')\n"
+        WITH_A_FILE + "import ctypes\nopen(PATH, 'w').close(); libc = ctypes.CDLL(None)\n"
+        "libc.write(libc.open(PATH.encode(), os.O_WRONLY | os.O_APPEND), b'row', 3)\n"
         "def check(): return open(PATH).read() == 'row'",
-        A_FILE + "import case" + IN_A_POOL,
-    ),
-    "W134-map": (
-        WITH_A_FILE + "import numpy\nwith open(PATH, 'wb') as file: file.write(b'0')\n"
-        "SEEN = numpy.memmap(PATH, 'S1', 'r')\n"
-        "def check(): numpy.memmap(PATH, 'S1', 'r+')[0] = b'1'; return SEEN[0] == b'1'",
         A_FILE + "import case" + IN_A_POOL,
     ),
     "W134-own": (
         WITH_A_FILE + "with open(PATH, 'w') as file: file.write(OWNER := str(os.getpid()))\n"
         "def check(): return open(PATH).read() == OWNER",
-        A_FILE + "import case" + IN_A_POOL,
-    ),
-    "W134-moved": (
-        WITH_A_FILE + "with open(PATH, 'w') as file: file.write('old')\nos.replace(PATH, PATH + '.1')\n"
-        "with open(PATH, 'w') as file: file.write('new')\n"
-        "def check(): return open(PATH + '.1').read() == 'old'",
         A_FILE + "import case" + IN_A_POOL,
     ),
     "W135": (
@@ -557,6 +568,24 @@ ONCE_DIFFERENT = {
     "a file that it removes and writes again": (
         WITH_A_FILE + "open(PATH, 'w').close(), os.remove(PATH)\n"
         "with open(PATH, 'w') as file: file.write('head')\ndef check(): return os.path.exists(PATH)",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that Arrow adds to": (
+        WITH_A_FILE + "import pyarrow\nopen(PATH, 'w').close()\n"
+        "with pyarrow.OSFile(PATH, 'ab') as file: file.write(b'row')\n"
+        "def check(): return open(PATH).read() == 'row'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that it maps": (
+        WITH_A_FILE + "import numpy\nwith open(PATH, 'wb') as file: file.write(b'0')\n"
+        "SEEN = numpy.memmap(PATH, 'S1', 'r')\n"
+        "def check(): numpy.memmap(PATH, 'S1', 'r+')[0] = b'1'; return SEEN[0] == b'1'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that it renames": (
+        WITH_A_FILE + "with open(PATH, 'w') as file: file.write('old')\nos.replace(PATH, PATH + '.1')\n"
+        "with open(PATH, 'w') as file: file.write('new')\n"
+        "def check(): return open(PATH + '.1').read() == 'old'",
         A_FILE + "import case" + IN_A_POOL,
     ),
     "a file that it goes on reading": (

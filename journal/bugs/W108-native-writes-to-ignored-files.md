@@ -46,3 +46,8 @@ pandas could not write to such a file's resolved path before, and now can. One p
 It used to store a link in place of the data, so the error stays.
 
 A second review agreed. `may_pack_its_package` shows the error, and is expected to fail under [W15](W15-ignored-data-files.md).
+
+## An attempt with a link to no file
+
+This was tried outside the runtime, on a folder with one real file and one such link. Polars wrote through the link, and raised when it read it. But `pyarrow.dataset` counted
+the rows of the one file with no error, and `test -f` was false. So it trades this error for a wrong number, and was not used.

@@ -45,9 +45,13 @@ So does a database that `sqlite3` opens. A file of over 64 MiB was compared only
 The tests are `native_code_does_not_read_other_data_in`, which was expected to fail, and `large_file_or_a_database`. The cost is that reading, once in each
 worker, and a refusal for a task that is given the path of such a file and does not use it.
 
-Still open: native code with a path that the task has made, or found in a global or inside a value. Only the kernel sees that read, and it tells an
-unprivileged process that a file was opened, but not by whom. Nor is a `working_dir` watched that is outside the driver's directory and import paths.
-`by_a_path_that_it_has_made` is expected to fail.
+Native code with a path that the task has made, or found in a global, is seen only by the kernel. Since Linux 5.13, fanotify tells any process which files it has opened itself.
+A worker on a node with an old checkout now watches its first 500 folders (`_code/opens.py`), and compares those files when the task returns. Later calls of that function in that worker fail too.
+The tests are `by_a_path_that_it_has_made` and `may_read_an_equal_file`. By reasoning, it costs a listing of those folders as such a worker starts, and two system calls for each task.
+
+Still open: a subprocess, since the kernel does not say which other process opened a file. The same goes for native code where fanotify is refused, as in most containers
+and beyond 128 workers of one user, and for what another function finds in a module that an earlier task has imported. Nor is a `working_dir` watched that is outside the driver's directory and import paths.
+`subprocess_does_not_read_other_data` is expected to fail.
 
 ## Review of the comparison
 

@@ -12,15 +12,17 @@ import contextlib
 import errno
 import fcntl
 import functools
+import itertools
 import os
 import stat
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import FrameType
 from typing import Any, cast
 
 from tenure._code import folders, local, questions
+from tenure._code.opens import Opens
 from tenure._native import Client
 
 _UNREADABLE = ("/sys/bus/clocksource/uevent", "/proc/self/clear_refs", "/proc/self/mem")
@@ -49,6 +51,7 @@ _READS = {"open", "read_bytes", "read_text"}
 _REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
 _OF_TOOLS = ("/.", "/__pycache__/", ".egg-info/", ".dist-info/")
 _PATHS_PER_QUESTION = 100
+_MOST_WATCHED_FOLDERS = 500
 _LOCK_WAIT_S = 5
 _LARGE_BYTES = 64 << 20
 
@@ -64,6 +67,12 @@ _modules: dict[str, str] = {}
 _withheld: set[str] = set()
 """The base names of placeholders."""
 _is_hooked = False
+_opens: Opens | None = None
+"""In the checkouts."""
+_opened_by_python: set[str] = set()
+"""The base names of the files that the audit hook has judged in the running task."""
+_read_natively: dict[int, tuple[object, str]] = {}
+"""By `id`, the functions that have read an old file, which they may have kept."""
 
 _compared: set[str] = set()
 """The files of a checkout that the running task may read."""
@@ -84,7 +93,7 @@ def watch(
     has_working_dir: bool,
 ) -> None:
     """Takes the driver's directory and its import paths."""
-    global _client, _current
+    global _client, _current, _opens
     _client = client
     if current is not None and has_working_dir:
         paths = [*paths, (current[0], current[2])] if current[0] != "/" else paths
@@ -94,8 +103,20 @@ def watch(
         _others.append(current[0])
     _others.extend(path for path, it in paths if os.path.isabs(path) and it and not folders.is_same(path, it))
     _checkouts.extend(path for path in _others if path != "/" and folders.has_code(path))
+    if _checkouts:
+        _opens = Opens(itertools.islice(_folders_of_checkouts(), _MOST_WATCHED_FOLDERS))
     if _others:
         _hook()
+
+
+def _folders_of_checkouts() -> Iterator[str]:
+    """The nearest come first."""
+    found = list(dict.fromkeys(_checkouts))
+    for folder in found:
+        yield folder
+        with contextlib.suppress(OSError), os.scandir(folder) as entries:
+            inner = (it.path for it in entries if it.is_dir(follow_symlinks=False))
+            found += (it for it in inner if it not in _checkouts and _is_data(it, folder))
 
 
 def note_module(folder: str, location: str) -> None:
@@ -114,6 +135,8 @@ def refuse_to_open(names: Iterable[str]) -> None:
     _withheld.update(map(os.path.basename, names))
     if _withheld:
         _hook()
+        if not isinstance(os.scandir, _Scan):
+            vars(os)["scandir"] = _Scan(os.scandir)
 
 
 def _hook() -> None:
@@ -155,6 +178,52 @@ class _Lookup:
         return self.__name__
 
 
+class _Scan(_Lookup):
+    """Wraps `os.scandir`, whose entries ask the kernel for their size."""
+
+    def __call__(self, path: object = None, *args: object, **options: object) -> object:
+        entries: Any = self.__wrapped__(path, *args, **options)
+        with contextlib.suppress(OSError):
+            folder = os.path.abspath(_text(path) or ".")
+            if not isinstance(path, int) and any(_is_within(folder, it) for it in _modules):
+                return _Entries(entries)
+        return entries
+
+
+class _Entries:
+    def __init__(self, real: Any) -> None:
+        self._real, self.close = real, real.close
+
+    def __iter__(self) -> "_Entries":
+        return self
+
+    __enter__ = __iter__
+
+    def __exit__(self, *error: object) -> None:
+        self.close()
+
+    def __next__(self) -> object:
+        entry = next(self._real)
+        return _Entry(entry) if os.fsdecode(entry.name) in _withheld and is_placeholder(entry.path) else entry
+
+
+class _Entry:
+    """That of a placeholder."""
+
+    def __init__(self, real: Any) -> None:
+        self._real = real
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_real"), name)
+
+    def __fspath__(self) -> Any:
+        return self._real.path
+
+    def stat(self, *, follow_symlinks: bool = True) -> Any:
+        status = _status_for_the_job(self._real.path, sys._getframe().f_back)
+        return status or self._real.stat(follow_symlinks=follow_symlinks)
+
+
 def _status_for_the_job(file: object, frame: FrameType | None) -> os.stat_result | None:
     """A placeholder has the size of the driver's file. It is no link, or `resolve` would follow it."""
     if not (path := _text(file)) or os.path.basename(path) not in _withheld or not is_placeholder(path):
@@ -183,6 +252,8 @@ def _drivers_size(path: str) -> Any:
 
 def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     if event == "open":
+        if _opens is not None and (path := _text(args[0])):
+            _opened_by_python.add(os.path.basename(path))
         if _withheld and (path := _text(args[0])) and os.path.basename(path) in _withheld:
             _check_opening(path, args[2])
         elif _withheld and path and path.endswith("/clear_refs") and args[2] & os.O_ACCMODE == os.O_RDONLY:
@@ -191,10 +262,10 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
             if _checkouts and not args[2] & os.O_APPEND:  # A log is each machine's own.
                 _check_reading(args[0])
             if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
-                _note_if_missed(args[0], _caller_of_open(sys._getframe().f_back))
+                _note_if_missed(args[0], _past_wrappers(sys._getframe().f_back))
     elif event == "sqlite3.connect" and _checkouts:
         _check_reading(args[0])
-    elif event in _LISTINGS and _is_called_by_the_job(sys._getframe().f_back):
+    elif event in _LISTINGS and _is_called_by_the_job(_past_wrappers(sys._getframe().f_back)):
         _check_listing(*_pattern_of(event, args))
     elif (missed or missed_by_imports) and event in _REMOVALS and (path := _text(args[0])):
         with contextlib.suppress(OSError):
@@ -202,9 +273,11 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
                 files.pop(os.path.abspath(path), None)  # It was a scratch file.
 
 
-def _caller_of_open(frame: FrameType | None) -> FrameType | None:
-    """During an import `open` is wrapped."""
-    while frame is not None and frame.f_globals.get("__name__") == "tenure._open_files":
+def _past_wrappers(frame: FrameType | None) -> FrameType | None:
+    """`os.scandir` may be wrapped, and so is `open` during an import."""
+    while frame is not None and (
+        frame.f_code is _Scan.__call__.__code__ or frame.f_globals.get("__name__") == "tenure._open_files"
+    ):
         frame = frame.f_back
     return frame
 
@@ -351,7 +424,10 @@ def _is_out_of_date(client: Client, path: str) -> bool:
 
 
 def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:
-    """Native code raises no audit event. So a task's argument counts as read, unless it was written."""
+    """Native code raises no audit event. So a task's argument counts as read, unless it was written.
+
+    So does any file that the kernel says it has opened.
+    """
 
     if not _checkouts:
         return function
@@ -361,9 +437,20 @@ def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]
         for value in (*args, *kwargs.values()):
             if type(value) is str or type(value).__name__ == "PosixPath":
                 _check_reading(value)
+        _check_native_reads(function)
         return result
 
     return call
+
+
+def _check_native_reads(function: object) -> None:
+    paths = [it for it in (_opens.take() if _opens else ()) if os.path.basename(it) not in _opened_by_python]
+    for path in (*_read_natively.get(id(function), ())[1:], *sorted(paths)):
+        try:
+            _check_reading(path)
+        except UnsentDataError:
+            _read_natively[id(function)] = function, str(path)
+            raise
 
 
 def _note_if_missed(file: object, frame: FrameType | None) -> None:
@@ -409,6 +496,9 @@ def _drivers_file(path: str) -> str | None:
 def begin_task() -> None:
     missed.clear()
     _compared.clear()
+    _opened_by_python.clear()
+    if _opens is not None:
+        _opens.take()
 
 
 def _keep_only_the_drivers(files: dict[str, str]) -> None:
@@ -444,6 +534,11 @@ def check_missed(files: dict[str, str]) -> None:
             f"the driver would find {drivers}. {_not_sent()} If tasks can do without it, as with a saved "
             "result, look for it in the driver, or keep it in a hidden folder such as .cache."
         )
+
+
+def drivers_folder_for(entry: str) -> str | None:
+    """What an entry of `sys.path` stands for on the driver's machine, unless it means this one's."""
+    return _drivers_folder(entry, "")
 
 
 def _drivers_folder(folder: str, pattern: str) -> str | None:
