@@ -21,14 +21,13 @@ It looks for a namespace package's modules too (`_code/importer.py`). Those that
 
 None is known.
 
-## What is left
+## Two more cases
 
-If the folder exists only on the driver's machine, such as a `vendor` folder beside the script, it is not sent. The task then gets the
-driver's other module of that name, if there is one. No fix has been tried, since it needs a way to send a folder that only a task
-names. Test: `only_the_driver_has_counts`.
+If the folder existed only on the driver's machine, such as a `vendor` folder beside the script, the task got the driver's other module of that name. A worker now asks the
+driver which modules such a folder has, and the driver sends the one that is imported, unless it has imported its own (`folder/...` in `_code/sender.py`). That also wins over the node's old
+checkout. It costs a request for each such folder in a worker. Tests: `only_the_driver_has_counts` and `folder_beside_a_module`.
 
-The task's folder also loses if the driver has imported any other module of that namespace package. A worker knows only whether the
-driver had imported the top-level name. Test: `imported_a_sibling`.
+The task's folder also lost if the driver had imported any other module of that namespace package. The worker now asks about the module itself. Test: `imported_a_sibling`.
 
 ## Review
 

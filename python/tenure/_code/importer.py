@@ -14,11 +14,11 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._code import folders, local, unsent
+from tenure._code import folders, local, questions, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
-from tenure._code.sources import LOADED_PREFIX, Source
+from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
 
 
@@ -41,6 +41,7 @@ class Importer:
         self._py_module_names: set[str] = set()
         self._first_path: frozenset[str] = frozenset()
         self._parcel_paths: set[str] = set()
+        self._names_in_folders: dict[str, list[str]] = {}
 
     def add_py_module(self, parcel: Parcel) -> str:
         """Returns the entry that the caller must put on `sys.path`."""
@@ -84,7 +85,9 @@ class Importer:
         if name == top and top not in self._places and self._client.is_open:
             if top in sys.builtin_module_names:
                 return None
-            if self._may_be_local(top) and self._find_tasks_own(top) is None:
+            self._fetch_from_added_folder(top)
+            is_fetched = top in self._places or top in self._unsent
+            if not is_fetched and self._may_be_local(top) and self._find_tasks_own(top) is None:
                 self._fetch(top)
             if top not in self._places and top not in self._unsent:
                 self._differences.note_import(top)
@@ -138,24 +141,45 @@ class Importer:
     def note_start(self) -> None:
         self._first_path = frozenset(sys.path)
 
+    def _added_entries(self) -> list[str]:
+        """Those that a task has put first on `sys.path`. Python ignores one that is no string."""
+        ahead = itertools.takewhile(lambda entry: entry not in self._first_path, sys.path)
+        return [
+            it for it in ahead if self._first_path and isinstance(it, str) and it not in self._parcel_paths
+        ]
+
+    def _fetch_from_added_folder(self, name: str) -> None:
+        """If a task has put one first that only the driver has, or of which the node has an old checkout."""
+        for entry in self._added_entries():
+            if (folder := unsent.drivers_folder_for(entry)) is not None:
+                if folder not in self._names_in_folders:
+                    names = self._client.want(FOLDER_PREFIX + json.dumps([folder, None]))
+                    self._names_in_folders[folder] = json.loads(names) or []
+                if name in self._names_in_folders[folder]:
+                    return self._fetch(name, FOLDER_PREFIX + json.dumps([folder, name]))
+            if (spec := PathFinder.find_spec(name, [entry])) is not None and spec.origin is not None:
+                break
+        return None
+
     def _find_tasks_own(self, name: str) -> ModuleSpec | None:
         """The module in a folder that a task has put first, unless the driver had imported its own."""
         *parents, _ = parts = name.split(".")
-        ahead = itertools.takewhile(lambda entry: entry not in self._first_path, sys.path)
-        # Python ignores an entry that is no string, such as a `Path`.
-        entries = (it for it in ahead if isinstance(it, str) and it not in self._parcel_paths)
-        added = [os.path.join(entry, *parents) for entry in entries]
+        added = [os.path.join(entry, *parents) for entry in self._added_entries()]
         # Only a namespace package takes its modules from several folders.
         above = (local.spec_of(".".join(parts[:end])) for end in range(1, len(parts)))
-        if not added or not self._first_path or any(it is None or it.origin for it in above):
+        if not added or any(it is None or it.origin for it in above):
             return None
         if (spec := PathFinder.find_spec(name, added)) is None or spec.origin is None:
             return None
         place = self._places.get(parts[0])  # A forked child cannot ask the driver.
         source = place.source if place else Source.decode(self._client.want(f"module/{name}"))
         # The same path as the driver's is an old checkout, if it is not the very same folder.
-        is_own = source is not None and not source.is_imported and not spec.origin.startswith(source.location)
-        return spec if is_own else None
+        if source is None or spec.origin.startswith(source.location):
+            return None
+        is_imported = source.is_imported
+        if is_imported and parents:  # That may have been for another part of the namespace package.
+            is_imported = questions.ask(self._client, "has_imported", name) is not False
+        return None if is_imported else spec
 
     def _may_be_local(self, name: str) -> bool:
         # The driver lists a name before it submits a task that needs it, so once a task is often enough.
@@ -165,8 +189,8 @@ class Importer:
             self._names_asked_in = None if task is None else task[0]
         return name in self._names
 
-    def _fetch(self, name: str) -> None:
-        if (source := Source.decode(self._client.want(f"module/{name}"))) is None:
+    def _fetch(self, name: str, key: str = "") -> None:
+        if (source := Source.decode(self._client.want(key or f"module/{name}"))) is None:
             return
         if source.parcel is None:
             self._unsent[name] = source

@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import stat
+import sys
 import time
 from collections.abc import Callable, Iterator
 from itertools import islice
@@ -31,6 +32,7 @@ def answer(key: str, job_start: float) -> bytes:
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
+        "has_imported": lambda name: name in sys.modules,
         "claim": _claim,
         "append": _append,
         "size": os.path.getsize,

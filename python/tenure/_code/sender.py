@@ -8,6 +8,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `names` | The top-level modules that may be local |
 | `runtime_env_names` | Those that may come from `runtime_env` instead |
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
+| `folder/...` | The modules in a folder that only a task has on its path, or the `Source` of one |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `command_lines` | Those that the driver's imports had: see `_command_line` |
 | `packages` | The versions of the driver's installed packages |
@@ -30,7 +31,7 @@ from zipimport import zipimporter
 from tenure import _command_line
 from tenure._code import local, packages, questions, reloads
 from tenure._code.parcels import Archive, exceeds
-from tenure._code.sources import LOADED_PREFIX, Source
+from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
 from tenure._runtime_env import RuntimeEnv
 
@@ -226,12 +227,34 @@ class Sender:
         while (key := self._client.next_wanted()) is not None:
             if key.startswith(questions.PREFIX):
                 self._client.offer(key, questions.answer(key, self._start))
+            elif key.startswith(FOLDER_PREFIX):
+                answer = b"null"
+                with contextlib.suppress(Exception):
+                    answer = self._from_folder(*json.loads(key.removeprefix(FOLDER_PREFIX)))
+                self._client.offer(key, answer)
             elif not key.startswith(packages.REPORT_PREFIX):
                 self._serve_module(key)
             elif key.startswith(LOADED_PREFIX):
                 self._loaded_by_workers.update(json.loads(key.removeprefix(LOADED_PREFIX)))
             elif (warning := self._mismatches.warning_for(key, self._is_sent)) is not None:
                 _warn(warning)
+
+    def _from_folder(self, folder: str, name: str | None) -> bytes:
+        """What this process has imported wins, as it would if it ran the task itself."""
+        if folder in local.search_path():
+            return b"null"
+        if name is None:
+            return json.dumps(sorted(local.candidates_in(folder) - local.NEVER_SENT)).encode()
+        spec = None if name in sys.modules else PathFinder.find_spec(name, [folder])
+        if spec is None or spec.origin is None or not (paths := local.locations(spec)):
+            return b"null"
+        try:
+            _check_size(files := local.files_of(name, paths))
+            archive = Archive.of_files(files, local.withheld_from(name, paths))
+        except (OSError, ValueError) as error:
+            return Source.unsent(paths[0], f"{error}.", {}).encode()
+        archive.offer(self._client)
+        return Source.sent(paths[0], archive.parcel).encode()
 
     def _serve_module(self, key: str) -> None:
         name = key.removeprefix("module/")

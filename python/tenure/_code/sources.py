@@ -7,6 +7,8 @@ from typing import NamedTuple
 from tenure._code import folders, packages
 from tenure._code.parcels import Parcel
 
+FOLDER_PREFIX = "folder/"
+"""With this a worker asks about a folder that a task has put on `sys.path`."""
 LOADED_PREFIX = packages.REPORT_PREFIX + "loaded/"
 """With this a worker reports the top-level modules that it had loaded before it learned of its job."""
 
