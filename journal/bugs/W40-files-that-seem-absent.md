@@ -74,7 +74,7 @@ A module that loaded a saved table if there was one, and else computed the same,
 Such paths are now left out, three levels deep, and the other entries are still compared. The test is `judged_by_its_settings_but_not_their_paths`.
 Loggers, locks, patterns, sets and frames were not refused.
 
-Such a module is still refused if tasks can reach the time or the process id that its import noted. It gave the right value before.
+Such a module was also refused if tasks could reach the time that its import noted. A time is now left out if each process took it during its own import. A valuation date that the driver
+read from the file still differs. The tests are `may_note_the_time` and `takes_the_time_instead`. A process id or a random token is still refused.
 
-A second review left that refusal: a time looks just like a valuation date that defaults to now because its file is missing. `may_note_the_time` is expected to fail.
-By reasoning, the comparison no longer sees a setting whose only difference is an absolute path.
+By reasoning, the comparison no longer sees a setting whose only difference is an absolute path. `does_not_seem_absent` has the cases that are left, and is expected to fail.

@@ -3,10 +3,12 @@
 Many such files matter to no task, so only the variables that the job's tasks can reach are compared.
 """
 
+import contextlib
 import functools
 import os
 import sys
 from types import SimpleNamespace
+from typing import Any, cast
 
 from tenure import _changes, _globals, _inheritance, _modules, _pickling
 from tenure._reach import Variable
@@ -58,7 +60,7 @@ def _digest_of(variable: Variable, identity: int) -> str | None:
     value = variable.read()
     if _is_each_processes_own(value) or _globals.is_code(value) or _changes._is_definition(value):
         return None
-    fingerprint = _globals.fingerprint_of(_shared_part(value))
+    fingerprint = _globals.fingerprint_of(_shared_part(value, _modules.records.get(variable.module)))
     return str(fingerprint[0]) if isinstance(fingerprint, tuple) else None
 
 
@@ -66,14 +68,26 @@ def _is_each_processes_own(value: object) -> bool:
     return (isinstance(value, str | os.PathLike) and os.path.isabs(value)) or _pickling.is_generator(value)
 
 
-def _shared_part(value: object, depth: int = 3) -> object:
-    """Settings often hold paths that were made from `__file__`."""
+def _is_time_of(record: _modules.Record | None, value: object) -> bool:
+    """A date that one process read from the file, and another took from the clock, still differs."""
+    if type(value) is getattr(sys.modules.get("datetime"), "datetime", None):
+        with contextlib.suppress(OverflowError, ValueError):
+            value = cast(Any, value).timestamp()
+    if record is None or record.start_time is None or type(value) is not float:
+        return False
+    return record.start_time <= value <= record.end_time
+
+
+def _shared_part(value: object, record: _modules.Record | None, depth: int = 3) -> object:
+    """Settings often hold paths that were made from `__file__`, or the time of their import."""
     if _is_each_processes_own(value):
         return None
+    if _is_time_of(record, value):
+        return "the time of the import"
     if depth and (type(value) is SimpleNamespace or type(value).__module__ in _modules.records):
         value = value if isinstance(value, dict | list | tuple) else getattr(value, "__dict__", value)
     if not depth or not isinstance(value, dict | list | tuple) or len(value) > _MOST_SETTINGS:
         return value
     if isinstance(value, dict):
-        return {key: _shared_part(it, depth - 1) for key, it in value.items()}
-    return [_shared_part(it, depth - 1) for it in value]
+        return {key: _shared_part(it, record, depth - 1) for key, it in value.items()}
+    return [_shared_part(it, record, depth - 1) for it in value]
