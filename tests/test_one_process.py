@@ -1418,7 +1418,7 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
+ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141", "W40"}
 
 
 @pytest.mark.parametrize(
@@ -1817,7 +1817,7 @@ def test_a_module_that_removes_its_arguments_has_them_in_a_task(site):
     assert driver.read() == "2", driver.output()
 
 
-@pytest.mark.xfail(reason="W152", raises=AssertionError)
+@pytest.mark.xfail(reason="W152", raises=AssertionError, strict=True)
 def test_a_module_is_imported_though_only_the_driver_has_the_file_that_an_argument_names(site):
     site.write("home/settings/rate", "3")
     site.write("home/job/cli.py", "import sys; RATES = [open(it).read() for it in sys.argv[2:]]; DAYS = 10")

@@ -1,9 +1,12 @@
 """A task runs the driver's code with the driver's data files, or fails with an error that names the module."""
 
 import os
+import tempfile
 import zipfile
 
 import pytest
+
+from tenure._code.opens import Opens
 
 OLD, NEW = "def version(): return 'old'\n", "def version(): return 'new'\n"
 RISK = """
@@ -379,7 +382,6 @@ def test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths
     assert driver.read() == [3, "error"], driver.output()
 
 
-@pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
 def test_import_that_misses_a_saved_table_may_note_the_time(site):
     site.write("home/job/table.txt", "7")
     source = """
@@ -391,6 +393,44 @@ def test_import_that_misses_a_saved_table_may_note_the_time(site):
     site.add_nodes()
     driver = site.start("import model; report(run(model.value))")
     assert driver.read() == 7, driver.output()
+
+
+SEEMS_ABSENT = {
+    "hidden": "def read(): return open('.rate').read() if os.path.exists('.rate') else '0'",
+    "library": "def read(): (it := configparser.ConfigParser()).read('rate.ini'); return it.defaults().get('rate')",
+    "defaults": "def read(): os.path.exists('rate') or open('rate', 'w').write('0'); return open('rate').read()",
+    "token": "RUN, RATE = os.urandom(8), open('rate').read() if os.path.exists('rate') else '7'\n"
+    "def read(): return RUN and RATE",
+}
+
+
+@pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("case", SEEMS_ABSENT)
+def test_file_that_only_the_driver_has_does_not_seem_absent(site, case):
+    for name, text in {".rate": "7", "rate": "7", "rate.ini": "[DEFAULT]\nrate = 7"}.items():
+        site.write(f"home/job/{name}", text)
+    (site.root / "node/home/job").mkdir()
+    site.write("home/job/model.py", f"import configparser, os\n{SEEMS_ABSENT[case]}")
+    site.add_nodes()
+    driver = site.start("import model; report(run(model.read))")
+    assert driver.read() == "7", driver.output()
+
+
+def test_import_that_misses_a_date_is_refused_if_it_takes_the_time_instead(site):
+    site.write("home/job/date.txt", "1700000000")
+    source = """
+        import os, time
+        AS_OF = float(open("date.txt").read()) if os.path.exists("date.txt") else time.time()
+        """
+    site.write("home/job/model.py", source)
+    site.add_nodes()
+    driver = site.start("import model; report(run(lambda: model.AS_OF))")
+    assert driver.read() == "error", driver.output()
+
+
+needs_fanotify = pytest.mark.skipif(
+    not Opens([tempfile.gettempdir()])._folders, reason="the kernel refuses fanotify"
+)
 
 
 def write_checkouts(site):
@@ -486,7 +526,30 @@ def test_a_large_file_or_a_database_in_the_nodes_old_checkout_is_not_read(site):
     assert [driver.read() for _ in range(3)] == [["error", 1], "error", 0], driver.output()
 
 
-@pytest.mark.xfail(reason="W23", raises=AssertionError)
+@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
+def test_subprocess_does_not_read_other_data_in_the_nodes_old_checkout(site):
+    write_checkouts(site)
+    site.add_nodes()
+    driver = site.start("report(run(lambda folder: os.popen(f'cat {folder}/rate.csv').read(), os.getcwd()))")
+    assert driver.read() in ("new", "error")
+
+
+@needs_fanotify
+def test_native_code_may_read_an_equal_file_of_a_checkout_and_write_another(site):
+    write_checkouts(site)
+    site.add_nodes()
+    driver = site.start("""
+        import pyarrow
+        HERE, KEPT = os.getcwd(), {}
+        def read(name): return pyarrow.memory_map(f"{HERE}/{name}").read().decode()
+        def write(): pyarrow.OSFile(f"{HERE}/out.csv", "wb").write(b"own"); return read("out.csv")
+        def list_old(): os.system(f"cat {HERE}/rate.csv"); return read("same.csv")
+        report([run(read, "risk/rate.csv"), run(write), run(list_old), run(lambda: read(".env"))])
+        """)
+    assert driver.read() == ["error", "own", "same", "old"], driver.output()
+
+
+@needs_fanotify
 def test_native_code_does_not_read_other_data_by_a_path_that_it_has_made(site):
     write_checkouts(site)
     site.add_nodes()
@@ -536,7 +599,6 @@ report(run(version))""")
     assert driver.read() == version, driver.output()
 
 
-@pytest.mark.xfail(reason="W154", raises=AssertionError)
 def test_folder_that_only_the_driver_has_counts_if_a_task_puts_it_first(site):
     site.write("home/job/risklib.py", OLD)
     folder = site.write("home/job/vendor/risklib.py", NEW).parent
@@ -547,7 +609,27 @@ def test_folder_that_only_the_driver_has_counts_if_a_task_puts_it_first(site):
             return __import__("risklib").version()
         report(run(version))
         """)
-    assert driver.read() in ("new", "error"), driver.output()
+    assert driver.read() == "new", driver.output()
+
+
+@pytest.mark.parametrize(("first", "version"), [("", "new"), ("import risklib", "old")])
+@pytest.mark.parametrize("has_checkout", [False, True])
+def test_folder_beside_a_module_counts_if_a_task_puts_it_first(site, first, version, has_checkout):
+    site.write("home/job/risklib.py", OLD)
+    site.write("home/job/vendor/risklib.py", NEW)
+    if has_checkout:
+        site.write("node/home/job/vendor/risklib.py", OLD)
+    source = """
+        import os, sys
+        def version(folder=os.path.dirname(__file__)):
+            sys.path.insert(0, folder + "/vendor")
+            return __import__("risklib").version()
+        """
+    site.write("home/job/model.py", source)
+    site.add_nodes()
+    folder = ", os.getcwd()" if has_checkout else ""
+    driver = site.start(f"import model\n{first}\nreport(run(model.version{folder}))")
+    assert driver.read() == version, driver.output()
 
 
 def test_folder_that_a_task_puts_first_counts_for_a_namespace_package_too(site):
@@ -565,7 +647,6 @@ def test_folder_that_a_task_puts_first_counts_for_a_namespace_package_too(site):
     assert driver.read() == ["new", "old"], driver.output()
 
 
-@pytest.mark.xfail(reason="W154", raises=AssertionError)
 def test_folder_that_a_task_puts_first_counts_though_the_driver_has_imported_a_sibling(site):
     site.write("home/job/models/risk.py", OLD)
     site.write("home/job/models/other.py", OLD)
