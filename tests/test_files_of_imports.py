@@ -179,6 +179,18 @@ run(lambda: __import__("cli").RATE), report(open("{tmp_path}/out").read())"""
     assert driver.read() == "new", driver.output()
 
 
+def test_a_driver_may_go_back_in_a_file_that_a_worker_has_open(site, tmp_path):
+    site.write("home/job/totals.py", "def fill_in(file): file.seek(0), file.write('1'), file.flush()")
+    program = """
+import cli
+print("? row", file=cli.OUT, flush=True), run(lambda: __import__("cli").RATE)
+import totals
+totals.fill_in(cli.OUT), report(open(sys.argv[2]).read())"""
+    driver = start(site, "OUT = open(sys.argv[2], 'w')", program, [tmp_path / "out"])
+    assert driver.read() == "1 row\n", driver.output()
+
+
+@pytest.mark.xfail(reason="W91", raises=AssertionError, strict=True)
 def test_a_driver_and_its_tasks_share_a_log_that_an_import_has_opened(site, tmp_path):
     source = "logging.basicConfig(filename=sys.argv[2], filemode='w', format='%(message)s')\n"
     program = """

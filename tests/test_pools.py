@@ -997,7 +997,7 @@ STILL_DIFFERENT = {
         """,
     "W91-both-write": """
         import pathlib
-        source = "FILE = open(%r, 'wb', 0)\\ndef write(row): FILE.write(row.encode())"
+        source = "FILE = open(%r, 'w')\\ndef write(row): print(row, file=FILE, flush=True)"
         pathlib.Path(FOLDER, "report.py").write_text(source % f"{FOLDER}/losses")
         import report
         start()
@@ -1016,19 +1016,6 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
     assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()
-
-
-def test_a_caller_and_its_worker_both_write_lines_to_a_file_that_an_import_has_opened(run):
-    program = """
-        import pathlib
-        source = "FILE = open(%r, 'w')\\ndef write(row): print(row, file=FILE, flush=True)"
-        pathlib.Path(FOLDER, "report.py").write_text(source % f"{FOLDER}/losses")
-        import report
-        start()
-        Pool().submit(report.write, "worker").result(), report.write("caller")
-        print(pathlib.Path(FOLDER, "losses").read_text())
-        """
-    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
 
 
 def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):

@@ -69,18 +69,18 @@ def of_this_process() -> Files:
         with contextlib.suppress(OSError):  # It has been removed.
             if stat.S_ISREG((status := os.stat(path)).st_mode):
                 found[os.path.basename(path), status.st_ino] = status.st_mtime_ns
-    for _, file, mode in _descriptors():
+    for file, mode in _descriptors():
         if mode == os.O_WRONLY or (mode == os.O_RDWR and file in found):
             found[file] = _STILL_OPEN
     return found
 
 
-def _descriptors() -> Iterator[tuple[int, File, int]]:
+def _descriptors() -> Iterator[tuple[File, int]]:
     for number in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It has been closed.
             status, mode = os.fstat(number), fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
             if number > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink:
-                yield number, (os.path.basename(os.readlink(_path_of(number))), status.st_ino), mode
+                yield (os.path.basename(os.readlink(_path_of(number))), status.st_ino), mode
 
 
 def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: bool) -> _Claim | None:
@@ -101,15 +101,6 @@ def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: 
         if is_filled or not is_within:
             return None
     return _Claim(known == _STILL_OPEN, known is not None or is_within, is_named)
-
-
-def append_from_now_on(path: str) -> bool:
-    """A worker is about to write there too, and two positions in one file would overwrite each other."""
-    wanted = (os.path.basename(path), os.stat(path).st_ino), os.O_WRONLY
-    numbers = [number for number, *it in _descriptors() if tuple(it) == wanted]
-    for number in numbers:
-        fcntl.fcntl(number, fcntl.F_SETFL, fcntl.fcntl(number, fcntl.F_GETFL) | os.O_APPEND)
-    return bool(numbers)
 
 
 def noting() -> contextlib.AbstractContextManager[None]:
@@ -178,17 +169,12 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
         opened.finish()
 
 
-def _move_to(path: str, opened: Any, is_still_open: bool) -> None:
-    """With `O_APPEND` a write after a `seek` would go to the wrong place, so only lines of text get that."""
-    scratch, is_readable = opened.fileno(), opened.readable()
+def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) -> None:
+    """It does not add `O_APPEND`, with which a write after a `seek` would go to the wrong place."""
     flags = os.O_CREAT | (os.O_RDWR if is_readable else os.O_WRONLY)
     with os.fdopen(os.open(path, flags, 0o666), "wb") as file, open(_path_of(scratch), "rb") as written:
         end, position = file.seek(0, os.SEEK_END), os.lseek(scratch, 0, os.SEEK_CUR)
         appends = fcntl.fcntl(scratch, fcntl.F_GETFL) & os.O_APPEND
-        is_text = isinstance(opened, io.TextIOBase) and not is_readable
-        may_append = is_still_open and is_text and not appends and end >= position
-        if may_append and _client is not None and questions.ask(_client, "append", path):
-            appends = os.O_APPEND
         if is_still_open and not appends:
             # The caller may still have its heading in a buffer, and will write that over whatever is there.
             written.seek(end)
@@ -323,7 +309,8 @@ class _Opened:
             with contextlib.suppress(ValueError):  # It is closed.
                 opened.flush()
                 if opened.writable():
-                    _move_to(path, opened, (self._claims[path] or _Claim()).is_still_open)
+                    is_still_open = (self._claims[path] or _Claim()).is_still_open
+                    _move_to(path, opened.fileno(), opened.readable(), is_still_open)
                 else:
                     _read_on_from(path, opened.fileno())
         for scratch in self._scratch_files.values():

@@ -34,7 +34,6 @@ def answer(key: str, job_start: float) -> bytes:
         "imported": _imported,
         "has_imported": lambda name: name in sys.modules,
         "claim": _claim,
-        "append": _append,
         "size": os.path.getsize,
         "stamp": stamp_of,
         "age": lambda: time.monotonic() - job_start,
@@ -59,13 +58,6 @@ def _claim(module: str, path: str, inode: int) -> object:
         return None
     is_native = _modules._may_write_natively(module)
     return _open_files.claim_on(path, inode, record.start_time, may_write_natively=is_native)
-
-
-def _append(path: str) -> bool:
-    from tenure import _inheritance, _modules, _open_files  # Those modules need this one.
-
-    records = (_inheritance._record_of_main(), *_modules.records.copy().values())
-    return not any(b"seek" in it.source() for it in records) and _open_files.append_from_now_on(path)
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
