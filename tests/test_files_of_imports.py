@@ -120,6 +120,7 @@ STILL_EMPTIED = {
     "W155": EMPTIES,
     "W91-command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
     "W91-map": "open(OUT, 'wb+').write(b'head ')",
+    "W91-lock": "import fcntl; fcntl.flock; pathlib.Path(OUT).unlink(True); open(OUT, 'a').write('head ')",
 }
 
 
@@ -160,6 +161,32 @@ def test_an_import_may_use(site, tmp_path, what):
     program = "import cli; report(run(lambda: cli.RATE))"
     driver = start(site, f"OUT = sys.argv[2]\n{HARMLESS[what]}", program, [out])
     assert driver.read() == 3, driver.output()
+
+
+MEANT_TO_BE_REPEATED = {
+    "a dataset": (
+        "import pyarrow, pyarrow.parquet as pq; shutil.rmtree(OUT, ignore_errors=True)\n"
+        "pq.write_to_dataset(pyarrow.table({'size': [1]}), OUT)\ndef read(): return len(pq.read_table(OUT))"
+    ),
+    "a slot": (
+        "import fcntl\nfor SLOT in range(9):\n HELD = open(f'{OUT}{SLOT}', 'w')\n"
+        " try: fcntl.flock(HELD, fcntl.LOCK_EX | fcntl.LOCK_NB); break\n except OSError: pass\n"
+        "def read(): return int(SLOT > 0)"
+    ),
+    "a library's lock": (
+        "import _io; _io.FileIO(OUT + '.lock', 'a').close(); os.remove(OUT + '.lock')\n"
+        "def read(): return int(not os.path.exists(OUT + '.lock'))"
+    ),
+}
+
+
+@pytest.mark.parametrize("what", MEANT_TO_BE_REPEATED)
+def test_a_workers_import_has_the_real_files_of(site, tmp_path, what):
+    (out := tmp_path / "results/out").parent.mkdir()
+    program = "import cli\narguments = sys.argv[:]\n" + "del sys.argv[1:]\n" * (what == "a slot")
+    program += "found = run(cli.read); sys.argv[:] = arguments; report(found)"
+    driver = start(site, f"OUT = '{out}'\n{MEANT_TO_BE_REPEATED[what]}", program, [out.parent])
+    assert driver.read() == 1, driver.output()
 
 
 def test_an_import_writes_in_its_nodes_copy_of_the_working_dir(site):

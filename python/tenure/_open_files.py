@@ -43,7 +43,11 @@ NATIVE_WRITERS = {
 }
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
-_NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/")
+_REBUILDERS = {"create_engine", "to_parquet", "write_dataset", "write_to_dataset"}
+"""These add to what is there, so what an import has removed before must really be gone."""
+_LOCKS = {"FileLock", "InterProcessLock", "SoftFileLock", "filelock", "flock", "lockf", "portalocker"}
+"""An import that takes one expects other processes to run it too, and to see what it writes."""
+_NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
@@ -83,12 +87,16 @@ def _descriptors() -> Iterator[tuple[File, int]]:
                 yield (os.path.basename(os.readlink(_path_of(number))), status.st_ino), mode
 
 
-def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: bool) -> _Claim | None:
+def claim_on(path: str, inode: int, since: float | None, names: set[str]) -> _Claim | None:
     """The driver's answer to a worker whose import is about to empty or remove this file or folder.
 
-    `since` is when the driver's own import began, if that is known.
+    `since` is when the driver's own import began, if that is known, and `names` are those that it may read.
     """
     known = of_this_process().get((os.path.basename(path), inode))
+    if known is None and names & (_LOCKS | _REBUILDERS):
+        return None
+    if names & _LOCKS and not sys.argv[1:]:  # With arguments, it may be the output that they name.
+        return None
     if (status := _status_of(path)) is None or status.st_ino != inode:
         return None if known is None else _Claim(known == _STILL_OPEN)  # It may be mounted elsewhere.
     if known is None and status.st_ctime < (since or _command_line.start_of_process()):
@@ -96,7 +104,7 @@ def claim_on(path: str, inode: int, since: float | None, *, may_write_natively: 
     named = set(map(os.path.realpath, _command_line.named_paths()))
     is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
     is_named = path in named
-    if may_write_natively and known is None and not is_named:
+    if names & NATIVE_WRITERS and known is None and not is_named:
         is_filled = since is None or _command_line.was_given_to_native_code(path)
         if is_filled or not is_within:
             return None

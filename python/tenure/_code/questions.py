@@ -52,12 +52,11 @@ def _imported(module: str) -> object:
 
 
 def _claim(module: str, path: str, inode: int) -> object:
-    from tenure import _modules, _open_files  # Those modules need this one.
+    from tenure import _import_reads, _modules, _open_files  # Those modules need this one.
 
     if (record := _modules.records.get(module)) is None:
         return None
-    is_native = _modules._may_write_natively(module)
-    return _open_files.claim_on(path, inode, record.start_time, may_write_natively=is_native)
+    return _open_files.claim_on(path, inode, record.start_time, _import_reads.names_read_by(module))
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
