@@ -1,6 +1,7 @@
 """A worker imports the driver's modules again. That must not undo what has been written to their files."""
 
 import json
+import os
 
 import pytest
 
@@ -141,6 +142,9 @@ HARMLESS = {
     "a log": "logging.basicConfig(filename=OUT); logging.warning('begun')",
     "a log that begins afresh": "logging.basicConfig(filename=OUT, filemode='w'); logging.warning('begun')",
     "a database": "import sqlite3; sqlite3.connect(OUT).execute('create table if not exists trades(size)')",
+    "a database that a function clears": "import sqlite3; sys.argv[:].remove(OUT)\n"
+    "sqlite3.connect(OUT).execute('create table if not exists trades(size)')\n"
+    "def clear(): sqlite3.connect(OUT).execute('delete from trades')",
     "a temporary file": "number, name = tempfile.mkstemp(dir=os.path.dirname(OUT)); os.remove(name)\n"
     "assert not os.path.exists(name)",
     "a temporary folder": "with tempfile.TemporaryDirectory() as folder: os.system(f'touch {folder}/made')\n"
@@ -161,6 +165,48 @@ def test_an_import_may_use(site, tmp_path, what):
     program = "import cli; report(run(lambda: cli.RATE))"
     driver = start(site, f"OUT = sys.argv[2]\n{HARMLESS[what]}", program, [out])
     assert driver.read() == 3, driver.output()
+
+
+def test_an_import_may_touch_a_named_file(site, tmp_path):
+    (out := tmp_path / "out").touch(), os.utime(out, (0, 0))
+    source = "pathlib.Path(sys.argv[2]).touch(); sys.stdout.write('')"
+    driver = start(site, source, "import cli; report(run(lambda: cli.RATE))", [out])
+    assert driver.read() == 3, driver.output()
+
+
+def test_an_import_may_read_a_named_file_that_another_program_replaces(site, tmp_path):
+    (rate := tmp_path / "rate").write_text("3")
+    program = f"""
+import subprocess
+sys.feed = subprocess.Popen("read line; echo 4 > new; mv new rate", shell=True, stdin=-1, cwd="{tmp_path}")
+import cli; report(run(lambda: cli.RATE))"""
+    source = "hasattr(sys, 'feed') and sys.feed.communicate(); RATE = int(open(sys.argv[2]).read())"
+    site.write("home/job/cli.py", f"import sys\n{source}")
+    site.add_nodes()
+    driver = site.start(f"sys.argv.append('{rate}')\n{program}")
+    assert driver.read() == 4, driver.output()
+
+
+def test_an_import_that_clears_a_named_database_is_refused(site, tmp_path):
+    source = "import sqlite3\ndef reset(): sqlite3.connect(sys.argv[2]).executescript("
+    source += "'drop table if exists trades; create table trades(size)')\nreset()"
+    driver = start(site, source, "import cli; report(run(lambda: cli.RATE))", [tmp_path / "out"])
+    assert driver.read() == "error" and "not at import" in driver.output()
+
+
+NOW_FAILS = {
+    "named": "import numpy; numpy.savez(OUT, rates=[3])",
+    "folder": "new = tempfile.mkdtemp(dir=os.path.dirname(OUT)); open(new + '/rates', 'w').close()\n"
+    "shutil.rmtree(OUT, ignore_errors=True); os.rename(new, OUT)",
+}
+
+
+@pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("case", NOW_FAILS)
+def test_an_import_may_write_the_same_again(site, tmp_path, case):
+    (out := tmp_path / "results/out.npz").parent.mkdir()
+    program = "import cli; report(run(lambda: cli.RATE))"
+    assert start(site, f"OUT = sys.argv[2]\n{NOW_FAILS[case]}", program, [out]).read() == 3
 
 
 MEANT_TO_BE_REPEATED = {

@@ -27,10 +27,13 @@ _MOST_ARGUMENTS = 100
 """From each end. Only those are taken for paths, since every import looks at them."""
 _READS_IT = re.compile(rb"argv|parse_(known_)?args|docopt|\b(absl|click|typer)\b")
 _REMOVES_FROM_IT = re.compile(rb"argv\.(pop|remove)\(|del sys\.argv|sys\.argv(\[[^]]*\])? *=[^=]")
-_CLEARS_A_FILE = re.compile(rb"(?i)\b(drop +table|delete +from|remove\(|unlink\()")
+_CLEARS_A_FILE = re.compile(rb"(?i)\b(drop +table|delete +from|os\.remove\(|unlink\()")
+_MAY_WRITE = re.compile(rb"(?i)\b(system|popen|subprocess)\b|(write|save|sink|output|\.to_|osfile)\w*\(")
+"""Without this, it is another program that has changed the file."""
 _LOOKS_FOR_A_FILE = re.compile(rb"\b(exists|is_?file|getmtime|st_mtime|FileNotFoundError)\b")
 _WRITES_HARMLESSLY = re.compile(rb"""["'][aw][bt]?["']|\b(write_text|write_bytes|to_csv|sqlite3)\b""")
-_EVENTS = ["open", "os.rename", "os.system", "sqlite3.connect", "subprocess.Popen"]
+_OF_PYTHON = ["open", "os.rename", "os.utime"]
+_EVENTS = [*_OF_PYTHON, "os.system", "sqlite3.connect", "subprocess.Popen"]
 
 
 class _Import(NamedTuple):
@@ -111,7 +114,8 @@ def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
     for path in _paths_in(it.arguments) - _being_written().keys() if it.arguments[1:] else ():
         status = _status_of(path)
         is_new = status is not None and stat.S_ISREG(status.st_mode) and status.st_mtime >= start_of_process()
-        if status and is_new and _READS_IT.search(source()) and not _WRITES_HARMLESSLY.search(source()):
+        is_its_own = is_new and _READS_IT.search(source()) and _MAY_WRITE.search(source())
+        if status and is_its_own and not _WRITES_HARMLESSLY.search(source()):
             it.written_natively.append(_Written.of(path, status.st_size))
 
 
@@ -135,7 +139,7 @@ def _noting(name: str, sources: Callable[[], Iterable[bytes]]) -> Iterator[None]
         it.written_natively.extend(_written_natively(before, events, sources))
         it.written_natively.extend(map(_Written.of, _kept_natively(named, in_use, events)))
         if not _under_way:
-            _given_to_native_code.update(it for event, it in _events if event not in ("open", "os.rename"))
+            _given_to_native_code.update(it for event, it in _events if event not in _OF_PYTHON)
             _events.clear()
 
 
@@ -198,14 +202,13 @@ def _written_natively(
             is_added_to = not kinds and 0 < old.st_size < new.st_size  # Perhaps by another program.
             if is_added_to or old.st_mtime_ns == new.st_mtime_ns:
                 continue
-        commands = (subject for event, subject in events if event in ("os.system", "subprocess.Popen"))
-        is_native = (
-            not kinds or "sqlite3.connect" in kinds or any(os.path.basename(path) in it for it in commands)
-        )
+        commands = [subject for event, subject in events if event in ("os.system", "subprocess.Popen")]
+        own = next(iter(sources()))
+        is_native = "sqlite3.connect" in kinds or any(os.path.basename(path) in it for it in commands)
+        is_native = is_native or (not kinds and bool(commands or _MAY_WRITE.search(own)))
         if not is_native or not any(map(_READS_IT.search, sources())):
             continue
         # A worker finds a database or a saved result there, and so does not make it again.
-        own = next(iter(sources()))
         if _CLEARS_A_FILE.search(own) or not ("sqlite3.connect" in kinds or _LOOKS_FOR_A_FILE.search(own)):
             yield _Written.of(path)
         elif "sqlite3.connect" not in kinds:
@@ -271,7 +274,7 @@ def _repeating(name: str, it: _Import) -> Iterator[None]:
 def around_import(
     name: str, sources: Callable[[], Iterable[bytes]], *, is_first: bool
 ) -> contextlib.AbstractContextManager[None]:
-    """`sources` gives the module's own, and then those of the modules that it uses."""
+    """`sources` gives what the import may run of the module's own, and then the modules that it uses."""
     if _client is None:
         return _noting(name, sources)
     _ask_driver(_client)

@@ -29,6 +29,17 @@ def names_read_by(module: str, start: set[str] | None = None) -> set[str]:
     return set()
 
 
+def source_run_by(module: str) -> bytes:
+    """Its source without comments, and without the functions that its import does not name."""
+    with contextlib.suppress(SyntaxError, ValueError, RecursionError):
+        tree, names = ast.parse(_modules.records[module].source()), names_read_by(module)
+        for node in ast.walk(tree):
+            if type(node) is ast.FunctionDef and node.name not in names and node.name[:2] != "__":
+                node.body = [ast.Pass()]
+        return ast.unparse(tree).encode()
+    return b""
+
+
 def statements_of(module: str) -> Iterator[tuple[set[str], set[str]]]:
     """For each of the module's own, the names that it may read, and those that it assigns to."""
     with contextlib.suppress(SyntaxError, ValueError):

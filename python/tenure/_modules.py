@@ -264,7 +264,10 @@ _execute.__code__ = _execute.__code__.replace(co_filename=HIDDEN_FILE)
 
 
 def _sources_of(name: str) -> Iterator[bytes]:
-    return (records[it].source() if it in records else b"" for it in (name, *_all_used_by(name)))
+    from tenure._import_reads import source_run_by  # That module needs this one.
+
+    yield source_run_by(name) if name in records else b""
+    yield from (records[it].source() for it in _all_used_by(name) if it in records)
 
 
 def _may_write_natively(name: str) -> bool:
