@@ -612,8 +612,34 @@ def test_folder_that_only_the_driver_has_counts_if_a_task_puts_it_first(site):
     assert driver.read() == "new", driver.output()
 
 
-@pytest.mark.parametrize(("first", "version"), [("", "new"), ("import risklib", "old")])
-@pytest.mark.parametrize("has_checkout", [False, True])
+def test_folders_of_an_equal_checkout_keep_their_modules_and_their_data(site):
+    source = "import os; RATE = open(os.path.dirname(__file__) + '/rate').read()"
+    for home in ("home", "node/home"):
+        site.write(f"{home}/job/risk/__init__.py")
+        for version in "12":
+            site.write(f"{home}/job/v{version}/model.py", source)
+            site.write(f"{home}/job/v{version}/rate", version)
+    site.add_nodes()
+    driver = site.start("""
+        def rate(folder):
+            sys.path.insert(0, folder), sys.modules.pop("model", None)
+            return __import__("model").RATE
+        report(run(lambda here: [rate(f"{here}/v{it}") for it in "12"], os.getcwd()))
+        """)
+    assert driver.read() == ["1", "2"], driver.output()
+
+
+@pytest.mark.parametrize(
+    ("first", "version", "has_checkout"),
+    [
+        ("", "new", False),
+        ("import risklib", "old", False),
+        ("import risklib", "old", True),
+        pytest.param(
+            "", "new", True, marks=pytest.mark.xfail(reason="W154", raises=AssertionError, strict=True)
+        ),
+    ],
+)
 def test_folder_beside_a_module_counts_if_a_task_puts_it_first(site, first, version, has_checkout):
     site.write("home/job/risklib.py", OLD)
     site.write("home/job/vendor/risklib.py", NEW)

@@ -85,10 +85,10 @@ class Importer:
         if name == top and top not in self._places and self._client.is_open:
             if top in sys.builtin_module_names:
                 return None
-            self._fetch_from_added_folder(top)
-            is_fetched = top in self._places or top in self._unsent
-            if not is_fetched and self._may_be_local(top) and self._find_tasks_own(top) is None:
-                self._fetch(top)
+            if self._may_be_local(top) and self._find_tasks_own(top) is None:
+                self._fetch_from_added_folder(top)
+                if top not in self._places and top not in self._unsent:
+                    self._fetch(top)
             if top not in self._places and top not in self._unsent:
                 self._differences.note_import(top)
         if top in self._unsent:
@@ -149,16 +149,16 @@ class Importer:
         ]
 
     def _fetch_from_added_folder(self, name: str) -> None:
-        """If a task has put one first that only the driver has, or of which the node has an old checkout."""
+        """If a task has put one first that only the driver has. It wins over the driver's other module."""
         for entry in self._added_entries():
+            if (spec := PathFinder.find_spec(name, [entry])) is not None and spec.origin is not None:
+                break
             if (folder := unsent.drivers_folder_for(entry)) is not None:
                 if folder not in self._names_in_folders:
                     names = self._client.want(FOLDER_PREFIX + json.dumps([folder, None]))
                     self._names_in_folders[folder] = json.loads(names) or []
                 if name in self._names_in_folders[folder]:
                     return self._fetch(name, FOLDER_PREFIX + json.dumps([folder, name]))
-            if (spec := PathFinder.find_spec(name, [entry])) is not None and spec.origin is not None:
-                break
         return None
 
     def _find_tasks_own(self, name: str) -> ModuleSpec | None:
