@@ -187,9 +187,11 @@ import cli; report(run(lambda: cli.RATE))"""
     assert driver.read() == 4, driver.output()
 
 
-def test_an_import_that_clears_a_named_database_is_refused(site, tmp_path):
-    source = "import sqlite3\ndef reset(): sqlite3.connect(sys.argv[2]).executescript("
-    source += "'drop table if exists trades; create table trades(size)')\nreset()"
+@pytest.mark.parametrize("line", ["connect().execute('drop table if exists trades')", "helper.clear(OUT)"])
+def test_an_import_that_clears_a_named_database_is_refused(site, tmp_path, line):
+    site.write("home/job/helper.py", "import pathlib\ndef clear(path): pathlib.Path(path).unlink(True)")
+    source = "import helper, sqlite3; OUT = sys.argv[2]\ndef connect(): return sqlite3.connect(OUT)\n"
+    source += f"def reset(): {line}; connect().execute('create table if not exists trades(size)')\nreset()"
     driver = start(site, source, "import cli; report(run(lambda: cli.RATE))", [tmp_path / "out"])
     assert driver.read() == "error" and "not at import" in driver.output()
 

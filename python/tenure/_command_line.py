@@ -28,7 +28,9 @@ _MOST_ARGUMENTS = 100
 _READS_IT = re.compile(rb"argv|parse_(known_)?args|docopt|\b(absl|click|typer)\b")
 _REMOVES_FROM_IT = re.compile(rb"argv\.(pop|remove)\(|del sys\.argv|sys\.argv(\[[^]]*\])? *=[^=]")
 _CLEARS_A_FILE = re.compile(rb"(?i)\b(drop +table|delete +from|os\.remove\(|unlink\()")
-_MAY_WRITE = re.compile(rb"(?i)\b(system|popen|subprocess)\b|(write|save|sink|output|\.to_|osfile)\w*\(")
+_MAY_WRITE = re.compile(
+    rb"(?i)(system|popen|subprocess\.|write|save|sink|output_|osfile|\.to_(feather|hdf|parquet))\w*\("
+)
 """Without this, it is another program that has changed the file."""
 _LOOKS_FOR_A_FILE = re.compile(rb"\b(exists|is_?file|getmtime|st_mtime|FileNotFoundError)\b")
 _WRITES_HARMLESSLY = re.compile(rb"""["'][aw][bt]?["']|\b(write_text|write_bytes|to_csv|sqlite3)\b""")
@@ -205,7 +207,7 @@ def _written_natively(
         commands = [subject for event, subject in events if event in ("os.system", "subprocess.Popen")]
         own = next(iter(sources()))
         is_native = "sqlite3.connect" in kinds or any(os.path.basename(path) in it for it in commands)
-        is_native = is_native or (not kinds and bool(commands or _MAY_WRITE.search(own)))
+        is_native = is_native or (not kinds and _MAY_WRITE.search(own) is not None)
         if not is_native or not any(map(_READS_IT.search, sources())):
             continue
         # A worker finds a database or a saved result there, and so does not make it again.

@@ -43,7 +43,7 @@ NATIVE_WRITERS = {
 }
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
-_REBUILDERS = {"create_engine", "to_parquet", "write_dataset", "write_to_dataset"}
+_REBUILDERS = {"create_engine", "partition_cols", "write_dataset", "write_to_dataset"}
 """These add to what is there, so what an import has removed before must really be gone."""
 _LOCKS = {"FileLock", "InterProcessLock", "SoftFileLock", "filelock", "flock", "lockf", "portalocker"}
 """An import that takes one expects other processes to run it too, and to see what it writes."""
@@ -221,6 +221,12 @@ def _real_path(file: Any, dir_fd: int | None = None, *, follows_link: bool = Tru
     return ""
 
 
+def _is_a_database(path: str) -> bool:
+    with contextlib.suppress(OSError), io.FileIO(path) as file:
+        return file.read(15) == b"SQLite format 3"
+    return False
+
+
 def _is_for_a_map() -> bool:
     """Whether the code that is opening a file maps files. A map cannot be moved to the real file later."""
     frame: Any = sys._getframe(1)
@@ -283,6 +289,8 @@ class _Opened:
             real(path, dir_fd=dir_fd)
             self._claims[real_path] = None
         else:
+            if _is_a_database(real_path):  # The import would go on to add its rows to the driver's.
+                self._check_not_named(real_path)
             self._removed.add(real_path)
         self._begin_scratch_file(real_path)
 

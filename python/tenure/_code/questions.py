@@ -56,7 +56,10 @@ def _claim(module: str, path: str, inode: int) -> object:
 
     if (record := _modules.records.get(module)) is None:
         return None
-    return _open_files.claim_on(path, inode, record.start_time, _import_reads.names_read_by(module))
+    names = _import_reads.names_read_by(module)
+    if b"partition_cols" in record.source():  # A keyword is not among the names.
+        names.add("partition_cols")
+    return _open_files.claim_on(path, inode, record.start_time, names)
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
