@@ -363,7 +363,7 @@ def test_a_task_may_walk_and_list_a_package_with_a_file_that_git_ignores(site):
         import glob, os, pathlib
         def write():
             with os.scandir(here := os.path.dirname(__file__)) as entries:
-                files = {os.path.basename(it): it.is_file() for it in entries}
+                files = {os.path.basename(it): isinstance(it, os.DirEntry) and it.is_file() for it in entries}
             walked = [name for _, _, names in os.walk(here) for name in names]
             found = [*glob.glob(here + "/*.out"), *pathlib.Path(here).rglob("*.out")]
             return [files["scratch.out"], "scratch.out" in walked, len(found)]

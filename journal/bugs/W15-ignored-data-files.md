@@ -42,7 +42,7 @@ A node without `/sys/bus` keeps the old placeholder.
 `os.stat`, and so `getsize` and `Path.stat`, now give the size of the driver's file. That costs a round trip to the driver, once for each such file in a worker.
 The test is `task_does_not_get_a_wrong_size` in `tests/test_sent_state.py`, which was expected to fail.
 
-The entries of `os.scandir` now give it too, in the job's packages. For that it is wrapped in a worker that has a placeholder, and such a file's entry is no real `DirEntry`.
+The entries of `os.scandir` now give it too, in the job's packages. For that it is wrapped in a worker that has a placeholder, and such a file's entry only passes for a `DirEntry`.
 The test is `listing_does_not_give_a_wrong_size`. A `working_dir` has no placeholders, so there the file is simply absent.
 
 Native code asks the kernel itself, and gets the placeholder's size. A sparse file would have the right one, but root could

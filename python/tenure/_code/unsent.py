@@ -210,6 +210,8 @@ class _Entries:
 class _Entry:
     """That of a placeholder."""
 
+    __class__ = os.DirEntry  # type: ignore[assignment]  # For `isinstance`.
+
     def __init__(self, real: Any) -> None:
         self._real = real
 
