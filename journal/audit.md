@@ -791,6 +791,9 @@ These were read by somebody who did not make them.
 | `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
+| `…is_gone[W91-both-write]` | Restored word for word. It had been changed to a binary file, for a fix that was then undone. |
+| `what_travels_is_gone[W134-append]`, `[W134-map]`, `[W134-moved]` | As strict. The three programs are kept with the same check, and must now pass. The new `W134-append` uses `ctypes`, which is still open. |
+| `only_the_driver_has_counts`, and the marks of W15, W23, W40, W91, W108 and W152 | Stricter. The first no longer accepts an error. The marks are strict, or gone with the same program. `by_a_path_that_it_has_made` is skipped where the kernel refuses fanotify. |
 
 ### The oracle's change for K11
 

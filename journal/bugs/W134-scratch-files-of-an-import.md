@@ -32,3 +32,8 @@ the process id of each of two workers. Since [W200](W200-file-that-an-import-ope
 ## Cost
 
 That of [W155](W155-file-that-an-argument-names.md).
+
+## Review of the three cases
+
+Their tests fail without the fix. Now that a removal is held back too, a folder that native code fills again had its rows twice: see the review of [W200](W200-file-that-an-import-opens.md).
+By reading, an import that uses `OSFile` now empties a closed file of a pool's caller again, which is a case of W91.

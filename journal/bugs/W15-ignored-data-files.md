@@ -51,3 +51,8 @@ read its zeros, which is worse. `native_code_does_not_get_a_wrong_size` is expec
 ## Review of the size
 
 `copytree`, `copy`, a rotating log, `importlib.resources`, `unlink`, `touch` and `getmtime` in a forked child gave the same answers before and after. Nothing was changed.
+
+## Review of `scandir`
+
+`copytree`, `rmtree`, `os.walk`, `os.fwalk`, `Path.glob`, paths in bytes and `os.supports_fd` gave what they gave before. A placeholder's entry failed `isinstance(entry, os.DirEntry)`,
+which is mended. The test is `may_walk_and_list`.

@@ -47,3 +47,5 @@ that is left. It is kept, since a default in place of a parameter is a wrong num
 
 With 50,000 arguments (1.8 MB), 500 tasks of 500 different functions took 7.7 s, where they had taken 0.4 s. A `spawn` pool in a task and
 arguments that are not UTF-8 did no harm. By reading, the arguments go only where the job's `env_vars` go.
+
+The command line of each import was read by somebody else, and its tests fail without it. No program was found that it breaks, but few were tried.

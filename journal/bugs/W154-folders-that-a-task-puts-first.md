@@ -24,8 +24,8 @@ None is known.
 ## Two more cases
 
 If the folder existed only on the driver's machine, such as a `vendor` folder beside the script, the task got the driver's other module of that name. A worker now asks the
-driver which modules such a folder has, and the driver sends the one that is imported, unless it has imported its own (`folder/...` in `_code/sender.py`). That also wins over the node's old
-checkout. It costs a request for each such folder in a worker. Tests: `only_the_driver_has_counts` and `folder_beside_a_module`.
+driver which modules such a folder has, and the driver sends the one that is imported, unless it has imported its own (`folder/...` in `_code/sender.py`).
+It costs a request for each such folder in a worker. Tests: `only_the_driver_has_counts` and `folder_beside_a_module`.
 
 The task's folder also lost if the driver had imported any other module of that namespace package. The worker now asks about the module itself. Test: `imported_a_sibling`.
 
@@ -35,3 +35,11 @@ The fix broke two programs that had been right, and both are mended.
 
 - A `Path` on `sys.path`, which Python ignores, hid the driver's module, so the import failed. Test: `path_object_that_a_task_puts_first`.
 - A task's forked child asked the driver about a namespace package's module, and raised. Test: `past_an_old_checkout`.
+
+## Review of the two more cases
+
+At first the driver sent every module of such a folder, even where the node had an equal checkout. The module then missed the data file beside it. A task that
+imported `model` from one folder and then from another got the first twice, with no error. Both were right before.
+
+A module is now sent only if the node's folder lacks it and the driver has another of that name. The test is `folders_of_an_equal_checkout`.
+So a node's old checkout still wins, and that case of `folder_beside_a_module` is expected to fail.

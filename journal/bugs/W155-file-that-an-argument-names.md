@@ -19,7 +19,7 @@ file, which has changed since, the import works on a scratch file. That covers `
 Native code and subprocesses cannot be given a scratch file. So the driver looks at the files that its arguments name, before and after each import (`_command_line.py`).
 If one was written without Python, or native code holds one open whose path begins with an argument, a worker that shares it refuses the import with an `ImportError`.
 So it does for `"wb+"` and `os.open`. A module that looks for a file may only be making a saved result, so it is refused only once the file has grown. The same goes for one
-that was imported before tenure. A SQLite database is refused only if the module also removes a file or rows.
+that was imported before tenure. A SQLite database is refused only if the import may also remove a file or rows.
 
 ## Tests
 
@@ -38,3 +38,12 @@ Comparing whole folders would blame an import for what other programs write ther
 
 Undoing W152 would end this only for paths that come from arguments: with a fixed path it is [W91](W91-imports-that-no-call-needs.md), which earlier versions had too.
 It would also give every module that reads the command line its defaults again, with no error. That is the far more common program, so W152 is kept.
+
+## Review of the refusal
+
+Five sound programs were refused. Two made a table in a named database, and had `delete from` in a function or called `sys.argv.remove`. One touched a named file, one read a file
+that another program replaced during the import, and one had its output copied to the named file by `tee`.
+
+Only the code that the import may run is now searched, it must call something that writes, and `os.utime` counts as Python's own. A worker also refuses to remove a named database,
+since its rows would be added twice. The tests are `a database that a function clears`, `may_touch`, `another_program_replaces` and `clears_a_named_database`.
+Reading a named file with pandas, Arrow or `sqlite3` was not refused. What still is refused is [W229](W229-harmless-writes-of-an-import.md). See also the review of [W200](W200-file-that-an-import-opens.md).

@@ -71,3 +71,8 @@ With an old checkout on the node, these were unchanged: an output path that pand
 
 Three programs that were right are now refused, each given the path of a file that differs between the checkouts. One only takes its base name, one writes beside it, and one
 opens it as a log and logs nothing. None can be told from native code that reads it, so the rule stays. 1,000 tasks that were given an equal file's path took 1.9 s and not 0.5 s.
+
+## Review of fanotify
+
+It only notifies, so it blocks no other process. It reported the same for root and for another user, and a full queue raised nothing, though opens after its 16,384 events are missed.
+Each watching worker adds about 1 µs to every open in those folders, by any process: 7 µs became 80 µs with 64 watchers. Only nodes with a checkout of their own pay that.

@@ -78,3 +78,7 @@ Such a module was also refused if tasks could reach the time that its import not
 read from the file still differs. The tests are `may_note_the_time` and `takes_the_time_instead`. A process id or a random token is still refused.
 
 By reasoning, the comparison no longer sees a setting whose only difference is an absolute path. `does_not_seem_absent` has the cases that are left, and is expected to fail.
+
+## Review of the time
+
+It was only read, and its test fails without it. A time is left out only if it falls within that process's own import.

@@ -25,16 +25,13 @@ and reads that if it opens the path again, so a module can still write a file an
 
 Since [W155](W155-file-that-an-argument-names.md) a worker also asks the driver, which protects the files of a module that was imported before tenure, and covers Dask's workers.
 
-If the driver and a worker both write text to such a file, both now append, so neither overwrites the other. That needs the import's heading to be flushed, and no `seek` in the program's
-source. It costs a round trip to the driver. The tests are `both_write_lines` and `share_a_log`.
-
 ## Still open
 
 An import still empties a file that it opens in native code, in a subprocess, or with `"wb+"`, which processes may share through `mmap`. The same goes for a closed file
 if the import uses a database or a subprocess. Where an argument names the file, W155 protects it or refuses the import. That refusal was not extended to all files,
 since it would hit every module that compiles or downloads something as it is imported. Tests: `no_longer_emptied[W91-…]`.
 
-Forked processes share their position in the file, and ours each have their own. So they still overwrite each other in a binary file, which may be written out of order, and in the other cases above.
+Forked processes share their position in the file, and ours each have their own. So if the caller and a worker both go on writing, or two workers do, they overwrite each other's lines.
 
 ## Tests
 
@@ -67,3 +64,9 @@ pandas, Polars, NumPy, joblib, logging, a lock file and a module that keeps `ope
 
 A second attack found nine more. A file that the import removed and wrote again was gone, and a reader that it kept saw no later writes and had another inode. Those three are mended,
 and tested in `makes_what_the_callers_did_of`. The other six are [W134](W134-scratch-files-of-an-import.md). The fix stays: a heading that is written at import is common, and the results after it were lost.
+
+## Review of the shared log
+
+To keep the driver and a worker from overwriting each other, a worker had the driver set `O_APPEND` on its own descriptor, unless the program's source had `seek`.
+That corrupted a file that was right before: the driver went back to fill in a total, in a module that it imported after its first task, and the total went to the end.
+No reading of source can see such code, or a library's, so it was undone. `may_go_back_in_a_file` pins that, and `W91-both-write` and `share_a_log` are expected to fail.
