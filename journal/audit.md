@@ -796,6 +796,9 @@ These were read by somebody who did not make them.
 | `…is_gone[W112-flag]`, `W182-argument`, `what_travels_is_gone[W133]`, `[W133-harmless]` | Their fixes were undone. Each old program is an expected failure again, word for word, and strict. |
 | `W112-directory`, `W141`, `W169-library`, `W170-object`, `-clear`, `-register`, `W176-loop`, the case `W2`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. `W176-table` shows what is left of that bug. |
 | `W169-directory` | As strict. It is still an expected failure, in `tests/test_drivers_surroundings.py`, with the same move to a folder that the node lacks. The exact value stands for the run in one process. |
+| `…is_gone[W91-both-write]` | Restored word for word. It had been changed to a binary file, for a fix that was then undone. |
+| `what_travels_is_gone[W134-append]`, `[W134-map]`, `[W134-moved]` | As strict. The three programs are kept with the same check, and must now pass. The new `W134-append` uses `ctypes`, which is still open. |
+| `only_the_driver_has_counts`, and the marks of W15, W23, W40, W91, W108 and W152 | Stricter. The first no longer accepts an error. The marks are strict, or gone with the same program. `by_a_path_that_it_has_made` is skipped where the kernel refuses fanotify. |
 
 ### The oracle's change for K11
 

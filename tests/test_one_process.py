@@ -1634,7 +1634,16 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W106-attribute", "W106-global", "W106-script", "W38", "W39-cache", "W39-name", "W42"}
+ALWAYS_DIFFERENT = {
+    "W106-attribute",
+    "W106-global",
+    "W106-script",
+    "W38",
+    "W39-cache",
+    "W39-name",
+    "W40",
+    "W42",
+}
 
 
 @pytest.mark.parametrize(
@@ -2072,7 +2081,6 @@ def test_a_module_that_reads_the_command_line_has_the_scripts_in_a_task(site):
     assert driver.read() == [["2"], ["2"]], driver.output()
 
 
-@pytest.mark.xfail(reason="W152", raises=AssertionError)
 def test_a_module_that_removes_its_arguments_has_them_in_a_task(site):
     site.write("home/job/cli.py", "import sys; SHOCK = sys.argv.pop() if sys.argv[2:] else 'default'")
     site.add_nodes()
@@ -2080,7 +2088,7 @@ def test_a_module_that_removes_its_arguments_has_them_in_a_task(site):
     assert driver.read() == "2", driver.output()
 
 
-@pytest.mark.xfail(reason="W152", raises=AssertionError)
+@pytest.mark.xfail(reason="W152", raises=AssertionError, strict=True)
 def test_a_module_is_imported_though_only_the_driver_has_the_file_that_an_argument_names(site):
     site.write("home/settings/rate", "3")
     site.write("home/job/cli.py", "import sys; RATES = [open(it).read() for it in sys.argv[2:]]; DAYS = 10")
@@ -2089,7 +2097,6 @@ def test_a_module_is_imported_though_only_the_driver_has_the_file_that_an_argume
     assert driver.read() == 10, driver.output()
 
 
-@pytest.mark.xfail(reason="W152", raises=AssertionError)
 def test_a_module_ignores_arguments_that_were_added_after_its_import(site):
     site.write("home/job/cli.py", "import sys; SHOCK = sys.argv[2:] or ['default']")
     site.add_nodes()
@@ -2103,10 +2110,7 @@ def test_a_module_ignores_arguments_that_were_added_after_its_import(site):
         "import cli; tenure.init()",
         "tenure.init(); import cli",
         "import cli; tenure.init(runtime_env={'working_dir': '.'})",
-        pytest.param(
-            "tenure.init(runtime_env={'working_dir': '.'}); import cli",
-            marks=pytest.mark.xfail(reason="W155", raises=AssertionError),
-        ),
+        "tenure.init(runtime_env={'working_dir': '.'}); import cli",
     ],
     ids=["before init", "after init", "before a working_dir", "after a working_dir"],
 )

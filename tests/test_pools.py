@@ -1017,7 +1017,10 @@ STILL_DIFFERENT = {
 
 @pytest.mark.parametrize(
     "bug",
-    [pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it == "W5g")) for it in STILL_DIFFERENT],
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it.startswith(("W5g", "W91"))))
+        for it in STILL_DIFFERENT
+    ],
 )
 def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
     assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()

@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import stat
+import sys
 import time
 from collections.abc import Callable, Iterator
 from itertools import islice
@@ -31,6 +32,8 @@ def answer(key: str, job_start: float) -> bytes:
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
+        "has_imported": lambda name: name in sys.modules,
+        "claim": _claim,
         "size": os.path.getsize,
         "stamp": stamp_of,
         "age": lambda: time.monotonic() - job_start,
@@ -46,6 +49,17 @@ def _imported(module: str) -> object:
     from tenure._code import import_results  # That module needs this one.
 
     return import_results.of_the_driver(module)
+
+
+def _claim(module: str, path: str, inode: int) -> object:
+    from tenure import _import_reads, _modules, _open_files  # Those modules need this one.
+
+    if (record := _modules.records.get(module)) is None:
+        return None
+    names = _import_reads.names_read_by(module)
+    if b"partition_cols" in record.source():  # A keyword is not among the names.
+        names.add("partition_cols")
+    return _open_files.claim_on(path, inode, record.start_time, names)
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:

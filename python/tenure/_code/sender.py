@@ -8,7 +8,9 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `names` | The top-level modules that may be local |
 | `runtime_env_names` | Those that may come from `runtime_env` instead |
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
+| `folder/...` | The modules in a folder that only a task has on its path, or the `Source` of one |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
+| `command_lines` | Those that the driver's imports had: see `_command_line` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
@@ -26,10 +28,10 @@ import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure import _open_files
+from tenure import _command_line
 from tenure._code import local, packages, questions, reloads
 from tenure._code.parcels import Archive, exceeds
-from tenure._code.sources import LOADED_PREFIX, Source
+from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
 from tenure._runtime_env import RuntimeEnv
 
@@ -67,6 +69,8 @@ class Sender:
         for archive in reversed(env.archives()):
             self._offer(archive)
         client.offer("names", b"[]")
+        self._command_line, self._command_lines = list(map(str, sys.argv)), b""
+        self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
         client.offer("packages", installed.encode())
@@ -94,6 +98,7 @@ class Sender:
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
+                self._offer_command_lines()
             if len(self._names) != len(self._names_offered):
                 self._check_not_too_late(self._names - self._names_offered)
                 self._client.offer("names", json.dumps(sorted(self._names)).encode())
@@ -101,6 +106,11 @@ class Sender:
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
             for warning in self._reloads.warnings():
                 _warn(warning)
+
+    def _offer_command_lines(self) -> None:
+        if (lines := _command_line.for_workers(self._command_line)) != self._command_lines:
+            self._client.offer(_command_line.KEY, lines)
+            self._command_lines = lines
 
     def _check_not_too_late(self, new_names: set[str]) -> None:
         """A worker gives up a module of its node's for the driver's only as it starts."""
@@ -150,8 +160,7 @@ class Sender:
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
         if not self._is_sent(name) and (source := self._source_of(name, spec)) is not None:
-            files = _open_files.at_risk_from_arguments()
-            source = source._replace(is_imported=name in sys.modules, files_being_written=files)
+            source = source._replace(is_imported=name in sys.modules)
             self._client.offer(f"module/{name}", source.encode())
             self._names.add(name)
             self._frozen.add(name)
@@ -218,12 +227,34 @@ class Sender:
         while (key := self._client.next_wanted()) is not None:
             if key.startswith(questions.PREFIX):
                 self._client.offer(key, questions.answer(key, self._start))
+            elif key.startswith(FOLDER_PREFIX):
+                answer = b"null"
+                with contextlib.suppress(Exception):
+                    answer = self._from_folder(*json.loads(key.removeprefix(FOLDER_PREFIX)))
+                self._client.offer(key, answer)
             elif not key.startswith(packages.REPORT_PREFIX):
                 self._serve_module(key)
             elif key.startswith(LOADED_PREFIX):
                 self._loaded_by_workers.update(json.loads(key.removeprefix(LOADED_PREFIX)))
             elif (warning := self._mismatches.warning_for(key, self._is_sent)) is not None:
                 _warn(warning)
+
+    def _from_folder(self, folder: str, name: str | None) -> bytes:
+        """What this process has imported wins, as it would if it ran the task itself."""
+        if folder in local.search_path():
+            return b"null"
+        if name is None:
+            return json.dumps(sorted(local.candidates_in(folder) - local.NEVER_SENT)).encode()
+        spec = None if name in sys.modules else PathFinder.find_spec(name, [folder])
+        if spec is None or spec.origin is None or not (paths := local.locations(spec)):
+            return b"null"
+        try:
+            _check_size(files := local.files_of(name, paths))
+            archive = Archive.of_files(files, local.withheld_from(name, paths))
+        except (OSError, ValueError) as error:
+            return Source.unsent(paths[0], f"{error}.", {}).encode()
+        archive.offer(self._client)
+        return Source.sent(paths[0], archive.parcel).encode()
 
     def _serve_module(self, key: str) -> None:
         name = key.removeprefix("module/")
