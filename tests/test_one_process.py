@@ -1074,6 +1074,28 @@ PROGRAMS = {
         for RATE, LOCK in ((1, 0), (2, threading.Lock())):
             see(get([read.remote(it) for it in desks]))
     """,
+    "a hook registers a class through a variable": """
+        import numbers
+        KINDS = [numbers.Number]
+        class Amount:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+        class Euros(Amount): pass
+        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
+    """,
+    "a thread has the hook while another loads a class": """
+        import numbers, sys, threading
+        class Meta(type):
+            def __init__(cls, name, bases, body):  # It runs again, and has another thread act just then.
+                numbers.Number.register(cls)
+                if name == "Bond":
+                    thread = threading.Thread(target=lambda: setattr(sys, "other", Meta("Other", bases, {})))
+                    thread.start(), thread.join()
+        class Product:
+            def __init_subclass__(cls): cls.is_known = True
+        class Bond(Product, metaclass=Meta): pass
+        see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1551,28 +1573,6 @@ NOT_SENT_WITH_A_CALL = {
         bond = put(Bond())
         MARKET["name"] = "base"
         see(call(lambda bond: bond.stressed(), bond))
-    """,
-    "W176-loop": """
-        import numbers
-        KINDS = [numbers.Number]
-        class Amount:
-            def __init_subclass__(cls):
-                for kind in KINDS: kind.register(cls)
-        class Euros(Amount): pass
-        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
-    """,
-    "W176-thread": """
-        import numbers, sys, threading
-        class Meta(type):
-            def __init__(cls, name, bases, body):  # It runs again, and has another thread act just then.
-                numbers.Number.register(cls)
-                if name == "Bond":
-                    thread = threading.Thread(target=lambda: setattr(sys, "other", Meta("Other", bases, {})))
-                    thread.start(), thread.join()
-        class Product:
-            def __init_subclass__(cls): cls.is_known = True
-        class Bond(Product, metaclass=Meta): pass
-        see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
     """,
     "W177-frozenset": """
         @dataclasses.dataclass(unsafe_hash=True)

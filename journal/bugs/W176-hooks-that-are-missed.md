@@ -1,4 +1,4 @@
-# W176: a worker misses what a script's class hook does to a library (open)
+# W176: a worker misses what a script's class hook does to a library
 
 ## How it showed
 
@@ -12,13 +12,19 @@ The hook is taken away while a worker makes its copy of a class, unless its code
 
 ## Fix
 
-Registrations in class methods are now found. Nothing was tried for the rest. The fix of W162 stays, since without it every list that such a hook fills has each class twice.
-Define the classes in a module.
+All of it is in `_hooks.py`.
+
+- The hook is no longer taken away. A stand-in skips it for the loading thread alone.
+- A registration is also found through a list or a dict of a library's classes, a local variable, an attribute of the class, and a write such as `library.TABLE[cls] = ...`.
+- What a hook that runs again does to the script's globals, and to the lists, dicts, sets and counts of its own class, is undone. If it raises on the empty class, the load goes on.
+- A class that was made before its base had the hook gets it once the base is whole.
+
+It is still a guess from the hook's code. Like code at the top of the script, a hook that changes a library in another way does so only in the driver ([W169](W169-surroundings-of-the-driver.md)).
 
 ## Tests
 
-The two `W176` cases in `tests/test_one_process.py` are expected to fail.
+`a_hook_registers_a_class` in `tests/test_script_pickles.py`. In `tests/test_one_process.py`, "a hook registers a class through a variable" and "a thread has the hook".
 
 ## Cost
 
-None.
+By reasoning: more hooks run again, so what they print is printed again. A registry of the script's that is an object of its own class gets the class twice if the same hook also registers it with a library.

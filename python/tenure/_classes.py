@@ -6,27 +6,25 @@ in its function and its inputs. A class that is in use keeps its attributes, wha
 changes no class, and a task sees nothing that another left in one.
 """
 
-import abc
 import contextlib
-import dis
 import enum
 import functools
 import importlib
 import inspect
 import itertools
 import math
-import re
 import sys
 import threading
 import uuid
+import weakref
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, cast
+from typing import Any
 from weakref import WeakSet
 
 from cloudpickle import cloudpickle
 
-from tenure import _keys, _native
+from tenure import _hooks, _keys, _native
 from tenure._code import local
 
 Attributes = dict[str, Any]
@@ -41,8 +39,6 @@ _METHOD_WRAPPERS = classmethod, functools.cached_property, property, staticmetho
 _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__str__", "tuple": "__iter__"}
 """What a function needs of the class, as in `hash(str(self))`."""
 
-_REGISTERING = re.compile("register|^add_|^copyreg$")
-
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
 _empty: WeakSet[type] = WeakSet()
@@ -50,6 +46,9 @@ _empty: WeakSet[type] = WeakSet()
 
 _copies: WeakSet[type] = WeakSet()
 """All that a load has made."""
+
+_missed_hooks = weakref.WeakKeyDictionary[type, list[tuple[str, weakref.ref[type]]]]()
+"""By a base or a metaclass that is still empty, the classes that were made without its hooks."""
 
 _making = threading.RLock()
 
@@ -263,60 +262,23 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
 
 
 def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
-    """Without running `__init_subclass__` or a metaclass again, if that is itself a copy.
-
-    They ran when the original was defined, and what they did travels with the class and the globals. A second
-    run would list the class twice in a registry, and would see neither its attributes nor its keywords.
-    """
+    """Without running `__init_subclass__` or a metaclass again, if that is itself a copy (`_hooks`)."""
     is_enum = make is cloudpickle._make_skeleton_enum
     metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
-    hooks = [(it, "__init_subclass__") for base in bases if isinstance(base, type) for it in base.__mro__]
-    hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
-    with _making, contextlib.ExitStack() as stack:
-        for holder, name in dict.fromkeys(hooks):
-            if holder in _copies and name in vars(holder) and not _must_run_again(vars(holder)[name], holder):
-                stack.callback(type.__setattr__, holder, name, vars(holder)[name])
-                type.__delattr__(holder, name)
+    holders = _hooks.holders_of(metaclass, bases)
+    with _making, _hooks.for_a_copy(holders, _hooks.Origins(_copies, is_of_the_job)):
         _copies.add(cls := make(*arguments))
+    for holder, name in holders:
+        if holder in _empty:
+            _missed_hooks.setdefault(holder, []).append((name, weakref.ref(cls)))
     return cls
 
 
-def _must_run_again(hook: object, holder: type) -> bool:
-    """It may register the class with a library or an abstract class, and that does not travel."""
-    if type(function := getattr(hook, "__func__", hook)) is not FunctionType:
-        return False
-    names = function.__globals__.keys() & cloudpickle._extract_code_globals(function.__code__)
-    values = [function.__globals__[name] for name in names]
-    return (bool(values) and all(map(_is_library_code, values))) or _registers(function, holder, set())
-
-
-def _is_library_code(value: object) -> bool:
-    if type(value) not in (FunctionType, ModuleType) and not isinstance(value, type):
-        return False
-    home = str(value.__name__ if type(value) is ModuleType else value.__module__)
-    return home != "__main__" and not is_of_the_job(home)
-
-
-def _registers(function: FunctionType, holder: type, seen: set[object]) -> bool:
-    """As in `numbers.Number.register(cls)` or `yaml.add_representer(cls, write)`, also in a helper."""
-    seen.add(function)
-    value, is_foreign, has_import = None, False, False
-    for step in dis.get_instructions(function):
-        has_import = has_import or step.opname == "IMPORT_NAME"
-        if step.opname == "LOAD_GLOBAL":
-            is_foreign = _is_library_code(value := function.__globals__.get(step.argval))
-        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD"):
-            is_foreign = is_foreign or (isinstance(value, abc.ABCMeta) and value not in _copies)
-            value = vars(value if type(value) is ModuleType else holder).get(step.argval)
-            value = value.__func__ if isinstance(value, classmethod | staticmethod) else value
-        else:
-            value, is_foreign = None, has_import and step.opname.startswith("LOAD_FAST")
-        if is_foreign and _REGISTERING.search(str(step.argval)):
-            return True
-        is_new_helper = type(value) is FunctionType and not is_foreign and value not in seen
-        if is_new_helper and _registers(cast(FunctionType, value), holder, seen):
-            return True
-    return False
+def _run_missed_hooks(holder: type) -> None:
+    for name, reference in _missed_hooks.pop(holder, ()):
+        if (cls := reference()) is not None:
+            with _making:
+                _hooks.run_late(holder, name, cls, _hooks.Origins(_copies, is_of_the_job))
 
 
 def _find_in_module(tracking_id: str) -> type | None:
@@ -351,6 +313,7 @@ def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> No
     if type(early) is _keys.EarlyHash:
         early.file_again(body)
     _empty.discard(cls)
+    _run_missed_hooks(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
 

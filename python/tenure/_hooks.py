@@ -1,0 +1,180 @@
+"""The `__init_subclass__` and metaclass of a script's class, while a process makes its copy of that class.
+
+They ran when the original was defined, and what they did travels with the class and the globals. A second run
+would list the class twice in a registry, and would see neither its attributes nor its keywords. But what they
+did to a library does not travel. Such a hook runs again, and what it does to the script's variables is undone.
+"""
+
+import abc
+import contextlib
+import dis
+import itertools
+import operator
+import re
+import threading
+from collections.abc import Callable, Container, Iterator
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from cloudpickle import cloudpickle
+
+_REGISTERING = re.compile("register|^add_|^copyreg$")
+_FIRST_ENTRIES = 100
+
+
+class Origins(NamedTuple):
+    copies: Container[type]
+    is_of_the_job: Callable[[str], bool]
+
+    def is_library_code(self, value: object) -> bool:
+        if type(value) not in (FunctionType, ModuleType) and not isinstance(value, type):
+            return False
+        home = str(value.__name__ if type(value) is ModuleType else value.__module__)
+        return home != "__main__" and not self.is_of_the_job(home)
+
+    def is_registry(self, value: object) -> bool:
+        return self.is_library_code(value) or (isinstance(value, abc.ABCMeta) and value not in self.copies)
+
+
+class _Skipped:
+    """Stands in for a hook. Other threads still get it, since they may be defining classes of their own."""
+
+    def __init__(self, holder: type, name: str) -> None:
+        self._holder, self._name, self._thread = holder, name, threading.get_ident()
+        self._hook = vars(holder)[name]
+
+    def __get__(self, instance: object, owner: type) -> Any:
+        if threading.get_ident() == self._thread:
+            return getattr(super(self._holder, owner if instance is None else instance), self._name)
+        return self._hook.__get__(instance, owner) if hasattr(self._hook, "__get__") else self._hook
+
+
+class _Repeated(_Skipped):
+    """The class is still empty, so the hook may fail. That must not keep the class from being loaded."""
+
+    def __get__(self, instance: object, owner: type) -> Any:
+        hook = self._hook.__get__(instance, owner)
+        return _quiet(hook) if threading.get_ident() == self._thread else hook
+
+
+def _quiet(hook: Callable[..., object]) -> Callable[..., None]:
+    def call(*args: object, **kwargs: object) -> None:
+        with contextlib.suppress(Exception):
+            hook(*args, **kwargs)
+
+    return call
+
+
+def holders_of(metaclass: type, bases: tuple[object, ...]) -> list[tuple[type, str]]:
+    """The classes that may have a hook for a new class, each with that hook's name."""
+    hooks = [(it, "__init_subclass__") for base in bases if isinstance(base, type) for it in base.__mro__]
+    hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
+    return list(dict.fromkeys(hooks))
+
+
+@contextlib.contextmanager
+def for_a_copy(holders: list[tuple[type, str]], origins: Origins) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for holder, name in holders:
+            if holder in origins.copies and name in vars(holder):
+                stack.enter_context(_replaced(holder, name, origins))
+        yield
+
+
+def run_late(holder: type, name: str, cls: type, origins: Origins) -> None:
+    """The class was made before its base had the hook, as when the hook's own registry leads to it."""
+    holders = [it for it in holders_of(type(cls), cls.__bases__) if it[1] == name and name in vars(it[0])]
+    others = {it.__module__ for it, _ in holders if it not in origins.copies}
+    if others <= {"abc", "builtins", "typing"}:  # Any other has run already, and `super()` would repeat it.
+        with for_a_copy(holders, origins):
+            if type(hook := vars(holder).get(name)) is _Repeated and name == "__init__":
+                hook.__get__(cls, type(cls))(cls.__name__, cls.__bases__, {})
+            elif type(hook) is _Repeated:
+                hook.__get__(None, cls)()
+
+
+@contextlib.contextmanager
+def _replaced(holder: type, name: str, origins: Origins) -> Iterator[None]:
+    hook, helpers = vars(holder)[name], list[FunctionType]()
+    with contextlib.ExitStack() as stack:
+        stack.callback(type.__setattr__, holder, name, hook)
+        if not _must_run_again(getattr(hook, "__func__", hook), holder, origins, helpers):
+            type.__setattr__(holder, name, _Skipped(holder, name))
+        else:
+            if name != "__new__":
+                type.__setattr__(holder, name, _Repeated(holder, name))
+            _save_variables(holder, helpers, stack)
+        yield
+
+
+def _save_variables(holder: type, functions: list[FunctionType], stack: contextlib.ExitStack) -> None:
+    values = []
+    for function in functions:
+        namespace = function.__globals__
+        if namespace.get("__name__") == "__main__":
+            names = namespace.keys() & cloudpickle._extract_code_globals(function.__code__)
+            stack.callback(namespace.update, variables := {name: namespace[name] for name in names})
+            values += variables.values()
+        for name in vars(holder).keys() & function.__code__.co_names:
+            if type(value := vars(holder)[name]) is int:
+                stack.callback(type.__setattr__, holder, name, value)
+            values.append(value)
+    for value in values:
+        if type(value) in (list, dict, set):
+            stack.callback(_refill, value, value.copy())
+
+
+def _refill(table: Any, entries: Any) -> None:
+    is_replaced = type(table) is dict and any(map(operator.is_not, table.values(), entries.values()))
+    if is_replaced or len(table) != len(entries):
+        table.clear()
+        table.extend(entries) if type(table) is list else table.update(entries)
+
+
+def _must_run_again(hook: object, holder: type, origins: Origins, helpers: list[FunctionType]) -> bool:
+    if type(hook) is not FunctionType:
+        return False
+    names = hook.__globals__.keys() & cloudpickle._extract_code_globals(hook.__code__)
+    uses_only_libraries = bool(names) and all(origins.is_library_code(hook.__globals__[it]) for it in names)
+    return _registers(hook, holder, origins, helpers) or uses_only_libraries
+
+
+def _registers(function: FunctionType, holder: type, origins: Origins, seen: list[FunctionType]) -> bool:
+    """As in `numbers.Number.register(cls)` or `yaml.add_representer(cls, write)`, also in a helper."""
+    seen.append(function)
+    value: Any = None
+    found = is_foreign = has_foreign_locals = False
+    last = ["", ""]
+    for step in dis.get_instructions(function):
+        is_attribute = step.opname in ("LOAD_ATTR", "LOAD_METHOD")
+        if step.opname == "LOAD_GLOBAL":
+            is_foreign = origins.is_library_code(value := function.__globals__.get(step.argval))
+        elif is_attribute:
+            is_foreign = is_foreign or origins.is_registry(value)
+            value = vars(value if type(value) is ModuleType else holder).get(step.argval)
+            value = value.__func__ if isinstance(value, classmethod | staticmethod) else value
+        else:
+            found |= step.opname == "STORE_SUBSCR" and last == ["foreign", "LOAD_FAST"]  # `lib.TABLE[cls] =`
+            has_foreign_locals |= step.opname == "IMPORT_NAME"
+            has_foreign_locals |= step.opname == "STORE_FAST" and origins.is_registry(value)
+            is_local = step.opname.startswith("LOAD_FAST") and (
+                step.arg != 0 or not function.__code__.co_argcount
+            )
+            value, is_foreign = None, has_foreign_locals and is_local
+        has_foreign_locals |= any(map(origins.is_registry, _entries_of(value)))
+        last = [last[1], "foreign" if is_foreign and is_attribute else step.opname]
+        found |= is_foreign and bool(_REGISTERING.search(str(step.argval)))
+        if type(value) is FunctionType and not origins.is_library_code(value) and value not in seen:
+            found |= not is_foreign and _registers(value, holder, origins, seen)
+    return found
+
+
+def _entries_of(value: Any) -> Iterator[object]:
+    parts = (
+        [*value, *value.values()]
+        if type(value) is dict
+        else value
+        if type(value) in (list, tuple, set)
+        else ()
+    )
+    return itertools.islice(parts, _FIRST_ENTRIES)
