@@ -435,22 +435,11 @@ STILL_DIFFERENT = {
         """,
         "import case; case.check()" + IN_A_POOL,
     ),
-    "W181": (
-        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
-        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
-        "import case; case.CURVE[0] = 1" + IN_A_POOL,
-    ),
     "W131": (
         "import random\nNUMBERS = [random.random() for _ in range(9)]",
         "import random; random.seed(3); import case, data\n"
         "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
         "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
-    ),
-    "W132": (
-        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
-        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
-        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
-        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
     ),
     "W133-harmless": (
         "",
@@ -542,6 +531,52 @@ ONCE_DIFFERENT = {
         "def draw(): Stream.used += 1; return Stream.numbers[Stream.used]",
         "import random; random.seed(3); import case, data; first = run(lambda: [case.draw(), data.PRICES])\n"
         "data.PRICES = 1; report(run(lambda: [case.draw(), data.PRICES])[0] != first[0])",
+    ),
+    "an array that is also inside a dict": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
+        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
+        "import case; case.CURVE[0] = 1" + IN_A_POOL,
+    ),
+    "an object that a partial has too": (
+        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
+        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
+        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
+    ),
+    "an object that closures and methods have too": (
+        """
+        import data, time
+        BOOK = dict(size=float(data.PRICES.sum()), made=time.time())
+        same = (lambda book: lambda: book)(BOOK)
+        class Desk:
+            def __init__(self, book=BOOK): self.book = book
+            @staticmethod
+            def find(*, book=BOOK): return book
+        def check(): return same() is Desk().book is Desk.find() is BOOK and BOOK["size"] == 100_000
+        """,
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "an entry that it picks from a table by a large value": (
+        "import data\nTABLE = {1: {'fee': 1}, 2: {'fee': 2}}\nFEES = TABLE[int(data.PRICES[0])]\n"
+        "def check(): return FEES == {'fee': 1} and TABLE == {1: {'fee': 1}, 2: {'fee': 2}}",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "dicts and arrays that other variables hold": (
+        """
+        import data, numpy
+        class Book: pass
+        BOOK, CURVE, FEES = Book(), numpy.zeros(3), {}
+        BOOK.parts, data.PRICES = (CURVE, [FEES]), [1]
+        ALL = {"prices": data.PRICES}
+        def check():
+            is_shared = BOOK.parts[0] is CURVE and BOOK.parts[1][0] is FEES and ALL["prices"] is data.PRICES
+            return is_shared and [CURVE[0], FEES, data.PRICES] == [1, {"swap": 2}, [1, 2]]
+        """,
+        "import case, data; case.CURVE[0], case.FEES['swap'] = 1, 2; data.PRICES.append(2)" + IN_A_POOL,
+    ),
+    "a variable that the script has parted from its holder": (
+        "FEES = {}\nBOOK = {'fees': FEES}\ndef check(): return BOOK == {'fees': {1: 1}} and FEES == {2: 2}",
+        "import case; case.FEES[1] = 1; case.FEES = {2: 2}" + IN_A_POOL,
     ),
     "an object that is also a default": (
         "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"

@@ -40,7 +40,7 @@ above. The test is `does_not_repeat_what_one_import_did`.
 
 An independent attack found that a pool replaced every object of such a module that differed from the caller's, if only by a time or a process id.
 A default argument then held another object than the variable, and rows that were added to it were lost. Now only the variables of statements that may
-have read the large value, or something made of it, are sent. The test is "keeps its other objects". What is left is [W132](W132-corrected-objects.md).
+have read the large value, or something made of it, are sent. The test is "keeps its other objects". The rest was [W132](W132-corrected-objects.md).
 
 A second attack found three more: an object that is also a default argument, a buffer from `empty_like`, and draws that every worker then shared. These stay the worker's own, as before the fix,
 so they are made from the large value's last state. The tests are in `makes_what_the_callers_did_of`. The fix stays, since a total of that value is far more common.

@@ -1,4 +1,4 @@
-# W132: a pool replaces an object that an import made of a large value (open)
+# W132: a pool replaces an object that an import made of a large value
 
 ## How it showed
 
@@ -11,13 +11,15 @@ The fix of [W104](W104-large-values-before-an-import.md) replaces what differs f
 
 ## Fix
 
-Objects that were not made of the large value are now left alone. Refilling the worker's object in place was not built: the import may have picked it
-from a table, whose entry would then be overwritten. That fix was kept, since without it every number that such an import works out is wrong.
+The closures, partials, default arguments and bound methods that hold the variable's object in the caller are given the worker's new one, as in [W181](W181-array-in-two-variables.md).
+The worker's old object is not refilled, since the import may have picked it from a table. The process id is the caller's, as after a fork.
+
+Objects that were not made of the large value are left alone, and so is one that is a plain function's default argument.
 
 ## Tests
 
-`what_travels_is_gone[W132]` in `tests/test_sent_state.py` is expected to fail.
+"an object that a partial has too", "closures and methods have too" and "picks from a table" in `tests/test_sent_state.py`.
 
-## Review
+## Cost
 
-An object that is also a function's default argument is now left alone. The first test's program must pass in `makes_what_the_callers_did_of`, and the expected failure has a `partial`.
+By reasoning: a pool's start walks the variables of each module that has such an object.

@@ -1,4 +1,4 @@
-# W181: in a pool, a changed array that is also inside a dict becomes two (open)
+# W181: in a pool, a changed array that is also inside a dict becomes two
 
 ## How it showed
 
@@ -11,12 +11,15 @@ Both variables have changed, and each is pickled on its own. The worker fills `C
 
 ## Fix
 
-None was tried. Keep the array in one place.
+The caller looks inside each changed variable for the values of other variables, of that module or of one that it imports, and sends the routes to them (`_links.py`).
+Once the worker has made all changes, it puts the variable's object at the end of each route, if that equals the copy there. This holds for dicts, lists and instances too.
+
+A route leads through lists, tuples, dicts with strings or numbers as keys, and the attributes of the job's objects. Only the first 10,000 parts of a variable are looked at.
 
 ## Tests
 
-`W181` in `tests/test_sent_state.py` is expected to fail.
+"an array that is also inside a dict" and "dicts and arrays that other variables hold" in `tests/test_sent_state.py`.
 
 ## Cost
 
-None.
+By reasoning: a pool's start walks each changed variable once, and a worker takes two digests of each object that is shared.

@@ -21,6 +21,7 @@ from tenure import (
     _globals,
     _import_context,
     _import_reads,
+    _links,
     _loaders,
     _modules,
     _native,
@@ -76,7 +77,7 @@ class _Beginning(NamedTuple):
     """To import at once."""
 
 
-Step = _Beginning | _replay.Import | _Assignment | _Subclasses
+Step = _Beginning | _replay.Import | _Assignment | _Subclasses | _links.Link
 
 
 # The caller's side
@@ -132,7 +133,7 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
     last = [it for it in last if not (made.get(it.variable) and _is_left_to_the_worker(it.value))]
     last += packer.corrections(_made_of_lost_values(records))
     steps.append(_Subclasses([pack(it, None) for it in subclasses if it.__module__ == "__main__"]))
-    return steps + sorted(last, key=lambda step: not step.is_in_place)
+    return steps + sorted(last, key=lambda step: not step.is_in_place) + packer.links(last)
 
 
 def _made_of_lost_values(records: dict[str, Record]) -> dict[str, set[str]]:
@@ -280,6 +281,10 @@ class _Packer:
                     packed[id(value)] = self._pack_whole(value, functools.partial(self._refer, name, value))
                 yield _Assignment((name, path), packed[id(value)], False, is_correction=True)
 
+    def links(self, assignments: list[_Assignment]) -> list[_links.Link]:
+        sent = {it.variable for it in assignments if not it.is_by_imports}
+        return list(_links.find(self._values, sent, {it.variable for it in assignments if it.is_correction}))
+
     def _pack_whole(self, value: object, refer: Reducer) -> object:
         return self._pack_with(value, lambda it: refer(it) or _pickling.reduce_with_attributes(it))
 
@@ -351,6 +356,7 @@ def repeat(steps: list[Step]) -> Callable[[], None]:
         for it in steps
         if isinstance(it, _replay.Import) or (isinstance(it, _Assignment) and not it.is_by_imports)
     ]
+    timeline += (_replay.Change(it.variable[0], it.make, it.save) for it in steps if type(it) is _links.Link)
     sys.meta_path.insert(0, replay := _replay.Replay(timeline))
     return functools.partial(_begin, replay, steps, loaded)
 

@@ -1,0 +1,145 @@
+"""Keeps a module's variable one object with the places in other variables that hold it, in a pool's worker.
+
+Each changed variable is pickled on its own, so `BOOK["curve"]` would be a copy of `CURVE`. And a closure or a
+`partial` would keep the object that the worker's import made, though the variable gets the caller's.
+"""
+
+import contextlib
+import functools
+import sys
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Container, Iterator
+from types import CellType, FunctionType, MethodType
+from typing import Any, NamedTuple
+
+from tenure import _globals, _modules, _reach
+from tenure._modules import Variable
+
+_MOST_PARTS = 10_000
+"""How many objects of one variable are looked at."""
+_ATOMS = {bool, bytes, float, int, str, type(None)}
+_DICTS = dict, OrderedDict, defaultdict
+_ATTRIBUTES: dict[type, tuple[str, ...]] = {
+    FunctionType: ("__defaults__", "__kwdefaults__", "__closure__"),
+    CellType: ("cell_contents",),
+    MethodType: ("__self__",),
+    classmethod: ("__func__",),
+    staticmethod: ("__func__",),
+    functools.partial: ("func", "args", "keywords"),
+}
+
+Route = tuple[str | int, ...]
+
+
+class Link(NamedTuple):
+    """In the caller, the route from one variable leads to the value of another."""
+
+    variable: Variable
+    route: Route
+    target: Variable
+    is_sent: bool
+    """Whether the first was sent. Then it has a copy, which gives way only to an equal object."""
+
+    def make(self) -> None:
+        with contextlib.suppress(Exception):  # The worker's import has made something else there.
+            own, target = _follow(self.variable, self.route), _follow(self.target, ())
+            is_alike = own is not target and type(own) is type(target)
+            if is_alike and (not self.is_sent or _globals.are_equal(own, target)):
+                self._set(target)
+
+    def save(self) -> Callable[[], None]:
+        with contextlib.suppress(Exception):
+            return functools.partial(self._set, _follow(self.variable, self.route))
+        return lambda: None
+
+    def _set(self, part: object) -> None:
+        module, path = self.variable
+        with contextlib.suppress(Exception):  # A call has taken that place away.
+            if (new := _with_part(old := _follow(self.variable, ()), self.route, part)) is not old:
+                setattr(_follow((module, path[:-1]), ()), path[-1], new)
+
+
+def find(
+    values: dict[Variable, object], sent: Container[Variable], replaced: set[Variable]
+) -> Iterator[Link]:
+    """`replaced` are the sent variables whose old objects the worker's other variables may still hold."""
+    homes: dict[int, list[Variable]] = {}
+    for variable, value in values.items():
+        if _reach.has_identity(value) and not _globals.is_code(value):
+            homes.setdefault(id(value), []).append(variable)
+    modules, of_replaced = {module for module, _ in replaced}, {id(values[it]) for it in replaced}
+    for variable, value in values.items():
+        if (is_sent := variable in sent) or variable[0] in modules:
+            for route, part in _routes_to(homes if is_sent else of_replaced, value):
+                near = [variable[0], *_modules.uses_of(variable[0])]
+                targets = (it for name in near for it in homes.get(id(part), ()) if it[0] == name)
+                if target := next((it for it in targets if is_sent or it in replaced), None):
+                    yield Link(variable, route, target, is_sent)
+
+
+def _routes_to(wanted: Container[int], value: object) -> Iterator[tuple[Route, object]]:
+    waiting, seen, room = [(Route(), value)], {id(value)}, _MOST_PARTS
+    for route, holder in waiting:
+        parts = _parts_of(holder)
+        if (room := room - len(parts)) < 0:
+            return
+        for key, part in parts.items():
+            if type(key) in (str, int) and type(part) not in _ATOMS and part is not value:
+                if id(part) in wanted:
+                    yield (*route, key), part
+                elif id(part) not in seen:
+                    seen.add(id(part))
+                    waiting.append(((*route, key), part))
+
+
+def _parts_of(holder: Any) -> dict[Any, object]:
+    kind = type(holder)
+    if kind in (*_DICTS, list, tuple):
+        return (
+            {} if len(holder) > _MOST_PARTS else dict(holder.items() if kind in _DICTS else enumerate(holder))
+        )
+    if issubclass(kind, type | FunctionType) and holder.__module__ not in _modules.records:
+        return {}
+    if issubclass(kind, type):  # Its other attributes are variables.
+        return {
+            name: it for name, it in vars(holder).items() if name[:2] == "__" and type(it) is FunctionType
+        }
+    with contextlib.suppress(AttributeError, ValueError):  # It has slots, or is an empty cell.
+        if kind in _ATTRIBUTES:
+            return {name: getattr(holder, name) for name in _ATTRIBUTES[kind]}
+        if kind.__module__ in _modules.records or kind.__name__ == "SimpleNamespace":
+            return {"__dict__": object.__getattribute__(holder, "__dict__")}
+    return {}
+
+
+def _follow(variable: Variable, route: Route) -> Any:
+    value: Any = sys.modules[variable[0]]
+    for name in variable[1]:
+        value = vars(value)[name]
+    return functools.reduce(_part_of, route, value)
+
+
+def _part_of(holder: Any, key: Any) -> Any:
+    is_at_hand = type(holder) in (list, tuple) or (type(holder) in _DICTS and key in holder)
+    return (holder if is_at_hand else _parts_of(holder))[key]
+
+
+def _with_part(holder: Any, route: Route, part: object) -> object:
+    """The holder itself, unless it cannot be changed."""
+    if not route:
+        return part
+    key: Any = route[0]
+    if (new := _with_part(old := _part_of(holder, key), route[1:], part)) is old:
+        return holder
+    if type(holder) is tuple:
+        return (*holder[:key], new, *holder[key + 1 :])
+    if type(holder) is MethodType:
+        return MethodType(holder.__func__, new)
+    if type(holder) is functools.partial:
+        parts = _parts_of(holder) | {key: new}
+        holder.__setstate__((*parts.values(), vars(holder)))  # type: ignore[attr-defined]
+    elif type(holder) in (*_DICTS, list):
+        holder[key] = new
+    else:
+        setattr(holder, key, new)
+    return holder
