@@ -1096,6 +1096,13 @@ PROGRAMS = {
         class Bond(Product, metaclass=Meta): pass
         see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
     """,
+    "a put value is in a list that has changed since": """
+        DESKS = []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def is_open(self): return self in DESKS
+        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1558,12 +1565,14 @@ NOT_SENT_WITH_A_CALL = {
         LIMITS[desk] = 2
         see(call(lambda desk: desk.limit(), handle))
     """,
-    "W175-list": """
+    "W175-read": """
         DESKS = []
         class Desk:
-            def __init__(self): DESKS.append(self)
             def is_open(self): return self in DESKS
-        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
+        DESKS.append(Desk())
+        DESK = put(DESKS[0])
+        DESKS.append(Desk())
+        see(call(lambda: get(DESK).is_open()))
     """,
     "W175-part": """
         MARKET = {"rate": 1}

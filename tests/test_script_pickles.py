@@ -90,3 +90,32 @@ HOOKS = {
 @pytest.mark.parametrize("way", HOOKS)
 def test_a_hook_registers_a_class_with_a_library_through(script, way):
     succeed(script, HOOKS[way])
+
+
+DESK = """
+        DESKS, BY_NAME = [], {}
+        class Desk:
+            def __init__(self, name):
+                self.name, self.size = name, 1
+                DESKS.append(BY_NAME.setdefault(name, self))
+            def place(self): return DESKS.index(self) if self in DESKS else None
+            def others(self): return sum(it.size for it in BY_NAME.values() if it is not self)
+            def total(self): return sum(it.size for it in DESKS)
+        desks = [tenure.put(Desk(name)) for name in "abc"]
+        def each(function):
+            task = tenure.remote(function)
+            return tenure.get([task.remote(it) for it in desks])
+        """
+
+AFTER_A_PUT = {
+    "more are added": "assert each(lambda it: (it.place(), it.others())) == [(0, 2), (1, 2), (2, 2)]",
+    "one is removed": "del DESKS[0]; assert each(lambda it: it.place()) == [None, 0, 1]",
+    "another is changed": "DESKS[0].size = 5; assert each(lambda it: it.total()) == [7, 7, 7]",
+    "a task changes its own": "assert each(lambda it: setattr(it, 'size', 2) or it.total())[:2] == [4, 4]",
+    "a task has two": "Desk('d'); assert call(lambda *two: [it.place() for it in two], *desks[1:]) == [1, 2]",
+}
+
+
+@pytest.mark.parametrize("change", AFTER_A_PUT)
+def test_a_put_value_is_still_in_the_scripts_tables_after(script, change):
+    succeed(script, DESK + AFTER_A_PUT[change])

@@ -1,4 +1,4 @@
-# W175: a changed variable no longer shares objects with a `put` value (open)
+# W175: a changed variable no longer shares objects with a `put` value (partly open)
 
 ## How it showed
 
@@ -12,13 +12,21 @@ A variable that has changed since the `put` is sent with the function, so it is 
 
 ## Fix
 
-Dicts and sets with such keys, and sentinels, are left as they were at the `put`. That was not done for lists and attributes, since every change to a list of trades would be missed.
-The fix of W164 stays: without it, each scenario of `for RATE in rates` has the first rate. Give the value to `put` after the last change.
+The first program is fixed (`_put_members.py`). If the value's code mentions a list or a dict and compares objects, the `put` notes which of its entries the value has too.
+A task that gets the changed variable has a copy of it with the value's own objects in those places. Dicts and sets with such keys, and sentinels, stay as they were at the `put`.
+
+## Still open
+
+The second program asks for three things that exclude each other. The attribute is as it was at the `put`, since a value never changes. The global is as it is at the call. And the two are one object.
+The same goes for an entry of the list that has itself changed. Earlier versions gave up the second of the three. That is worse, since each scenario of `for MARKET["rate"] in rates` then has the first rate.
+
+Entries are united as the task starts, so not for a handle that it reads itself. Give the value to `put` after the last change.
 
 ## Tests
 
-The two `W175` cases in `tests/test_one_process.py` are expected to fail.
+`still_in_the_scripts_tables` in `tests/test_script_pickles.py`, and "a put value is in a list" in `tests/test_one_process.py`. The `W175` cases there are expected to fail.
 
 ## Cost
 
-None.
+By reasoning: such a `put` walks up to 10,000 of its objects for each method that compares, and such a task takes two digests of the shared entries.
+What it adds to that list or dict is not there for the function's later calls.

@@ -19,7 +19,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _put_globals, _quoted
+from tenure import _classes, _globals, _put_globals, _put_members, _quoted
 from tenure._reach import _start_of, has_identity, uses_in
 
 
@@ -41,6 +41,8 @@ class Script:
         """For the other names, the time of the value that the running task has been given."""
         self._users = Counter[str]()
         """How many functions mention each of those. Without any, its handles and views must be let go."""
+        self.members: list[_put_members.Members] = []
+        """Those of the values that the running task has loaded."""
 
     @classmethod
     def of(cls, functions: list[FunctionType]) -> "Script | None":
@@ -58,8 +60,19 @@ class Script:
         current, self._time, self.is_loading_arguments = self, time, True
         self._times.clear()
 
+    def start(self) -> None:
+        """The task's inputs have been loaded."""
+        by_name: _put_members.Members = {}
+        for members in self.members:
+            for name, objects in members.items():
+                by_name.setdefault(name, {}).update(objects)
+        for name in by_name.keys() - self._covered.keys():
+            if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
+                self._covered[name], self.namespace[name] = self.namespace[name], table
+
     def leave(self) -> None:
         global current
+        self.members.clear()
         current, self._has_run = None, True
         while self._covered:
             name, value = self._covered.popitem()
@@ -220,9 +233,9 @@ def is_callers(function: FunctionType) -> bool:
 def reduce(reduced: Any) -> Any:
     """Takes what cloudpickle makes of one of the script's functions."""
     _, arguments, state, *_ = reduced
-    _put_globals.note(state[1]["__globals__"])
+    members = _put_globals.note(arguments[0], state[1]["__globals__"])
     is_drivers = _classes.running is None
-    return make_function, (is_drivers, *arguments), (state, _classes.now()), None, None, set_state
+    return make_function, (is_drivers, *arguments), (state, _classes.now(), members), None, None, set_state
 
 
 def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: Any) -> Any:
@@ -230,9 +243,11 @@ def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: 
     return cloudpickle._make_function(code, current.namespace if current and is_shared else copy, *rest)
 
 
-def set_state(function: FunctionType, dated: tuple[Any, int]) -> None:
-    state, time = dated
+def set_state(function: FunctionType, dated: tuple[Any, int, _put_members.Members]) -> None:
+    state, time, members = dated
     if current is not None and function.__globals__ is current.namespace:
         current.admit(function, state[1]["__globals__"], time)
+        if members:
+            current.members.append(members)
         state[1]["__globals__"] = {}
     cloudpickle._function_setstate(function, state)

@@ -2,7 +2,7 @@
 
 They ran when the original was defined, and what they did travels with the class and the globals. A second run
 would list the class twice in a registry, and would see neither its attributes nor its keywords. But what they
-did to a library does not travel. Such a hook runs again, and its changes to the script's variables are undone.
+did to a library does not travel. Such a hook runs again, and its changes to the script's state are undone.
 """
 
 import abc

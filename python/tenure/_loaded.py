@@ -74,6 +74,8 @@ class Loaded:
         task = _classes.running
         assert task is not None
         task.has_started = True
+        if self._script is not None and self._script.members:
+            self._script.start()
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:

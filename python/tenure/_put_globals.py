@@ -11,9 +11,10 @@ import functools
 import itertools
 import sys
 from collections.abc import Callable, Iterable
+from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _contents, _globals
+from tenure import _classes, _contents, _globals, _put_members
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._watch import Watch, let_go_soon
@@ -38,26 +39,30 @@ _shared: dict[Mentions, Mentions] = {}
 _watches: dict[str, tuple[int, Watch]] = {}
 """By name, the version that the latest `put` had, until the script is seen to have changed it."""
 _versions = itertools.count()
+_value = contextvars.ContextVar[object]("value")
 _mentioned = contextvars.ContextVar[set[tuple[str, bool]] | None]("mentioned", default=None)
 
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
     found: set[tuple[str, bool]] = set()
-    token = _mentioned.set(found)
+    token, value_token = _mentioned.set(found), _value.set(value)
     try:
         handle = store(value)
     finally:
         _mentioned.reset(token)
+        _value.reset(value_token)
     if found and _classes.running is None:
         mentions = Mentions(Mention(*it, _watch(it[0])) for it in found)
         by_handle[hash(handle)] = _shared.setdefault(mentions, mentions)
     return handle
 
 
-def note(values: _globals.Namespace) -> None:
+def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     """One of the script's functions is being pickled with these globals."""
-    if (found := _mentioned.get()) is not None:
-        found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
+    if (found := _mentioned.get()) is None:
+        return {}
+    found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
+    return _put_members.of_a_put(code, values, _value.get()) if _classes.running is None else {}
 
 
 def _is_for_handles(value: object) -> bool:

@@ -23,6 +23,7 @@ from tenure import (
     _library_options,
     _loaded,
     _put_globals,
+    _put_members,
     _wrappers,
 )
 from tenure._code import sender
@@ -162,7 +163,9 @@ def dump_function(sending: object) -> Pickled:
     pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
     function = sending.function
     if sending.given and sending.has_changes:
-        function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
+        mention: Any = _put_globals.function_that_mentions(sending.given)
+        members = _put_members.of_a_function(mention.__globals__, (name for name, _ in sending.given))
+        function = _Loads(operator.getitem, (_Loads(_put_members.note, mention, members), function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
         function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
     handles = dump(pickler, function)
