@@ -1103,6 +1103,16 @@ PROGRAMS = {
             def is_open(self): return self in DESKS
         see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
     """,
+    "a method leads to frozensets in a circle": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int
+            def sizes(self): return [len(it.peers) for it in BANKS]
+        BANKS = [Bank(number) for number in range(3)]
+        for bank in BANKS:
+            bank.peers = frozenset(BANKS) - {bank}
+        see(call(lambda: Bank(1).sizes()))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1582,16 +1592,6 @@ NOT_SENT_WITH_A_CALL = {
         bond = put(Bond())
         MARKET["name"] = "base"
         see(call(lambda bond: bond.stressed(), bond))
-    """,
-    "W177-frozenset": """
-        @dataclasses.dataclass(unsafe_hash=True)
-        class Bank:
-            number: int
-            def sizes(self): return [len(it.peers) for it in BANKS]
-        BANKS = [Bank(number) for number in range(3)]
-        for bank in BANKS:
-            bank.peers = frozenset(BANKS) - {bank}
-        see(call(lambda: Bank(1).sizes()))
     """,
     "W177-setitem": """
         class Book(dict):

@@ -87,7 +87,6 @@ def test_keys_may_refer_to_each_other_if_a_method_leads_to_them(script, default)
     succeed(script, BANK.format(default), program)
 
 
-@pytest.mark.xfail(reason="W174", strict=True)
 def test_keys_may_refer_to_each_other_if_the_function_mentions_them(script):
     succeed(script, BANK.format("= 0"), "check(lambda: [len(it.peers) for it in BANKS])")
 

@@ -22,6 +22,14 @@ def succeed(script, program: str) -> None:
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
 
+def cases(programs: dict[str, str]) -> list[object]:
+    """Those that are named after a bug are expected to fail."""
+    return [
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it, strict=True)] * (it[0] == "W"))
+        for it in programs
+    ]
+
+
 HOOKS = {
     "an attribute of the class": """
         import yaml
@@ -119,3 +127,105 @@ AFTER_A_PUT = {
 @pytest.mark.parametrize("change", AFTER_A_PUT)
 def test_a_put_value_is_still_in_the_scripts_tables_after(script, change):
     succeed(script, DESK + AFTER_A_PUT[change])
+
+
+CIRCLES = {
+    "slots": """
+        class Bank:
+            __slots__ = "peers", "number"
+            def __init__(self, number): self.number = number
+            def __hash__(self): return hash(self.number)
+            def __eq__(self, other): return self.number == other.number
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "a key of dates, enums and frozen dataclasses": """
+        import datetime
+        Region = enum.Enum("Region", "EU US")
+        @dataclasses.dataclass(frozen=True)
+        class Code: text: str
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            key: tuple = ()
+            peers: object = dataclasses.field(default=None, compare=False)
+        BANKS = [Bank((Region.EU, datetime.date(2020, 1, 1), Code(it))) for it in "abcd"]
+        """,
+    "an owner that is part of the hash": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            name: str = ""
+            owner: object = None
+        BANKS = [Bank("group")]
+        BANKS += [Bank("branch", BANKS[0]), Bank("office", BANKS[0])]
+        BANKS += [Bank("branch", BANKS[2])]
+        """,
+    "a hash through a property": """
+        class Bank:
+            _name = ""
+            def __init__(self, name): self.notes, self._name = [], name
+            name = property(lambda self: self._name.upper())
+            def __hash__(self): return hash(self.name)
+            def __eq__(self, other): return self.name == other.name
+        BANKS = [Bank(name) for name in "abcd"]
+        """,
+    "a hash of an entry of a dict": """
+        class Bank:
+            def __init__(self, name): self.facts = {"name": name}
+            def key(self): return self.facts["name"]
+            def __hash__(self): return hash(self.key())
+            def __eq__(self, other): return self.key() == other.key()
+        BANKS = [Bank(name) for name in "abcd"]
+        """,
+    "W174": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int = 0
+            def __del__(self): pass
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "a class that pickles itself": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int = 0
+            def __setstate__(self, state): vars(self).update(state)
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+}
+
+
+@pytest.mark.parametrize("kind", cases(CIRCLES))
+def test_keys_may_be_in_a_circle_with(script, kind):
+    program = """
+        for bank in BANKS:
+            bank.peers = frozenset(BANKS) - {bank}
+        def read(banks):
+            order = [list(getattr(it, "__dict__", ())) for it in banks]
+            return order, [[it in bank.peers for it in banks] for bank in banks]
+        check(lambda: read(BANKS), has_pool=True)
+        check(read, BANKS, has_pool=True)
+        assert read(call(lambda: BANKS)) == read(tenure.get(tenure.put(BANKS))) == read(BANKS)
+        """
+    succeed(script, CIRCLES[kind] + program.lstrip())
+
+
+def test_keys_may_be_hashed_by_each_others_names(script):
+    program = """
+        class Leg:
+            def __hash__(self): return hash(self.other.name)
+        PAY, TAKE = Leg(), Leg()
+        PAY.name, PAY.other, TAKE.name, TAKE.other = "pay", TAKE, "take", PAY
+        check(lambda legs: [it.other.name for it in legs], [PAY, TAKE], has_pool=True)
+        """
+    succeed(script, program)
+
+
+def test_a_digest_sees_every_attribute_of_a_key(script):
+    program = """
+        from tenure._native import digest
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int
+            notes: list = dataclasses.field(compare=False)
+        def of(*notes): return digest({Bank(1, [*notes]), Bank(2, [])})
+        assert of(1) == of(1) != of(2)
+        """
+    succeed(script, program)

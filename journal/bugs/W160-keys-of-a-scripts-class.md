@@ -35,4 +35,4 @@ The tests are `refer_to_each_other_if_a_method` and `a_method_that_it_does_not_m
 Keys of attrs and pydantic were right. A circle that is loaded after its class is [W174](W174-keys-in-a-circle.md).
 
 A second review found five more programs refused. Their hash needed `__getitem__`, `__iter__` or a dataclass's fields, or their `__eq__` a later method. Any failure of either now files the key
-by its identity (`special_methods_that_are_yet`), which nobody else has reviewed. The refusal of a frozenset stays, as [W177](W177-errors-that-replaced-wrong-answers.md).
+by its identity (`special_methods_that_are_yet`), which nobody else has reviewed. The refusal of a frozenset was [W177](W177-errors-that-replaced-wrong-answers.md).

@@ -1,4 +1,4 @@
-# W174: objects that are each other's keys are not loaded properly (open)
+# W174: objects that are each other's keys are not loaded properly (partly open)
 
 ## How it showed
 
@@ -11,12 +11,19 @@ Python's pickle puts an object into a set before it has given that object its at
 
 ## Fix
 
-None has been tried. [W160](W160-keys-of-a-scripts-class.md#review) mends this only for what is loaded along with the class. Hash such objects by identity, or keep their numbers in the sets.
+An object of the job's with its own `__hash__` is now made together with its constant attributes, and with an owner or a plain table that the hash names (`_circles.py`). The rest follows as usual.
+The sender first checks on a copy that these give the right hash. It holds for globals, arguments, results and pools.
+
+## Still open
+
+A class with a `__new__` or a `__del__` would notice that copy, and one with a `__reduce__` or a library's base says itself how it is made. They are loaded as `pickle` loads them.
+So is an object whose hash needs the circle itself.
 
 ## Tests
 
-`refer_to_each_other_if_the_function` in `tests/test_script_classes.py` is expected to fail.
+`keys_may_be_in_a_circle_with` in `tests/test_script_pickles.py`, whose case `W174` is expected to fail, and `if_the_function_mentions_them` in `tests/test_script_classes.py`.
 
 ## Cost
 
-None.
+Such an object takes three times as long to pickle and to load, and twice the bytes, if it has an attribute that may lead to a circle: 2.2 s and 3 s for 100,000, on a busy machine.
+Other objects with their own `__hash__` took a fifth longer to pickle.

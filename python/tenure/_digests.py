@@ -19,7 +19,7 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _classes, _mappings, _native, _wrappers
+from tenure import _canonical, _circles, _classes, _mappings, _native, _wrappers
 from tenure._native import ObjectRef
 from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value
 
@@ -180,7 +180,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_with_layout
     module = _canonical.module_that_pickles(cls)
     if module.partition(".")[0] in _TRANSPARENT_MODULES or module.startswith(_TRANSPARENT_PREFIXES):
-        is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls)
+        is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
         return _ResultPickler.reduce_as_usual if is_special else None
     return _ResultPickler.reduce_opaque
 

@@ -20,7 +20,7 @@ from typing import Any, NewType, ParamSpec, TypeVar
 
 import cloudpickle
 
-from tenure import _arguments, _classes, _globals, _mappings, _quoted, _torch, _ufuncs, _wrappers
+from tenure import _arguments, _circles, _classes, _globals, _mappings, _quoted, _torch, _ufuncs, _wrappers
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
@@ -79,6 +79,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reduce_exception(obj)
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
             return _mappings.reduce(obj)
+        if _circles.is_key(type(obj)):
+            return _circles.reduce(obj)
         if type(obj).__name__ in GENERATOR_TYPES and (shared := _reduce_global_generator(obj)) is not None:
             return shared
         if (

@@ -1,7 +1,7 @@
 """Objects that are both in a `put` value and in a list or dict of the script's that has changed since.
 
 The changed variable comes with the task's function, so its entries are other copies, and `self in DESKS`
-would be false. If the value's code makes such a test, the task gets the variable with the value's own objects.
+would be false. If the value's code makes such a test, the task's variable gets the value's own objects.
 """
 
 import dis
@@ -85,7 +85,7 @@ def note(function: FunctionType, members: Members) -> None:
 
 
 def united(namespace: _globals.Namespace, name: str, of_values: dict[int, object]) -> Any:
-    """A copy of the variable, or `None`. An object that the script has changed since the `put` stays apart."""
+    """A copy of the variable, or `None`. An object that has changed since the `put` stays apart."""
     own, table = namespace.get(_OF_THE_FUNCTION, {}).get(name, {}), namespace.get(name)
     if type(table) not in (dict, list) or not (serials := list(own.keys() & of_values.keys())):
         return None
