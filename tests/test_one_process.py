@@ -1113,6 +1113,17 @@ PROGRAMS = {
             bank.peers = frozenset(BANKS) - {bank}
         see(call(lambda: Bank(1).sizes()))
     """,
+    "a task pickles an instance of the script's class": """
+        import pickle
+        @dataclasses.dataclass
+        class Result: loss: float
+        see(call(lambda: pickle.loads(pickle.dumps(Result(1.0))).loss))
+    """,
+    "an enum that is also a date": """
+        import datetime
+        class Day(datetime.date, enum.Enum): END = 2021, 1, 1
+        see(call(lambda: Day.END.year))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1660,17 +1671,6 @@ NOT_SENT_WITH_A_CALL = {
         class Desk: pass
         LIMITS = {(RATES := Desk()): 5}
         see(call(lambda desk: LIMITS.get(desk, 0), RATES))
-    """,
-    "W172-pickle": """
-        import pickle
-        @dataclasses.dataclass
-        class Result: loss: float
-        see(call(lambda: pickle.loads(pickle.dumps(Result(1.0))).loss))
-    """,
-    "W172-enum": """
-        import datetime
-        class Day(datetime.date, enum.Enum): END = 2021, 1, 1
-        see(call(lambda: Day.END.year))
     """,
 }
 

@@ -229,3 +229,123 @@ def test_a_digest_sees_every_attribute_of_a_key(script):
         assert of(1) == of(1) != of(2)
         """
     succeed(script, program)
+
+
+BY_NAME = {
+    "a pool of forked processes": """
+        import multiprocessing
+        RATE = 2
+        @dataclasses.dataclass
+        class Result: loss: float
+        def main(size): return Result(size * RATE)
+        def price(size): return main(size)
+        def run(function):
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                return pool.map(function, [1, 2])
+        check(lambda: run(price))
+        check(run, price)
+        check(run, main)
+        """,
+    "a file that the driver wrote, and a nested class": """
+        import pickle
+        class Book:
+            @dataclasses.dataclass
+            class Trade: size: int
+        check(lambda saved: Book and pickle.loads(saved), pickle.dumps(Book.Trade(1)))
+        assert pickle.loads(call(lambda: pickle.dumps(Book.Trade(2)))) == Book.Trade(2)
+        """,
+    "a class that has been defined again": """
+        import pickle
+        for size in (1, 2):
+            class Trade: limit = size
+            check(lambda: pickle.loads(pickle.dumps(Trade())).limit)
+        """,
+    "libraries that send by value or hash": """
+        import cloudpickle, joblib
+        class Trade: size = 3
+        def size(trade): return trade.size
+        check(lambda: cloudpickle.loads(cloudpickle.dumps(size))(Trade()))
+        check(lambda: joblib.hash(Trade()))
+        """,
+    "W172": """
+        import pickle
+        class Trade: size = 3
+        check(lambda saved: pickle.loads(saved).size, pickle.dumps(Trade()))
+        """,
+}
+
+
+@pytest.mark.parametrize("use", cases(BY_NAME))
+def test_a_task_finds_the_scripts_definitions_by_name_for(script, use):
+    succeed(script, BY_NAME[use])
+
+
+ENUMS = {
+    "a date": "class Kind(datetime.date, enum.Enum): A, B, SAME = (2021, 1, 1), (2022, 1, 1), (2021, 1, 1)",
+    "a time span": "class Kind(datetime.timedelta, enum.Enum): A, B, SAME = 1, 7, 1",
+    "a decimal": "class Kind(decimal.Decimal, enum.Enum): A, B, SAME = '0.1', '0.25', '0.1'",
+    "a frozen dataclass that has a method with a global": """
+        @dataclasses.dataclass(frozen=True)
+        class Terms:
+            rank: int
+            def fee(self): return FEES[self]
+        class Kind(Terms, enum.Enum): A, B, SAME = 1, 2, 1
+        FEES = {Kind.A: 1, Kind.B: 2}
+        check(lambda: Kind.B.fee())
+        """,
+    "a dataclass": """
+        @dataclasses.dataclass
+        class Terms: rank: int; rate: float = 0.5
+        class Kind(Terms, enum.Enum): A, B, SAME = (1, 0.1), 2, (1, 0.1)
+        """,
+    "a class with only methods": """
+        class Named:
+            def label(self): return self.name.lower()
+        class Kind(Named, enum.Enum): A, B, SAME = 5, 0, 5
+        """,
+    "a class with an __init__": """
+        class Terms:
+            def __init__(self, rank): self.rank = rank
+            def __repr__(self): return f"Terms({self.rank})"
+        class Kind(Terms, enum.Enum): A, B, SAME = 1, 0, 1
+        """,
+}
+
+
+@pytest.mark.parametrize("base", ENUMS)
+def test_an_enum_may_derive_from(script, base):
+    program = """
+        import datetime, decimal
+        {}
+        def read(given):
+            facts = [(it.name, repr(it.value), getattr(it, "rank", 0), Kind(it.value) is it) for it in Kind]
+            return facts, given is Kind.B, Kind.SAME is Kind.A, Kind.A == Kind.B, Kind.A
+        check(read, Kind.B, has_pool=True)
+        """
+    succeed(script, textwrap.dedent(program).format(textwrap.dedent(ENUMS[base])))
+
+
+MODELS = {
+    "ctypes": """
+        import ctypes
+        class Quote(ctypes.Structure): _fields_ = [("size", ctypes.c_int)]
+        """,
+    "msgspec": """
+        import msgspec
+        class Quote(msgspec.Struct): size: int
+        """,
+    "sqlalchemy": """
+        from sqlalchemy.orm import DeclarativeBase, Mapped, mapped_column
+        class Base(DeclarativeBase): pass
+        class Quote(Base):
+            __tablename__ = "quotes"
+            size: Mapped[int] = mapped_column(primary_key=True)
+        """,
+}
+
+
+@pytest.mark.xfail(reason="W215", strict=True)
+@pytest.mark.parametrize("library", MODELS)
+def test_a_task_can_use_the_scripts_model_of(script, library):
+    pytest.importorskip(library)
+    succeed(script, MODELS[library] + "check(lambda: Quote(size=1).size)")

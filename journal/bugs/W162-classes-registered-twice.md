@@ -30,6 +30,6 @@ or a variable of the script. A hook now runs again if it, or a helper, calls a l
 That is a guess by name. An Executor's workers lack these registrations, as they did before.
 
 A result could not be loaded if its metaclass added `__slots__`. The copy now gets them. Both cases are in `test_a_class_is_not_registered_again`.
-Classes of pydantic and marshmallow, and generic abstract classes, were right. A script's models of SQLAlchemy and msgspec fail with or without this fix.
+Classes of pydantic and marshmallow, and generic abstract classes, were right. A script's models of SQLAlchemy and msgspec fail with or without this fix ([W215](W215-models-of-libraries.md)).
 
 A second review found that a registration in a class method was lost. Those are followed now ("a class method makes"). Other forms, the race with a thread and the second append were mended later: see [W176](W176-hooks-that-are-missed.md).

@@ -1,4 +1,4 @@
-# W172: some uses of a script's classes and functions raise in a worker (open)
+# W172: some uses of a script's classes and functions raise in a worker (partly open)
 
 ## How it showed
 
@@ -12,12 +12,19 @@ the arguments that their type takes.
 
 ## Fix
 
-None has been tried. Define them in a module.
+A worker's `__main__` now looks a name up among the functions and classes that the running task has loaded (`_main_module.py`). A process that the task forks inherits that.
+A nested class keeps its full name, or `pickle` would have named another.
+
+The members of an enum that is a date, a time span or a decimal are made from the arguments of their own pickles. Those of one that derives from a dataclass or another plain class are made empty, and then get their attributes.
+
+## Still open
+
+A class that neither the function nor an argument mentions has not been sent, so a pickle that names it cannot be loaded. A process that is spawned has none of the script. Both raise.
 
 ## Tests
 
-The two `W172` cases in `tests/test_one_process.py` are expected to fail.
+`finds_the_scripts_definitions_by_name` and `an_enum_may_derive_from` in `tests/test_script_pickles.py`. The case `W172` there is expected to fail.
 
 ## Cost
 
-None.
+None was measured. In a task, the `repr` of a nested class or of its dataclass instance now has the full name, as in one process.

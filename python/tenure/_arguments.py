@@ -245,6 +245,8 @@ def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: 
 
 def set_state(function: FunctionType, dated: tuple[Any, int, _put_members.Members]) -> None:
     state, time, members = dated
+    if (task := _classes.running) is not None:
+        task.functions.append(weakref.ref(function))
     if current is not None and function.__globals__ is current.namespace:
         current.admit(function, state[1]["__globals__"], time)
         if members:

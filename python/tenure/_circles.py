@@ -1,7 +1,7 @@
 """Objects of the job's that are hashed by their attributes, and may be in a circle through sets or keys.
 
-Pickle puts such an object into a set before it has given it any attribute. Here it is made with those that its
-hash needs, and gets the rest as usual.
+Pickle puts such an object into a set before it has given it any attribute. Here it is made with those that
+its hash needs, and gets the rest as usual.
 """
 
 import contextlib

@@ -69,6 +69,8 @@ class Task:
         """How many classes it has made, by their digest."""
         self.settled: dict[type, float] = {}
         """Those that have this task's attributes, each with the time from which a pickle may replace them."""
+        self.functions: list[weakref.ref[FunctionType]] = []
+        """Those of the script's that came with its arguments and inputs."""
         self.has_started = False
         self.time = 0
         """Later than that of any class that it has loaded."""
@@ -106,10 +108,17 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
         arguments[3]["__slots__"] = body["__slots__"]
+    if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
+        arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
         arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
+        make = (
+            _make_enum_of_attributes
+            if _is_made_of_attributes(vars(cls).get("_member_type_", object))
+            else make
+        )
         body = {name: value for name, value in body.items() if name not in members}
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
@@ -158,13 +167,38 @@ def _with_helpers(names: list[str], body: Attributes) -> Attributes:
 
 def contents_of(cls: type[enum.Enum]) -> Attributes:
     """What to make each member from. A `__new__` may have made it another number than its value."""
-    kind: Any = getattr(cls, "_member_type_", None)
+    kind: Any = getattr(cls, "_member_type_", object)
+    if _is_made_of_attributes(kind):  # They follow, and the value among them.
+        members = list(map(id, cls.__members__.values()))
+        return {name: members.index(id(member)) for name, member in cls.__members__.items()}
+    if kind.__module__ in ("datetime", "decimal"):
+        return {name: kind.__reduce__(member)[1] for name, member in cls.__members__.items()}
     if kind not in (int, float, str):
         return {name: member.value for name, member in cls.__members__.items()}
     contents = {name: kind.__getnewargs__(member)[0] for name, member in cls.__members__.items()}
     if len(set(contents.values())) < len(set(map(id, cls.__members__.values()))):
         raise TypeError(f"the enum {cls.__name__} has members that are equal, so define it in a module")
     return contents
+
+
+def _is_made_of_attributes(kind: Any) -> bool:
+    """Such as a dataclass that an enum derives from."""
+    is_plain = kind.__new__ is object.__new__ and not any(vars(it).get("__slots__") for it in kind.__mro__)
+    return kind is not object and is_plain
+
+
+def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attributes, *rest: Any) -> type:
+    """The base's `__init__` is not run, since its arguments are not known."""
+
+    def new(cls: type, number: int) -> object:
+        vars(member := object.__new__(cls))["_value_"] = number
+        return member
+
+    body = {"__new__": new, "__init__": lambda *_: None, "__setattr__": object.__setattr__}
+    cls: type = cloudpickle._make_skeleton_enum(bases, name, qualname, body | members, *rest)
+    for method in ("__init__", "__setattr__", "__new_member__"):
+        type.__delattr__(cls, method)
+    return cls
 
 
 def own_attributes(member: enum.Enum) -> Attributes:
@@ -263,7 +297,7 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
 
 def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
     """Without running `__init_subclass__` or a metaclass again, if that is itself a copy (`_hooks`)."""
-    is_enum = make is cloudpickle._make_skeleton_enum
+    is_enum = make in (cloudpickle._make_skeleton_enum, _make_enum_of_attributes)
     metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
     holders = _hooks.holders_of(metaclass, bases)
     with _making, _hooks.for_a_copy(holders, _hooks.Origins(_copies, is_of_the_job)):
@@ -326,7 +360,8 @@ def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attrib
 
 def set_member(member: enum.Enum, attributes: Attributes) -> None:
     value = attributes.get("_value_", member.value)
-    if isinstance(member, int | float | str) and member.value != value:
+    is_numbered = _is_made_of_attributes(vars(type(member))["_member_type_"]) and type(member.value) is int
+    if is_numbered or (isinstance(member, int | float | str) and member.value != value):
         by_value = type(member)._value2member_map_
         if by_value.get(member.value) is member:
             del by_value[member.value]

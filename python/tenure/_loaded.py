@@ -7,8 +7,8 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 `end`.
 """
 
-from collections.abc import Callable
-from types import CodeType
+from collections.abc import Callable, Iterator
+from types import CodeType, FunctionType
 
 from tenure import _arguments, _classes, _globals, _torch
 from tenure._code import unsent
@@ -31,6 +31,7 @@ class Loaded:
         self._ignored_seeds: set[int] = set()
         self._code: set[CodeType] = set()
         """That of the script's functions."""
+        self._functions: list[FunctionType] = []
         _globals.loading, _globals.of_the_script, _torch.loading = {}, [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
@@ -41,7 +42,7 @@ class Loaded:
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
         self._script = _arguments.Script.of(functions)
-        self._code = {it.__code__ for it in functions}
+        self._functions, self._code = functions, {it.__code__ for it in functions}
         for overlay in overlays:
             overlay.drop_unchanged()
         self._overlays = [overlay for overlay in overlays if overlay.own]
@@ -118,6 +119,16 @@ at_end: list[Callable[[], object]] = []
 
 def code_of_running_task() -> set[CodeType]:
     return set() if _entered is None else _entered._code
+
+
+def definitions() -> Iterator[type | FunctionType]:
+    """The functions and classes that the running task has loaded."""
+    if (loaded := _entered) is not None and (task := _classes.running) is not None:
+        namespaces = {id(it.__globals__): it.__globals__ for it in loaded._functions}
+        values = (it for namespace in namespaces.values() for it in namespace.copy().values())
+        yield from (it for it in values if issubclass(type(it), type | FunctionType))
+        yield from (*loaded._functions, *loaded._classes, *task.settled)
+        yield from filter(None, [it() for it in task.functions])
 
 
 def begin(lineage: int) -> None:

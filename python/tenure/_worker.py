@@ -21,6 +21,8 @@ from tenure import (
     _digests,  # noqa: F401 (the pickler is loaded before the fork)
     _environment,
     _fencing,
+    _loaded,
+    _main_module,
     _output,
     _pool,
     _session,
@@ -93,6 +95,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     _session.current = worker.client
     _surroundings.note_start_of_worker(setup.working_dir is not None)
     _companions.introduce()
+    _main_module.install(_loaded.definitions)
     worker.forward_descriptors(setup.log_to_driver)
     _output.forward_streams(worker.client)
     _environment.stop_recording()
