@@ -578,6 +578,17 @@ ONCE_DIFFERENT = {
         "FEES = {}\nBOOK = {'fees': FEES}\ndef check(): return BOOK == {'fees': {1: 1}} and FEES == {2: 2}",
         "import case; case.FEES[1] = 1; case.FEES = {2: 2}" + IN_A_POOL,
     ),
+    "a column of the job's class of array": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nGRID = numpy.zeros((3, 2)).view(Curve)\n"
+        "FIRST = GRID[:, 0]\ndef check():\n GRID[1] = 2\n return FIRST.tolist() == [1, 2, 0]",
+        "import case; case.FIRST[0] = 1" + IN_A_POOL,
+    ),
+    "a window on such an array": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nGRID = numpy.zeros(3).view(Curve)\n"
+        "ALL = numpy.broadcast_to(GRID, (2, 3), subok=True)\ndef check():\n GRID[1] = 2\n"
+        " return ALL[1].tolist() == [1, 2, 0]",
+        "import case; case.GRID[0] = 1" + IN_A_POOL,
+    ),
     "an object that is also a default": (
         "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
         "def check(book=BOOK): return book is BOOK",
@@ -837,7 +848,21 @@ AS_IN_ONE_PROCESS = {
         CURVE_CLASS + "def read(): return len(CURVE) * CURVE.unit // 10",
         "import case; from case import read; case.CURVE = case.Curve(5); case.CURVE.unit = 2",
     ),
-    "W121": (
+    "a column of a plain array, seen as the job's class": (
+        CURVE_CLASS + "GRID = numpy.zeros((3, 2))\nFIRST = GRID[:, 0].view(Curve)\n"
+        "def read():\n FIRST[1] = 7\n return int(FIRST[0] * (GRID[1, 0] == 7))",
+        "from case import FIRST, read; FIRST[0] = 1",
+    ),
+    "such a column that is changed only through its array": (
+        CURVE_CLASS + "GRID = Curve((3, 2))\nFIRST = GRID[:, 0]\ndef read(): return int(FIRST[0])",
+        "import case; from case import read; case.GRID[:] = 1",
+    ),
+    "such a slice that cannot be written to": (
+        CURVE_CLASS
+        + "ALL = numpy.broadcast_to(CURVE, (2, 3), subok=True)\ndef read(): return int(ALL[1, 0])",
+        "from case import CURVE, read; CURVE[:] = 1",
+    ),
+    "such an array that has gaps": (
         CURVE_CLASS + "EVERY = CURVE.copy()[::2]\ndef read(): return int(EVERY[0])",
         "from case import EVERY, read; EVERY[:] = 1",
     ),

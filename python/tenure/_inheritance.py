@@ -486,8 +486,8 @@ def _refill(own: Any, value: Any) -> bool:
         _replace_parts(own, value)
         getattr(own, "__dict__", {}).update(getattr(value, "__dict__", {}))
     elif kind.__name__ == "ndarray" and (own.shape, own.dtype) == (value.shape, value.dtype):
-        if not own.flags.writeable:
-            return False
+        if not own.flags.writeable:  # A view shows what its base has been given.
+            return own.base is not None and _are_equal(own, value)
         own[...] = value
     elif _pickling.is_jobs_array(own):
         if (numbers := numbers_of(own)) is None or not _refill(numbers, numbers_of(value)):

@@ -193,7 +193,7 @@ class _Pickler(pickle.Pickler):
                 self._kinds.add(id(kind))
                 self.is_data &= not _runs_code_for_a_copy(kind)
             if (numbers := numbers_of(obj)) is not None:
-                return id(obj), _contents_of(obj), self._parts_of_array(numbers)
+                return id(obj), _contents_of(obj), self._parts_of_numbers(obj, numbers)
             return id(obj), _contents_of(obj)
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
         if not is_library_data or kind.__name__ == "memmap" or is_global_generator(obj):
@@ -203,6 +203,13 @@ class _Pickler(pickle.Pickler):
         if isinstance(reduced := reduce_without_caches(obj), str):
             return reduced
         return reduced[1:3], [list(items) for items in reduced[3:5] if items is not None]
+
+    def _parts_of_numbers(self, obj: Any, numbers: Any) -> object:
+        """A slice with gaps is compared through its base, as a plain one is."""
+        if numbers.flags.forc:
+            return self._parts_of_array(numbers)
+        base = type(numbers).base.__get__(obj)
+        return numbers.shape, numbers.strides, str(numbers.dtype), numbers.ctypes.data, base
 
     def _parts_of_array(self, array: Any) -> object:
         """It copies nothing, and reads no mapped file."""
@@ -218,11 +225,11 @@ class _Pickler(pickle.Pickler):
 
 
 def numbers_of(obj: Any) -> Any:
-    """A plain view of an array of a subclass, unless it has gaps or maps a file. It runs no user's code."""
+    """A plain view of an array of a subclass, unless it maps a file. It runs no user's code."""
     array: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
     if not issubclass(type(obj), array) or type(array.base.__get__(obj)).__name__ in ("mmap", "memmap"):
         return None
-    return view if (view := array.view(obj, array)).flags.forc else None
+    return array.view(obj, array)
 
 
 def reduce_without_caches(obj: object) -> Any:
