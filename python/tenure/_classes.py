@@ -198,6 +198,10 @@ def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attr
     cls: type = cloudpickle._make_skeleton_enum(bases, name, qualname, body | members, *rest)
     for method in ("__init__", "__setattr__", "__new_member__"):
         type.__delattr__(cls, method)
+    if vars(cls)["_member_type_"] is object:  # The base is still empty.
+        type.__setattr__(
+            cls, "_member_type_", next(it for it in cls.__mro__ if not issubclass(it, enum.Enum))
+        )
     return cls
 
 
@@ -360,8 +364,9 @@ def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attrib
 
 def set_member(member: enum.Enum, attributes: Attributes) -> None:
     value = attributes.get("_value_", member.value)
-    is_numbered = _is_made_of_attributes(vars(type(member))["_member_type_"]) and type(member.value) is int
-    if is_numbered or (isinstance(member, int | float | str) and member.value != value):
+    is_scalar = isinstance(member, int | float | str) or type(member.value) is int
+    is_numbered = type(member.value) is int and type(value) is not int  # By `_make_enum_of_attributes`.
+    if is_numbered or (is_scalar and member.value != value):
         by_value = type(member)._value2member_map_
         if by_value.get(member.value) is member:
             del by_value[member.value]
