@@ -1124,6 +1124,36 @@ PROGRAMS = {
         class Day(datetime.date, enum.Enum): END = 2021, 1, 1
         see(call(lambda: Day.END.year))
     """,
+    "a dict's value drops its link to the dict": """
+        class Book(dict):
+            def __setitem__(self, name, trade):
+                super().__setitem__(name, trade)
+                trade.book = self
+        class Trade:
+            def __getstate__(self): return {"size": 1}
+        book = Book()
+        book["swap"] = Trade()
+        see(call(lambda book: book["swap"].book is book, book))
+    """,
+    "a string like a query names a lock": """
+        import threading, types
+        desk, db = threading.Lock(), types.SimpleNamespace(query=len)
+        see(call(lambda: db.query("@desk")))
+    """,
+    "a name that is looked up in globals()": """
+        LIMIT = 2
+        see(call(lambda: globals().get("LIMIT", 0)))
+    """,
+    "a frozenset has keys whose hash needs a special method": """
+        class Pair:
+            def __init__(self, *parts): self.parts = parts
+            def __getitem__(self, index): return self.parts[index]
+            def __hash__(self): return hash(self[0])
+            def __eq__(self, other): return [*self] == [*other]
+            def is_liquid(self): return self in LIQUID
+        LIQUID = frozenset([Pair(1, 2)])
+        see(call(lambda it: it.is_liquid(), Pair(1, 2)))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1604,25 +1634,20 @@ NOT_SENT_WITH_A_CALL = {
         MARKET["name"] = "base"
         see(call(lambda bond: bond.stressed(), bond))
     """,
-    "W177-setitem": """
-        class Book(dict):
-            def __setitem__(self, name, trade):
-                super().__setitem__(name, trade)
-                trade.book = self
-        class Trade:
-            def __getstate__(self): return {"size": 1}
-        book = Book()
-        book["swap"] = Trade()
-        see(call(lambda book: book["swap"].book is book, book))
-    """,
-    "W177-string": """
-        import threading, types
-        desk, db = threading.Lock(), types.SimpleNamespace(query=len)
-        see(call(lambda: db.query("@desk")))
+    "W177": """
+        ALIASES = {"a": "A"}
+        def key(it): return it.label()
+        class Currency:
+            def __init__(self, code): self.code = code
+            def label(self): return ALIASES[self.code]
+            def __hash__(self): return hash(key(self))
+            def is_liquid(self): return len(LIQUID)
+        LIQUID = frozenset([Currency("a")])
+        see(call(lambda it: it.is_liquid(), Currency("a")))
     """,
     "W168": """
         LIMIT = 2
-        see(call(lambda: globals().get("LIMIT", 0)))
+        see(call(lambda name: globals().get(name, 0), "LIMIT"))
     """,
     "W169-import": """
         import os, pathlib

@@ -349,3 +349,64 @@ MODELS = {
 def test_a_task_can_use_the_scripts_model_of(script, library):
     pytest.importorskip(library)
     succeed(script, MODELS[library] + "check(lambda: Quote(size=1).size)")
+
+
+IN_A_STRING = {
+    "an expression, at each call": """
+        def double(size): return size * 2
+        def read(): return eval("double(LIMIT) + 1")
+        task = tenure.remote(read)
+        for LIMIT in (1, 2):
+            assert tenure.get(task.remote()) == read()
+        """,
+    "the start of a name": """
+        def price_bond(): return 1
+        def price_swap(): return price_bond() + price("bond")
+        def price(kind): return globals()[f"price_{kind}"]()
+        check(price, "swap", has_pool=True)
+        """,
+    "a name of what cannot travel": """
+        import threading
+        lock, LIMIT = threading.Lock(), 2
+        def locked(): return lock
+        check(lambda: (globals()["LIMIT"], "lock", "locked"), has_pool=True)
+        """,
+    "a query whose variable becomes a lock": """
+        import threading, types
+        db = types.SimpleNamespace(query=len)
+        def ask(): return db.query("@desk")
+        for desk in (1, threading.Lock()):
+            check(ask)
+        """,
+    "a query that names a handle or a frame": """
+        import pandas
+        IDS, HANDLE = pandas.Series([1, 2]), tenure.put(3)
+        check(lambda: len(pandas.DataFrame({"id": [1, 5]}).query("id in @IDS")))
+        check(lambda: tenure.get(eval("HANDLE")))
+        """,
+    "the name of a function that is remote": """
+        @tenure.remote
+        def price(size): return eval("size * 2"), "price"
+        assert tenure.get(price.remote(2)) == (4, "price")
+        """,
+}
+
+
+@pytest.mark.parametrize("text", IN_A_STRING)
+def test_a_task_has_the_globals_of_a_string_with(script, text):
+    succeed(script, IN_A_STRING[text])
+
+
+def test_a_frozenset_may_have_keys_whose_hash_calls_a_function(script):
+    program = """
+        def key(it): return it.label()
+        class Currency:
+            def __init__(self, code): self.code = code
+            def label(self): return self.code.upper()
+            def __hash__(self): return hash(key(self))
+            def __eq__(self, other): return key(self) == key(other)
+            def is_liquid(self): return self in LIQUID
+        LIQUID = frozenset([Currency("a")])
+        check(lambda it: it.is_liquid(), Currency("A"))
+        """
+    succeed(script, program)

@@ -12,24 +12,25 @@ A function is sent with the globals that its code mentions.
 ## Fix
 
 Two kinds of string in a script's function now count as mentions (`_quoted.py`): `@NAME` if the function uses `query` or `eval`, and whatever a formula calls.
+In a function that uses `globals`, `eval` or `exec`, so do the names in its strings, and those that begin with a string such as `"price_"`. What cannot be pickled is left out.
 
 ## Still open
 
-In a task, `globals()` and Python's `eval` find only what the function mentions otherwise. Nor is a query or a formula seen if it is an argument or a global.
+In a task, `globals()` and Python's `eval` do not find a name that is an argument, or that is wholly computed. Nor is a query or a formula seen if it is an argument or a global.
 An Executor sends all the globals of a function that uses `globals()` or `eval`. For tasks that was not tried, since each call would then read them all.
 
 ## Tests
 
-"a query and a formula" in `tests/test_one_process.py`. `W168` there is expected to fail.
+"a query and a formula" in `tests/test_one_process.py`. `globals_of_a_string_with` in `tests/test_script_pickles.py`. `W168` in the former is expected to fail.
 
 ## Cost
 
-By reasoning: pickling a script's function goes through its constants. A string that only looks like a query or a formula can still make a function carry a global that it does not need,
-and fail if that cannot be pickled. The names are added to cloudpickle's own cache, so its other users in the process send them too.
+By reasoning: pickling a script's function goes through its constants. A string that only looks like a query or a formula can still make a function carry a global that it does not need.
+The names are added to cloudpickle's own cache, so its other users in the process send them too.
 
 ## Review
 
 Programs that had been right were refused, because a string named a lock, a file or a connection by chance: an e-mail address, a parameter of SQL, and `log(x)` in a label.
 Addresses and strings that look like SQL no longer count, and a formula brings only functions, classes and modules. The test is "a string that only looks like". A formula of patsy's was right.
 
-In a second review, quoted text in a query, as in `owner == '@desk'`, still counted. It no longer does. Other chance matches are [W177](W177-errors-that-replaced-wrong-answers.md).
+In a second review, quoted text in a query, as in `owner == '@desk'`, still counted. It no longer does. Other chance matches were [W177](W177-errors-that-replaced-wrong-answers.md).

@@ -30,5 +30,5 @@ By reasoning: such a dict is copied once more when it is pickled, and when it is
 
 ## Review
 
-Dicts that fold case, keep an index, evict old entries, mirror their attributes or are part of a circle were right. One whose `__setitem__` restores what pickling its values drops now fails:
+Dicts that fold case, keep an index, evict old entries, mirror their attributes or are part of a circle were right. One whose `__setitem__` restores what pickling its values drops then failed:
 see [W177](W177-errors-that-replaced-wrong-answers.md).

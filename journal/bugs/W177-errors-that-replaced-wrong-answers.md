@@ -1,4 +1,4 @@
-# W177: three fixes refuse rare programs that had worked (open)
+# W177: three fixes refuse rare programs that had worked (partly open)
 
 ## How it showed
 
@@ -12,13 +12,19 @@ They are the costs of [W160](W160-keys-of-a-scripts-class.md), [W171](W171-globa
 
 ## Fix
 
-Each was narrowed or reviewed, as its page says, and kept. Before, such a frozenset found none of its members and such a dict converted its values twice, both with no error,
-and no query could name a global. Use a set, give the dict a `__setstate__`, or rename the global.
+- Keys in a circle are made with the attributes of their hash ([W174](W174-keys-in-a-circle.md)). A class that has a hash also gets, before its other attributes, each method that uses no data but numbers and strings.
+- A value that pickles itself keeps the attributes that lead back to such a dict (`_mappings.py`). An array in the dict is read-only, as in any argument.
+- A global that only a string names is left out if it cannot be pickled (`_quoted.py`).
+
+## Still open
+
+A frozenset is refused if the hash reaches a method indirectly, and that method reads a table. Loading the method first could lead to the frozenset, which cannot be filed again. Before the refusal, it found none of its members.
 
 ## Tests
 
-The three `W177` cases in `tests/test_one_process.py` are expected to fail.
+`whose_hash_calls_a_function` and `globals_of_a_string_with` in `tests/test_script_pickles.py`. In `tests/test_one_process.py`, "frozensets in a circle", "needs a special method", "drops its link"
+and "a string like a query". The case `W177` there is expected to fail.
 
 ## Cost
 
-None.
+By reasoning: a global that a string names is pickled once more as a trial whenever its function is.

@@ -39,6 +39,8 @@ _METHOD_WRAPPERS = classmethod, functools.cached_property, property, staticmetho
 _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__str__", "tuple": "__iter__"}
 """What a function needs of the class, as in `hash(str(self))`."""
 
+_SIMPLE = {ModuleType, bool, float, int, str, type(None)}
+
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
 _empty: WeakSet[type] = WeakSet()
@@ -145,8 +147,19 @@ def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) 
     if issubclass(cls, tuple) and "_fields" in body:
         making.append("__new__")
     hashing = ["__hash__", "__eq__"] if body.get("__hash__") is not None else []
-    steps = _with_helpers(hashing, body), _with_helpers(making, body)
+    # A hash may call others without naming them, as through a function or `self[0]`.
+    others = {name: it for name, it in body.items() if hashing and name[:5] != "__set" and _needs_no_data(it)}
+    steps = others | _with_helpers(hashing, body), _with_helpers(making, body)
     return [_FirstMethods(cls, it, members) for it in steps if it]
+
+
+def _needs_no_data(method: object) -> bool:
+    """Then it cannot lead to a table whose keys need the hash."""
+    if type(method) is not FunctionType or method.__closure__ or method.__kwdefaults__ or vars(method):
+        return False
+    values = [*map(method.__globals__.get, cloudpickle._extract_code_globals(method.__code__))]
+    values += *(method.__defaults__ or ()), *method.__annotations__.values()
+    return all(type(it) in _SIMPLE or (type(it) is type and it.__module__ == "builtins") for it in values)
 
 
 def _with_helpers(names: list[str], body: Attributes) -> Attributes:

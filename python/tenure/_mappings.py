@@ -30,11 +30,26 @@ def reduce(mapping: Any) -> Any:
     make, arguments, state, *_ = mapping.__reduce_ex__(5)
     base = _base_of(mapping)
     entries = {key: dict.__getitem__(mapping, key) for key in base.__iter__(mapping)}
-    return make, arguments, (state, entries), None, None, set_state
+    return make, arguments, (state, entries, _links_to(mapping, entries)), None, None, set_state
 
 
-def set_state(mapping: Any, whole: tuple[Any, dict[object, object]]) -> None:
-    state, entries = whole
+def _links_to(mapping: object, entries: dict[object, object]) -> list[tuple[object, str]]:
+    """A value that pickles itself may drop its link to the dict, and count on `__setitem__` to restore it."""
+    kinds = {it for it in set(map(type, entries.values())) if it.__dictoffset__ and _pickles_itself(it)}
+    values = (it for it in entries.values() if type(it) in kinds) if kinds else ()
+    return [(value, name) for value in values for name, it in vars(value).items() if it is mapping]
+
+
+def _pickles_itself(kind: type) -> bool:
+    return any(type(getattr(kind, it, None)) is FunctionType for it in _PICKLING) and not issubclass(
+        kind, type
+    )
+
+
+def set_state(mapping: Any, whole: tuple[Any, dict[object, object], list[tuple[object, str]]]) -> None:
+    state, entries, links = whole
+    for value, name in links:
+        vars(value)[name] = mapping
     attributes, slots = state if type(state) is tuple else (state, {})
     base = _base_of(mapping)
     base.clear(mapping)  # Its `__init__` may have run.

@@ -1,11 +1,16 @@
 """The globals that a script's function names only in a string, for a library to look up in its frame.
 
-They are `LIMIT` in `frame.query("loss > @LIMIT")`, and `np` in a formula such as `"y ~ np.log(x)"`.
+They are `LIMIT` in `frame.query("loss > @LIMIT")`, `eval("2 * LIMIT")` and `globals()["LIMIT"]`, and `np` in a
+formula such as `"y ~ np.log(x)"`. A string may name one by chance, so one that cannot be pickled is left out.
 """
 
+import io
+import keyword
 import re
 from collections.abc import Iterator
+from contextvars import ContextVar
 from types import CodeType, FunctionType
+from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
@@ -15,17 +20,60 @@ _VARIABLE = re.compile(r"""(?<![\w@'"])@([^\W\d]\w*)""")
 _SQL = re.compile(r"(?i)\b(select|where|values|declare|exec|set)\s+[\w@*(]")
 _FORMULA = re.compile(r" ~ |\w~\w")
 _CALL = re.compile(r"(?<![\w.])([^\W\d]\w*)[\w.]*\(")
+_WORD = re.compile(r"(?<![\w.])[^\W\d]\w*")
+_TWO_WORDS = re.compile(r"\b(\w+) +(?=(\w+))")
+_LOOKUPS = {"eval", "exec", "globals"}
+
+_mentioned = WeakKeyDictionary[CodeType, dict[str, None]]()
+"""What the code of each function with such a string mentions otherwise."""
+_is_trying = ContextVar("is_trying", default=False)
 
 
 def note(function: FunctionType) -> None:
     """Adds them to cloudpickle's list of the code's globals, by which they are both sent and watched."""
-    if function.__globals__.get("__name__") == "__main__":
+    if function.__globals__.get("__name__") == "__main__" and not _is_trying.get():
         code = function.__code__
         if names := dict.fromkeys(_names_in(code, function)):
-            cloudpickle._extract_code_globals_cache[code] = cloudpickle._extract_code_globals(code) | names
+            mentioned = _mentioned.setdefault(code, cloudpickle._extract_code_globals(code))
+            sent = (it for it in names if it not in mentioned and _can_travel(function.__globals__.get(it)))
+            cloudpickle._extract_code_globals_cache[code] = mentioned | dict.fromkeys(sent)
+
+
+def _can_travel(value: object) -> bool:
+    from tenure._pickling import FunctionPickler, despite_threads, dump  # That module needs this one.
+
+    def attempt() -> None:
+        dump(FunctionPickler(io.BytesIO(), protocol=5, buffer_callback=lambda _: None), value)
+
+    token = _is_trying.set(True)
+    try:
+        despite_threads(attempt)()
+    except Exception:
+        return False
+    finally:
+        _is_trying.reset(token)
+    return True
+
+
+def _looked_up(code: CodeType, function: FunctionType) -> Iterator[str]:
+    """A string that ends in `_` may be the start of a name, as in `globals()[f"price_{kind}"]`."""
+    namespace, own = function.__globals__, {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
+    for constant in code.co_consts:
+        for text in constant if type(constant) in (tuple, frozenset) else [constant]:
+            if type(text) is str and text != function.__doc__ and not _is_prose(text):
+                words = (it for it in _WORD.findall(text) if it not in own or "globals" in code.co_names)
+                yield from (it for it in words if it in namespace and it[:2] != "__")
+                if text.isidentifier() and text[0] != "_" and text[-1] == "_":
+                    yield from (it for it in namespace.copy() if it.startswith(text))
+
+
+def _is_prose(text: str) -> bool:
+    return any(not any(map(keyword.iskeyword, pair)) for pair in _TWO_WORDS.findall(text))
 
 
 def _names_in(code: CodeType, function: FunctionType) -> Iterator[str]:
+    if not _LOOKUPS.isdisjoint(code.co_names) and _LOOKUPS & cloudpickle._extract_code_globals(code).keys():
+        yield from _looked_up(code, function)
     has_query = "query" in code.co_names or "eval" in code.co_names
     for constant in code.co_consts:
         if type(constant) is CodeType:
