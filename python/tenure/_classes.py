@@ -116,11 +116,7 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
         arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
-        make = (
-            _make_enum_of_attributes
-            if _is_made_of_attributes(vars(cls).get("_member_type_", object))
-            else make
-        )
+        make = _make_enum_of_attributes if is_made_of_attributes(cls) else make
         body = {name: value for name, value in body.items() if name not in members}
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
@@ -181,7 +177,7 @@ def _with_helpers(names: list[str], body: Attributes) -> Attributes:
 def contents_of(cls: type[enum.Enum]) -> Attributes:
     """What to make each member from. A `__new__` may have made it another number than its value."""
     kind: Any = getattr(cls, "_member_type_", object)
-    if _is_made_of_attributes(kind):  # They follow, and the value among them.
+    if is_made_of_attributes(cls):  # They follow, and the value among them.
         members = list(map(id, cls.__members__.values()))
         return {name: members.index(id(member)) for name, member in cls.__members__.items()}
     if kind.__module__ in ("datetime", "decimal"):
@@ -194,8 +190,9 @@ def contents_of(cls: type[enum.Enum]) -> Attributes:
     return contents
 
 
-def _is_made_of_attributes(kind: Any) -> bool:
-    """Such as a dataclass that an enum derives from."""
+def is_made_of_attributes(cls: type[enum.Enum]) -> bool:
+    """Whether the enum derives from a dataclass or the like."""
+    kind: Any = getattr(cls, "_member_type_", object)
     is_plain = kind.__new__ is object.__new__ and not any(vars(it).get("__slots__") for it in kind.__mro__)
     return kind is not object and is_plain
 

@@ -184,10 +184,12 @@ class _Walk:
         self._state = State({}, {}, [], [])
         self._seen: set[tuple[int, str]] = set()
         self._constants: list[tuple[int, str, int, int]] = []
+        self._members: list[tuple[int, str, int, int]] = []
+        """Of enums whose members cannot be looked up or hashed without them."""
 
     def state(self) -> State:
         # Code comes before all data, because data and code may refer to each other.
-        return self._state._replace(variables=self._constants + self._state.variables)
+        return self._state._replace(variables=self._constants + self._members + self._state.variables)
 
     def visit_holder(self, holder: object) -> None:
         if id(holder) not in self._state.holders:
@@ -208,7 +210,10 @@ class _Walk:
             # An enum is made with its members, whose values are data.
             is_code = piece.is_constant and not any(isinstance(it, _OF_ENUMS) for it in (holder, value))
             variable = id(holder), name, piece.number, assignments
-            (self._constants if is_code else self._state.variables).append(variable)
+            is_early = isinstance(holder, enum.Enum) and _classes.is_made_of_attributes(type(holder))
+            (self._constants if is_code else self._members if is_early else self._state.variables).append(
+                variable
+            )
 
     def visit_piece(self, piece: _Piece) -> None:
         if piece.number not in self._state.pieces:
