@@ -1154,6 +1154,20 @@ PROGRAMS = {
         LIQUID = frozenset([Pair(1, 2)])
         see(call(lambda it: it.is_liquid(), Pair(1, 2)))
     """,
+    "a global slice is a view of a global array": """
+        import numpy as np
+        CURVE = np.zeros(10)
+        FRONT = CURVE[:5]
+        see(call(lambda: CURVE.fill(1) or FRONT.sum()))
+    """,
+    "the handle of an earlier put is inside an argument": """
+        RATE = 0
+        class Bond:
+            def price(self): return RATE
+        book = put(Bond())
+        RATE = 1
+        see(call(lambda books: get(books[0]).price(), [book]))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1595,11 +1609,11 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
 
 NOT_SENT_WITH_A_CALL = {
     "W164-inside": """
-        RATE = 0
+        MARKET = {"rate": 0}
         class Bond:
-            def price(self): return RATE
+            def price(self): return MARKET["rate"]
         book = put(Bond())
-        RATE = 1
+        MARKET["rate"] = 1
         see(call(lambda books: get(books[0]).price(), [book]))
     """,
     "W164-attribute": """
@@ -1685,12 +1699,6 @@ NOT_SENT_WITH_A_CALL = {
         class Money: pass
         numbers.Number.register(Money)
         see(call(lambda: isinstance(Money(), numbers.Number)))
-    """,
-    "W171-slice": """
-        import numpy as np
-        CURVE = np.zeros(10)
-        FRONT = CURVE[:5]
-        see(call(lambda: CURVE.fill(1) or FRONT.sum()))
     """,
     "W171-key": """
         class Desk: pass

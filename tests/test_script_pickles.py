@@ -410,3 +410,92 @@ def test_a_frozenset_may_have_keys_whose_hash_calls_a_function(script):
         check(lambda it: it.is_liquid(), Currency("A"))
         """
     succeed(script, program)
+
+
+COPIES = {
+    "a __new__ that counts": """
+        class Trade:
+            count = 0
+            def __new__(cls):
+                cls.count += 1
+                return super().__new__(cls)
+        BOOK = [Trade(), Trade()]
+        check(lambda given: (len(BOOK), Trade.count), Trade())
+        """,
+    "a __new__ that needs arguments": """
+        class Trade:
+            def __new__(cls, size):
+                (trade := super().__new__(cls)).size = size
+                return trade
+        check(lambda given: given.size, Trade(2))
+        """,
+    "a singleton": """
+        class Market:
+            only = None
+            def __new__(cls):
+                cls.only = getattr(cls, "only", None) or super().__new__(cls)
+                return cls.only
+        MARKET = Market()
+        check(lambda: MARKET is Market())
+        """,
+    "slices in any order": """
+        import numpy as np
+        GRID = np.zeros((4, 3), order="F")
+        ROW, BACK, BITS = GRID[1], GRID[::-1, 2], GRID.T.view(np.int64)
+        def shock():
+            ROW[:] = 2
+            GRID[0] = 1
+            return GRID.tolist(), BACK.tolist(), int(BITS.max())
+        check(shock)
+        """,
+    "a slice that the script changes between calls": """
+        import numpy as np
+        CURVE = np.zeros(100_000)
+        FRONT = CURVE[:5]
+        task = tenure.remote(lambda: (FRONT.sum(), CURVE.sum()))
+        for FRONT[0] in (1, 2):
+            assert tenure.get(task.remote()) == (FRONT[0], FRONT[0])
+        """,
+    "a frame that was made of the array": """
+        import numpy as np, pandas as pd
+        GRID = np.zeros((2, 2))
+        FRAME, ROW = pd.DataFrame(GRID, copy=True), GRID[0]
+        OTHER = FRAME.copy()
+        check(lambda: ROW.fill(1) or (GRID.sum(), FRAME.values.sum(), OTHER.values.sum()))
+        """,
+    "W171-new": """
+        class Trade:
+            count = 0
+            def __new__(cls):
+                cls.count += 1 if hasattr(cls, "count") else 0
+                return super().__new__(cls)
+        check(lambda given: Trade.count, Trade())
+        """,
+    "W171-slices": """
+        import numpy as np
+        CURVE = np.zeros(10)
+        FRONT, BACK = CURVE[:6], CURVE[4:]
+        check(lambda: FRONT.fill(1) or BACK.sum())
+        """,
+}
+
+
+@pytest.mark.parametrize("what", cases(COPIES))
+def test_a_tasks_copy_is_like_the_original_for(script, what):
+    succeed(script, COPIES[what])
+
+
+def test_a_put_value_inside_an_argument_has_the_scripts_constants_as_they_are_at_the_call(script):
+    program = """
+        import datetime
+        RATE, DAY, DESKS = 0, datetime.date(2020, 1, 1), []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def read(self): return RATE, DAY.year, self in DESKS
+        desks = {"rates": [tenure.put(Desk()), tenure.put(Desk())]}
+        read = tenure.remote(lambda desks: tenure.get(desks["rates"][0]).read())
+        for RATE in (1, 2):
+            DAY = DAY.replace(year=2020 + RATE)
+            assert tenure.get(read.remote(desks=desks)) == (RATE, DAY.year, True)
+        """
+    succeed(script, program)

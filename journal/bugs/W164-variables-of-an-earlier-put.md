@@ -16,14 +16,16 @@ among its own variables, is from then on pickled and watched as if it mentioned 
 
 ## Still open
 
-- A handle inside a list or another argument is not seen.
+- For a handle up to three levels inside lists, tuples and dicts, only constants such as numbers and dates are sent. Sending a table too would part it from the value in more programs
+  ([W175](W175-variables-parted-from-a-put.md)). A handle inside any other argument is not seen.
 - A variable stays as it was at the `put`, with no error, while it cannot be pickled, or has the job's sentinels or keys that equal only themselves. So it does if it has
   been given handles, unless it had some, or was `None` or an empty dict.
-- A class that arrives only in the `put` has the attributes that it had then ([W19](W19-old-class-attributes.md)), and so has the code of a helper that was replaced since.
+- A class that arrives only in the `put` has the attributes that it had then ([W19](W19-old-class-attributes.md)), and so has the code of a helper that was replaced since. Sending the class with the function was not built:
+  it would bring all the globals of its methods, as the first fix did (see Review).
 
 ## Tests
 
-"the methods of an earlier put" in `tests/test_one_process.py`. The three `W164` cases there are expected to fail.
+"the methods of an earlier put" in `tests/test_one_process.py`. The three `W164` cases there are expected to fail. `inside_an_argument` in `tests/test_script_pickles.py`.
 
 ## Cost
 
@@ -33,7 +35,7 @@ With an array of 80 MB, 100 calls were measured at 1.2 s, where they had taken 0
 A variable that has changed is a copy apart from the value, so it no longer shares objects with it ([W175](W175-variables-parted-from-a-put.md)). Methods also see it if the script
 sets one to `None` to free its memory. Each change pickles the variable once more as a trial: with a dict of 100,000 entries, a call after a change took 80 ms in all. One that stays behind is tried at every call.
 
-The driver keeps a few hundred bytes for each such `put` until it exits, and a replaced variable's old value for up to 5 s. Once it has made one, each call looks through its arguments.
+The driver keeps a few hundred bytes for each such `put` until it exits, and a replaced variable's old value for up to 5 s. Once it has made one, each call looks through its arguments, and the lists and dicts in them.
 
 ## Review
 

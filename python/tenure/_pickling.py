@@ -20,7 +20,18 @@ from typing import Any, NewType, ParamSpec, TypeVar
 
 import cloudpickle
 
-from tenure import _arguments, _circles, _classes, _globals, _mappings, _quoted, _torch, _ufuncs, _wrappers
+from tenure import (
+    _arguments,
+    _circles,
+    _classes,
+    _globals,
+    _mappings,
+    _originals,
+    _quoted,
+    _torch,
+    _ufuncs,
+    _wrappers,
+)
 from tenure._code import sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
@@ -52,6 +63,8 @@ reach: Reach | None = None
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     handles: dict[ObjectRef[Any], int]
     dates_classes = True
+    skips_new = False
+    """It does for arguments too. A result is new to its reader, whose `__new__` is to count it."""
     watches_torch = False
     """Arguments are watched too. Results and fingerprints are not."""
 
@@ -79,6 +92,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reduce_exception(obj)
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
             return _mappings.reduce(obj)
+        if (
+            type(type(obj).__new__) is FunctionType
+            and (self.skips_new or type(self) is ValuePickler)
+            and (made := _originals.reduce_without_new(obj)) is not None
+        ):
+            return made
         if _circles.is_key(type(obj)):
             return _circles.reduce(obj)
         if type(obj).__name__ in GENERATOR_TYPES and (shared := _reduce_global_generator(obj)) is not None:

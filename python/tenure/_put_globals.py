@@ -8,6 +8,7 @@ So does a changed one if a copy of it would be of no use (`_put_trial`).
 
 import contextvars
 import functools
+import gc
 import itertools
 import sys
 from collections.abc import Callable, Iterable
@@ -20,6 +21,9 @@ from tenure._native import ObjectRef
 from tenure._watch import Watch, let_go_soon
 
 _FIRST_ENTRIES = 100
+_DEEPEST = 3
+_TABLES = {dict, list, set, tuple}
+_CONSTANTS = {bool, float, int, str}
 
 
 class Mention(NamedTuple):
@@ -96,6 +100,23 @@ def _version_of(name: str) -> int | None:
 
 def among(values: Iterable[object]) -> Mentions:
     return Mentions().union(*(by_handle.get(hash(it), ()) for it in values if type(it) is ObjectRef))
+
+
+def inside(values: Iterable[object]) -> Mentions:
+    """Of the handles in lists, tuples and dicts. Only constants count, which share nothing with the value."""
+    found = Mentions()
+    for _ in range(_DEEPEST):
+        tables = [it for it in values if type(it) in _TABLES]
+        if not (values := gc.get_referents(*tables)) or (kinds := set(map(type, values))) <= _CONSTANTS:
+            break
+        found |= among(values if ObjectRef in kinds else ())
+    script = vars(sys.modules["__main__"])
+    return Mentions(it for it in found if _is_constant(script.get(it.name)))
+
+
+def _is_constant(value: object) -> bool:
+    is_known = str(type(value).__module__).partition(".")[0] in ("datetime", "decimal", "fractions", "numpy")
+    return type(value) in _CONSTANTS or (is_known and type(value).__hash__ not in (None, object.__hash__))
 
 
 def changed(mentions: Mentions, known: Names) -> Names:

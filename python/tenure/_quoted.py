@@ -1,7 +1,7 @@
 """The globals that a script's function names only in a string, for a library to look up in its frame.
 
-They are `LIMIT` in `frame.query("loss > @LIMIT")`, `eval("2 * LIMIT")` and `globals()["LIMIT"]`, and `np` in a
-formula such as `"y ~ np.log(x)"`. A string may name one by chance, so one that cannot be pickled is left out.
+They are `LIMIT` in `frame.query("loss > @LIMIT")`, `eval("2 * LIMIT")` and `globals()["LIMIT"]`, and `np`
+in a formula such as `"y ~ np.log(x)"`. One that cannot be pickled is left out, as it may be named by chance.
 """
 
 import io

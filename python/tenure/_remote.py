@@ -98,7 +98,7 @@ class _Function:
 
     def note_arguments(self, values: tuple[object, ...]) -> None:
         own = _put_globals.Mentions() if (sending := self.sending) is None else sending.mentions
-        if (mentions := own | _put_globals.among(values)) and (
+        if (mentions := own | _put_globals.among(values) | _put_globals.inside(values)) and (
             names := that_can_travel(_put_globals.changed(mentions, self.given))
         ):
             self.given, self.sending = self.given | names, None

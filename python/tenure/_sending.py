@@ -22,6 +22,7 @@ from tenure import (
     _globals,
     _library_options,
     _loaded,
+    _originals,
     _put_globals,
     _put_members,
     _wrappers,
@@ -39,7 +40,7 @@ _LARGE_BYTES = 32 << 10
 class _TaskPickler(FunctionPickler):
     """For the function of a task, which shares the globals of the worker's modules."""
 
-    watches_torch = True
+    skips_new = watches_torch = True
 
     def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -48,8 +49,13 @@ class _TaskPickler(FunctionPickler):
         self.script_modules: set[str] = set()
         """The names by which that code refers to modules."""
         self._homes: dict[int, str | None] = {}
+        self.script_values: list[object] = []
+        self.slices: set[int] = set()
+        """By their ids, those that are to stay views of their arrays."""
 
     def reducer_override(self, obj: object) -> Any:
+        if id(obj) in self.slices:
+            return _originals.reduce_slice(obj)
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
@@ -68,6 +74,7 @@ class _TaskPickler(FunctionPickler):
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
+            self.script_values += map(obj.__globals__.get, names)
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
@@ -187,8 +194,9 @@ def dump_function(sending: object) -> Pickled:
         changed -= pickler.script_modules  # `np.append` changes nothing.
         sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
     # Only that first pickle shows what the function can reach.
-    if sending.has_changes and (steps := _first_steps(sending, pickler)):
-        handles = _dump_after(steps, function, file := io.BytesIO())
+    steps = _first_steps(sending, pickler) if sending.has_changes else []
+    if (slices := _originals.slices_among(pickler.script_values, pickler.memo.copy)) or steps:
+        handles = _dump_after(steps, function, slices, file := io.BytesIO())
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
@@ -234,10 +242,12 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     return steps
 
 
-def _dump_after(steps: list[object], function: object, file: io.BytesIO) -> list[ObjectRef[Any]]:
+def _dump_after(
+    steps: list[object], function: object, slices: set[int], file: io.BytesIO
+) -> list[ObjectRef[Any]]:
     """Writes one pickle, which loads and discards each step, and then loads the function."""
     pickler = _TaskPickler(Watch(), file, protocol=5)
-    pickler.handles = {}
+    pickler.handles, pickler.slices = {}, slices
     for step in steps:
         pickler.dump(step)
         file.seek(-len(pickle.STOP), io.SEEK_CUR)

@@ -1,0 +1,52 @@
+"""Two ways in which an ordinary pickle of a script's object would differ from the original."""
+
+import copyreg
+import dis
+import functools
+import sys
+from collections.abc import Callable, Container, Iterable
+from types import CodeType, FunctionType
+from typing import Any
+
+_PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__reduce__", "__reduce_ex__"}
+
+
+def reduce_without_new(obj: Any) -> Any:
+    """Its class's `__new__` has run already, and may count instances. `None` if it is to run again."""
+    kind = type(obj)
+    bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
+    is_plain = all(it.__module__ == "__main__" and _PICKLING.isdisjoint(vars(it)) for it in bases)
+    codes = (it.__new__.__code__ for it in bases if type(it.__new__) is FunctionType)
+    if not is_plain or kind in copyreg.dispatch_table or not all(map(_always_makes_one, codes)):
+        return None
+    return object.__new__, *obj.__reduce_ex__(5)[1:]
+
+
+@functools.lru_cache(maxsize=1024)
+def _always_makes_one(code: CodeType) -> bool:
+    """A singleton's must run, since that is what makes the copies in a task's pickles one object."""
+    has_choice = "setdefault" in code.co_names or any(it.is_jump_target for it in dis.get_instructions(code))
+    return "__new__" in code.co_names and not has_choice
+
+
+def slices_among(values: Iterable[Any], memo: Callable[[], Container[int]]) -> set[int]:
+    """The ids of the slices whose arrays are in the same pickle."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    views: list[Any] = [it for it in values if type(it) is array is type(it.base) and _is_plain(it)]
+    pickled = memo() if views else ()
+    return {id(it) for it in views if id(it.base) in pickled}
+
+
+def _is_plain(view: Any) -> bool:
+    are_numbers = all(it.flags.writeable and it.dtype.kind in "biufc" for it in (view, view.base))
+    return bool(are_numbers and view.size and view.base.flags.forc)
+
+
+def reduce_slice(view: Any) -> Any:
+    return type(view), (
+        view.shape,
+        view.dtype,
+        view.base,
+        view.ctypes.data - view.base.ctypes.data,
+        view.strides,
+    )
