@@ -349,6 +349,8 @@ class _HolderPickler(CallPickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is _Reference:
             return self._refer_to(obj.holder)
+        if isinstance(obj, enum.Enum) and _classes.is_made_of_attributes(type(obj)):
+            return operator.getitem, (type(obj), obj._name_)  # Its value is a variable of its own.
         if isinstance(obj, _DEFINITIONS) and _is_by_value(obj):
             return self._refer_to(obj)
         return super().reducer_override(obj)
