@@ -1168,6 +1168,35 @@ PROGRAMS = {
         RATE = 1
         see(call(lambda books: get(books[0]).price(), [book]))
     """,
+    "a result's method sees a change that the task takes back": """
+        MARKET = {"rate": 0.0}
+        class Bond:
+            def price(self): return 100 / (1 + MARKET["rate"])
+        def stressed(bond):
+            MARKET.update(rate=0.25)
+            price = bond.price()
+            MARKET.update(rate=0.0)
+            return price
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
+    "a result's method consults a cache that the task fills": """
+        CACHE = {}
+        class Bond:
+            def price(self, size): return CACHE.get(size) or size * 2
+        def priced(bond):
+            CACHE[3] = 6
+            return bond.price(3)
+        see(call(priced, remote(lambda: Bond()).remote()))
+    """,
+    "a result has an unused method with the name of one that is called": """
+        import numpy as np
+        MARKET = {"rate": 0}
+        class Book:
+            sizes = [1, 2, 3]
+            def mean(self): return MARKET["rate"]
+        book = remote(lambda: Book()).remote()
+        see(call(lambda it: MARKET.update(rate=1) or np.array(it.sizes).mean(), book))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1381,33 +1410,31 @@ STILL_DIFFERENT = {
         see(call(lambda: dice.RNG.random()))
     """,
     "W39": """
-        MARKET = {"rate": 0.0}
+        RATE = 0.0
         class Bond:
-            def price(self): return 100 / (1 + MARKET["rate"])
+            def price(self): return 100 / (1 + RATE)
         def stressed(bond):
-            MARKET.update(rate=0.25)
-            price = bond.price()
-            MARKET.update(rate=0.0)
+            global RATE
+            RATE = 0.25
+            price, RATE = bond.price(), 0.0
             return price
         see(call(stressed, remote(lambda: Bond()).remote()))
     """,
-    "W39-cache": """
-        CACHE = {}
-        class Bond:
-            def price(self, size): return CACHE.get(size) or size * 2
-        def priced(bond):
-            CACHE[3] = 6
-            return bond.price(3)
-        see(call(priced, remote(lambda: Bond()).remote()))
+    "W39-function": """
+        MARKET = {"rate": 0}
+        rate = remote(lambda: lambda: MARKET["rate"]).remote()
+        see(call(lambda rate: MARKET.update(rate=1) or rate(), rate))
     """,
     "W39-name": """
         import numpy as np
-        MARKET = {"rate": 0}
+        RATE = 0
         class Book:
-            sizes = [1, 2, 3]
-            def mean(self): return MARKET["rate"]
-        book = remote(lambda: Book()).remote()
-        see(call(lambda it: MARKET.update(rate=1) or np.array(it.sizes).mean(), book))
+            def mean(self): return RATE
+        def average(book):
+            global RATE
+            RATE = 1
+            return np.ones(2).mean()
+        see(call(average, remote(lambda: Book()).remote()))
     """,
     "W42": """
         import config
@@ -1512,7 +1539,7 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {"W39-cache", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
+ALWAYS_DIFFERENT = {"W39", "W39-function", "W39-name", "W112-flag", "W112-recursion", "W112-workers", "W141"}
 
 
 @pytest.mark.parametrize(

@@ -499,3 +499,49 @@ def test_a_put_value_inside_an_argument_has_the_scripts_constants_as_they_are_at
             assert tenure.get(read.remote(desks=desks)) == (RATE, DAY.year, True)
         """
     succeed(script, program)
+
+
+RESULTS = {
+    "a change that it takes back, also through an operator": """
+        def stressed(bond, rate):
+            MARKET["curve"][0] = rate
+            prices = bond.price(), bond * 2
+            MARKET["curve"][0] = 0
+            return prices
+        task = tenure.remote(stressed)
+        assert tenure.get([task.remote(BOND, rate) for rate in (1, 3)]) == [(50, 100), (25, 50)]
+        """,
+    "each scenario of one function": """
+        task = tenure.remote(lambda bond, rate: MARKET.update(curve=[rate]) or bond.price())
+        assert tenure.get([task.remote(BOND, rate) for rate in (1, 3, 4)]) == [50, 25, 20]
+        """,
+    "no change of another function's": """
+        assert call(lambda bond: MARKET.update(curve=[1]) or bond.price(), BOND) == 50
+        assert call(lambda bond: MARKET.update(name="base") or bond.price(), BOND) == 100
+        """,
+    "what its maker had set": """
+        bond = tenure.remote(lambda: MARKET.update(curve=[1]) or Bond()).remote()
+        assert call(lambda bond: bond.price(), bond) == 50
+        """,
+    "a part of the global that the result has too": """
+        def make():
+            (bond := Bond()).curve = MARKET["curve"]
+            return bond
+        def stressed(bond):
+            MARKET["name"], bond.curve[0] = "up", 1
+            price, bond.curve[0] = bond.price(), 0
+            return price
+        assert call(stressed, tenure.remote(make).remote()) == 50
+        """,
+}
+
+
+@pytest.mark.parametrize("what", RESULTS)
+def test_the_method_of_a_tasks_input_sees(script, what):
+    program = """
+        MARKET = {"curve": [0]}
+        class Bond:
+            def price(self): return 100 / (1 + MARKET["curve"][0])
+            def __mul__(self, size): return size * self.price()
+        BOND = tenure.remote(lambda: Bond()).remote()"""
+    succeed(script, program + RESULTS[what])

@@ -37,15 +37,25 @@ get(remote(lambda bond: MARKET and bond.stressed()).remote(remote(lambda: Bond()
 It gave 100 in place of 80, because the instance kept the maker's dict while its method got the reader's. To be right, every reference
 in a result to any part of a global would have to be found and redirected. Pass the state as an argument, or put it in a module with the class.
 
+## Changes in place
+
+As a task starts, the methods of its inputs are now given its own object for each global that its code may change (`Script.share`). Their copy must equal the task's, as it is or as it was sent.
+And nothing else may refer to any part of that copy, which reference counts show. So the program above keeps its copy. A change in place is then seen, even through an operator or if it is taken back,
+and a cache is no longer refused.
+
+An assignment to the global itself is still not seen, since a function cannot be given another namespace. Nor is a handle that the task reads itself. The refusal stays for those.
+
 ## Tests
 
+`the_method_of_a_tasks_input_sees` in `tests/test_script_pickles.py`, and the three cases after "a result's method sees a change" in `tests/test_one_process.py`.
+`W39-function` and `W39-name` there are expected to fail.
 `test_a_known_difference_from_one_process_is_gone[W39]` sets the value back, and is expected to fail.
 `a_results_method_has_missed_its_change` has three programs that must raise, and six that must not.
 
 ## Cost
 
 A task is also refused if it calls the method only before its change, or if it does not run the code that makes the change and the maker did.
-A task that gets a result of the script's classes looks through their methods, and takes fingerprints of the globals in question.
+A task that gets a result of the script's classes looks through their methods, and takes fingerprints of the globals in question, as it starts and as it returns.
 
 ## Review of the refusal
 
@@ -58,4 +68,4 @@ has an unused method `mean` that reads what the task has changed. The error says
 The old program of the case `W39` is the first in `a_results_method_has_missed_its_change`. It raises, and does not give the value of one process.
 
 A second review narrowed the names that count as calls to attributes of anything but a module, so `statistics.mean` and the built-in `sum` are no longer refused.
-`array.mean()` still is (`W39-name`), and so is the cache (`W39-cache`), which looks just like a table of overrides. Both are expected to fail. The refusal stays, since the old answer was silently wrong.
+`array.mean()` still is if the global is not shared (`W39-name`). The refusal stays, since the old answer was silently wrong.

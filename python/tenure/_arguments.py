@@ -2,12 +2,15 @@
 
 A task's function and its arguments are separate pickles, each with a copy of the globals that it mentions. In
 one process they have one namespace. So the functions of the call's own arguments, and of what the driver has
-`put`, get that of the task's function. Another task's result keeps the globals that that task had.
+`put`, get that of the task's function. Another task's result keeps the globals that that task had,
+apart from objects that equal the task's own, and that the task may change.
 """
 
 import builtins
 import dis
+import enum
 import functools
+import gc
 import itertools
 import math
 import sys
@@ -22,6 +25,8 @@ from cloudpickle import cloudpickle
 from tenure import _classes, _globals, _put_globals, _put_members, _quoted
 from tenure._reach import _start_of, has_identity, uses_in
 
+_MOST_PARTS = 10_000
+
 
 class Script:
     """A loaded function's copy of the script's globals."""
@@ -33,6 +38,8 @@ class Script:
         self.is_loading_arguments = False
         self._as_sent: dict[str, object] = {}
         """Fingerprints, which are taken only if they are needed."""
+        self._before_changes: dict[str, object] = {}
+        """Likewise, of the globals that the function's code changes."""
         self._has_run = False
         self._time = 0
         self._covered: _globals.Namespace = {}
@@ -80,14 +87,7 @@ class Script:
 
     def confirm(self, classes: Iterable[type], own_code: set[CodeType]) -> None:
         """Raises if the task may have called a result's method, which did not see what it set."""
-        methods = [
-            (name, it)
-            for cls in classes
-            for name, it in _methods_of(cls)
-            if it.__globals__ is not self.namespace and _globals.is_of_the_script(it)
-        ]
-        # The task's function may have been sent with the same methods.
-        callers = own_code - {it.__code__ for _, it in methods} if methods else ()
+        methods, callers = self._methods_and_callers(classes, own_code)
         if not (changed := set[str]().union(*map(globals_changed_by, callers))):
             return
         called = _with_helpers(methods, {"__call__"}.union(*map(self._attributes_in, callers)))
@@ -103,6 +103,32 @@ class Script:
                         "another task's result, and has that task's value. Pass it as an argument, or put it "
                         "in a module with the class."
                     )
+
+    def share(self, classes: Iterable[type], own_code: set[CodeType]) -> None:
+        """Gives results' methods the objects that the task may change, in place of their equal copies."""
+        methods, callers = self._methods_and_callers(classes, own_code)
+        changed = self.namespace.keys() & set[str]().union(*map(globals_changed_by, callers))
+        for namespace in {id(it.__globals__): it.__globals__ for _, it in methods}.values():
+            for name in changed & namespace.keys():
+                is_data = has_identity(namespace[name]) and not _globals.is_code(namespace[name])
+                if is_data and _is_only_in(namespace, name):
+                    theirs = _globals.fingerprint_of(namespace[name])
+                    own = _globals.fingerprint_of(self.namespace[name])
+                    as_sent = self._before_changes.setdefault(name, None if self._has_run else own)
+                    if theirs is not None and theirs in (own, as_sent):
+                        namespace[name] = self.namespace[name]
+
+    def _methods_and_callers(
+        self, classes: Iterable[type], own_code: set[CodeType]
+    ) -> tuple[list[tuple[str, FunctionType]], set[CodeType]]:
+        methods = [
+            (name, it)
+            for cls in classes
+            for name, it in _methods_of(cls)
+            if it.__globals__ is not self.namespace and _globals.is_of_the_script(it)
+        ]
+        # The task's function may have been sent with the same methods.
+        return methods, own_code - {it.__code__ for _, it in methods} if methods else set()
 
     def _attributes_in(self, code: CodeType) -> set[str]:
         """Not those of modules, since `statistics.mean` calls no result's `mean`."""
@@ -186,6 +212,30 @@ def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
                 return None
             keys.append(key.argval)
     return tuple(keys)
+
+
+def _is_only_in(namespace: _globals.Namespace, name: str) -> bool:
+    """Whether nothing else refers to that value or to a part of it, as an attribute of the result may."""
+    parts, references = [namespace[name]], Counter([id(namespace[name])])
+    for at in range(_MOST_PARTS):
+        if at == len(parts):
+            # The list and the call's argument are the other two.
+            return all(sys.getrefcount(parts[it]) == references[id(parts[it])] + 2 for it in range(at))
+        parts += _new_parts_of(parts[at], references)
+    return False
+
+
+def _new_parts_of(value: object, references: Counter[int]) -> Iterator[object]:
+    for part in gc.get_referents(value):
+        is_constant = type(part).__hash__ not in (None, object.__hash__) and not gc.is_tracked(part)
+        if (
+            part is not None
+            and not is_constant
+            and not _globals.is_code(part)
+            and not isinstance(part, enum.Enum)
+        ):
+            references[id(part)] += 1
+            yield from [part] if references[id(part)] == 1 else ()
 
 
 def _parts(value: object, keys: tuple[object, ...] | None) -> object:

@@ -77,6 +77,8 @@ class Loaded:
         task.has_started = True
         if self._script is not None and self._script.members:
             self._script.start()
+        if self._script is not None and task.settled:
+            self._script.share((it for it in task.settled if task.settled[it] != self._time), self._code)
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
