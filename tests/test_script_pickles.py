@@ -69,6 +69,20 @@ HOOKS = {
         def read(it): return isinstance(it, numbers.Number), len(ALL), Product.count, list(Product.by_kind)
         check(read, Swap())
         """,
+    "a loop in a hook that also wraps a method": """
+        import numbers
+        KINDS, ALL = [numbers.Number], []
+        class Product:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+                ALL.append(cls)
+                cls.tags.append("product")
+                cls.price = (lambda price: lambda self: 2 * price(self))(cls.price)
+        class Bond(Product):
+            tags = []
+            def price(self): return 1
+        check(lambda: Product and (isinstance(Bond(), numbers.Number), Bond().price(), Bond.tags))
+        """,
     "a loop in a hook that cannot run again": """
         import numbers
         KINDS = [numbers.Number]

@@ -227,7 +227,7 @@ def _is_only_in(namespace: _globals.Namespace, name: str) -> bool:
 
 def _new_parts_of(value: object, references: Counter[int]) -> Iterator[object]:
     for part in gc.get_referents(value):
-        is_constant = type(part).__hash__ not in (None, object.__hash__) and not gc.is_tracked(part)
+        is_constant = type(part).__hash__ not in (None, vars(object)["__hash__"]) and not gc.is_tracked(part)
         if (
             part is not None
             and not is_constant
@@ -296,10 +296,10 @@ def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: 
 def set_state(function: FunctionType, dated: tuple[Any, int, _put_members.Members]) -> None:
     state, time, members = dated
     if (task := _classes.running) is not None:
-        task.functions.append(weakref.ref(function))
+        task.functions.setdefault(state[1]["__qualname__"], function)
     if current is not None and function.__globals__ is current.namespace:
         current.admit(function, state[1]["__globals__"], time)
-        if members:
+        if members and task is not None and not task.has_started:
             current.members.append(members)
         state[1]["__globals__"] = {}
     cloudpickle._function_setstate(function, state)

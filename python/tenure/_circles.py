@@ -86,7 +86,7 @@ def _is_constant(value: Any, depth: int = 0) -> bool:
         return depth < _DEEPEST and all(_is_constant(it, depth + 1) for it in tuple.__iter__(value))
     if is_key(kind):
         return _ATOMS.issuperset(map(type, _attributes_of(value).values()))
-    is_hashed_by_value = kind.__hash__ not in (None, object.__hash__)
+    is_hashed_by_value = kind.__hash__ not in (None, vars(object)["__hash__"])
     return is_hashed_by_value and str(kind.__module__).partition(".")[0] in _OF_CONSTANTS
 
 
@@ -120,7 +120,8 @@ def _names_hashed_by(kind: type) -> set[str]:
 
 
 def make(kind: type, attributes: dict[str, object]) -> object:
-    _set_attributes(key := object.__new__(kind), attributes)
+    key: object = object.__new__(kind)
+    _set_attributes(key, attributes)
     return key
 
 

@@ -71,7 +71,7 @@ class Task:
         """How many classes it has made, by their digest."""
         self.settled: dict[type, float] = {}
         """Those that have this task's attributes, each with the time from which a pickle may replace them."""
-        self.functions: list[weakref.ref[FunctionType]] = []
+        self.functions = weakref.WeakValueDictionary[str, FunctionType]()
         """Those of the script's that came with its arguments and inputs."""
         self.has_started = False
         self.time = 0
@@ -201,7 +201,8 @@ def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attr
     """The base's `__init__` is not run, since its arguments are not known."""
 
     def new(cls: type, number: int) -> object:
-        vars(member := object.__new__(cls))["_value_"] = number
+        member: object = object.__new__(cls)
+        vars(member)["_value_"] = number
         return member
 
     body = {"__new__": new, "__init__": lambda *_: None, "__setattr__": object.__setattr__}
@@ -325,8 +326,10 @@ def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
 def _run_missed_hooks(holder: type) -> None:
     for name, reference in _missed_hooks.pop(holder, ()):
         if (cls := reference()) is not None:
+            attributes = dict(vars(cls))  # It may be whole, and the hook may wrap its methods.
             with _making:
                 _hooks.run_late(holder, name, cls, _hooks.Origins(_copies, is_of_the_job))
+            restore(cls, attributes)
 
 
 def _find_in_module(tracking_id: str) -> type | None:

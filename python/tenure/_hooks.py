@@ -12,7 +12,7 @@ import itertools
 import operator
 import re
 import threading
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -86,7 +86,8 @@ def run_late(holder: type, name: str, cls: type, origins: Origins) -> None:
     holders = [it for it in holders_of(type(cls), cls.__bases__) if it[1] == name and name in vars(it[0])]
     others = {it.__module__ for it, _ in holders if it not in origins.copies}
     if others <= {"abc", "builtins", "typing"}:  # Any other has run already, and `super()` would repeat it.
-        with for_a_copy(holders, origins):
+        with for_a_copy(holders, origins), contextlib.ExitStack() as stack:
+            _save_tables(vars(cls).values(), stack)
             if type(hook := vars(holder).get(name)) is _Repeated and name == "__init__":
                 hook.__get__(cls, type(cls))(cls.__name__, cls.__bases__, {})
             elif type(hook) is _Repeated:
@@ -108,7 +109,7 @@ def _replaced(holder: type, name: str, origins: Origins) -> Iterator[None]:
 
 
 def _save_variables(holder: type, functions: list[FunctionType], stack: contextlib.ExitStack) -> None:
-    values = []
+    values: list[Any] = []
     for function in functions:
         namespace = function.__globals__
         if namespace.get("__name__") == "__main__":
@@ -119,6 +120,10 @@ def _save_variables(holder: type, functions: list[FunctionType], stack: contextl
             if type(value := vars(holder)[name]) is int:
                 stack.callback(type.__setattr__, holder, name, value)
             values.append(value)
+    _save_tables(values, stack)
+
+
+def _save_tables(values: Iterable[Any], stack: contextlib.ExitStack) -> None:
     for value in values:
         if type(value) in (list, dict, set):
             stack.callback(_refill, value, value.copy())

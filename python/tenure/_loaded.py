@@ -129,8 +129,8 @@ def definitions() -> Iterator[type | FunctionType]:
         namespaces = {id(it.__globals__): it.__globals__ for it in loaded._functions}
         values = (it for namespace in namespaces.values() for it in namespace.copy().values())
         yield from (it for it in values if issubclass(type(it), type | FunctionType))
-        yield from (*loaded._functions, *loaded._classes, *task.settled)
-        yield from filter(None, [it() for it in task.functions])
+        yield from [*loaded._functions, *task.functions.values()]
+        yield from [*loaded._classes, *task.settled]
 
 
 def begin(lineage: int) -> None:
