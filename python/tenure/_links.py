@@ -4,6 +4,7 @@ Each changed variable is pickled on its own, so `BOOK["curve"]` would be a copy 
 `partial` would keep the object that the worker's import made, though the variable gets the caller's.
 """
 
+import abc
 import contextlib
 import functools
 import sys
@@ -65,7 +66,7 @@ def find(
     """`replaced` are the sent variables whose old objects the worker's other variables may still hold."""
     homes: dict[int, list[Variable]] = {}
     for variable, value in values.items():
-        if _reach.has_identity(value) and not _globals.is_code(value):
+        if _is_ordinary(value) and _reach.has_identity(value) and not _globals.is_code(value):
             homes.setdefault(id(value), []).append(variable)
     modules, of_replaced = {module for module, _ in replaced}, {id(values[it]) for it in replaced}
     for variable, value in values.items():
@@ -84,7 +85,8 @@ def _routes_to(wanted: Container[int], value: object) -> Iterator[tuple[Route, o
         if (room := room - len(parts)) < 0:
             return
         for key, part in parts.items():
-            if type(key) in (str, int) and type(part) not in _ATOMS and part is not value:
+            is_name = type(key) is str or type(key) is int
+            if is_name and _is_ordinary(part) and type(part) not in _ATOMS and part is not value:
                 if id(part) in wanted:
                     yield (*route, key), part
                 elif id(part) not in seen:
@@ -92,8 +94,16 @@ def _routes_to(wanted: Container[int], value: object) -> Iterator[tuple[Route, o
                     waiting.append(((*route, key), part))
 
 
+def _is_ordinary(value: object) -> bool:
+    """With another metaclass, merely looking at the class could run the program's code."""
+    metaclass = type(value) if issubclass(type(value), type) else type(type(value))
+    return metaclass is type or metaclass is abc.ABCMeta
+
+
 def _parts_of(holder: Any) -> dict[Any, object]:
     kind = type(holder)
+    if not _is_ordinary(holder):
+        return {}
     if kind in (*_DICTS, list, tuple):
         return (
             {} if len(holder) > _MOST_PARTS else dict(holder.items() if kind in _DICTS else enumerate(holder))
