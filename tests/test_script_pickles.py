@@ -559,22 +559,3 @@ def test_the_method_of_a_tasks_input_sees(script, what):
             def __mul__(self, size): return size * self.price()
         BOND = tenure.remote(lambda: Bond()).remote()"""
     succeed(script, program + RESULTS[what])
-
-
-def test_an_executor_sees_changes_in_a_large_table_without_pickling_it_for_each_call(script):
-    program = """
-        import numpy
-        from tenure import _script
-        @dataclasses.dataclass
-        class Trade: size: int; legs: list
-        BOOK = [Trade(1, [1]) for _ in range(2000)] + [Trade(1, numpy.ones(1))]
-        def total(_=0): return sum(it.size * sum(it.legs) for it in BOOK)
-        pickled, fingerprint = [], _script.fingerprint
-        _script.fingerprint = lambda it: pickled.append(it is BOOK) or fingerprint(it)
-        with tenure.Executor(1) as pool:
-            assert set(pool.map(total, range(30))) == {2001} and sum(pickled) < 4
-            for change in ("BOOK[7].size = 2", "BOOK[8].legs += [1]", "BOOK[-1].legs += 1", "del BOOK[0]"):
-                exec(change)
-                assert pool.submit(total).result() == total()
-        """
-    succeed(script, program)

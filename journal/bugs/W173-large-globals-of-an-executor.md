@@ -1,4 +1,4 @@
-# W173: each call of an Executor pickles the globals that it can reach (partly open)
+# W173: each call of an Executor pickles the globals that it can reach (open)
 
 ## How it showed
 
@@ -11,17 +11,12 @@ A call sees what the caller has changed in the script ([W5](W5-globals-merged-by
 
 ## Fix
 
-A list, a tuple or a dict of 1,000 entries or more is now compared part by part, as for a task, and is pickled only if that finds a change. With 50,000 dataclasses a call takes 45 ms, where it took 330 ms.
-
-## Still open
-
-Python reports no writes, so each call must read the value, or it would miss a change. Other values are still pickled, and only its own `__getstate__` can say what an object would send.
-Keep the table in a module, or give `map` a `chunksize`.
+None has been tried. Keep the table in a module, or give `map` a `chunksize`.
 
 ## Tests
 
-`large_table_without_pickling` in `tests/test_script_pickles.py`. `does_not_pickle_its_globals_for_each_call` in `tests/test_script_classes.py` is expected to fail.
+`does_not_pickle_its_globals_for_each_call` in `tests/test_script_classes.py` is expected to fail.
 
 ## Cost
 
-The first call with that list took 1.5 s, where it had taken 1.1 s. The caller keeps a reference to each part.
+None.

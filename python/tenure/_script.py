@@ -27,14 +27,13 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _contents, _pickling, _quoted, _script_copy, _wrappers
+from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
 from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
 
 _LARGEST_BASE_BYTES = 16 << 20
-_LARGE_TABLE = 1000
 
 _DEFINITIONS = (type, FunctionType, _wrappers.Cached)
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
@@ -72,7 +71,6 @@ class _Piece:
         """The positions of those slices."""
         self.is_stale = False
         self.is_constant = type(value) in _ATOMS or isinstance(value, (*_CONSTANTS, _Recipe))
-        self.snapshot = None if self.is_constant else _snapshot_of(value)
         self.fingerprint = None if self.is_constant else fingerprint(value)
         # The list is filled while the value is pickled, and is pickled after it.
         pickler = functools.partial(_PiecePickler, script, self)
@@ -83,13 +81,6 @@ class _Piece:
         homes = _homes_of(value) if not self.is_constant and id(value) in self.positions else []
         origins = frozenset(self.origins or [number])
         self.parcel = Parcel(pickled, handles, list(self.needs), origins, homes, tuple(self.slices))
-
-
-def _snapshot_of(value: Any) -> _contents.Snapshot | None:
-    """A large table is compared as a task's is, which is much faster than pickling it."""
-    if type(value) not in (dict, list, tuple) or len(value) < _LARGE_TABLE:
-        return None
-    return _contents.Snapshot([value], fingerprint)
 
 
 class Script:
@@ -171,11 +162,7 @@ class Script:
 
     def is_current(self, piece: _Piece) -> bool:
         if not piece.is_stale and not piece.is_constant and piece.number not in self._checked:
-            is_same = piece.snapshot is not None and not piece.snapshot.has_changed()
-            if not is_same:
-                snapshot = piece.snapshot and _snapshot_of(piece.value)
-                is_same = fingerprint(piece.value) == piece.fingerprint
-                piece.snapshot = snapshot if is_same else None
+            is_same = fingerprint(piece.value) == piece.fingerprint
             piece.is_stale = not (is_same and all(map(self.is_current, piece.needs.values())))
             self._checked.add(piece.number)
         return not piece.is_stale
