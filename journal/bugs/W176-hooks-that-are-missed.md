@@ -1,4 +1,4 @@
-# W176: a worker misses what a script's class hook does to a library
+# W176: a worker misses what a script's class hook does to a library (partly open)
 
 ## How it showed
 
@@ -16,15 +16,26 @@ All of it is in `_hooks.py`.
 
 - The hook is no longer taken away. A stand-in skips it for the loading thread alone.
 - A registration is also found through a list or a dict of a library's classes, a local variable, an attribute of the class, and a write such as `library.TABLE[cls] = ...`.
-- What a hook that runs again does to the script's globals, and to the lists, dicts, sets and counts of its own class, is undone. If it raises on the empty class, the load goes on.
+- What a hook that runs again does to the script's globals, and to the lists, dicts, sets and counts of its own class, is undone.
 - A class that was made before its base had the hook gets it once the base is whole.
+
+## Still open
+
+A hook that registers through a variable, or that comes late, is skipped if it uses state that cannot be restored, such as a counter or a dict of lists. So is a metaclass's `__new__`.
+If such a hook raises on the empty class, the load goes on without the registration. A hook that names the library raises, as before.
 
 It is still a guess from the hook's code. Like code at the top of the script, a hook that changes a library in another way does so only in the driver ([W169](W169-surroundings-of-the-driver.md)).
 
 ## Tests
 
-`a_hook_registers_a_class` in `tests/test_script_pickles.py`. In `tests/test_one_process.py`, "a hook registers a class through a variable" and "a thread has the hook".
+`a_hook_registers_a_class` in `tests/test_script_pickles.py`. In `tests/test_one_process.py`, "a hook registers a class through a variable" and "a thread has the hook". The `W176` cases are expected to fail.
 
 ## Cost
 
-By reasoning: more hooks run again, so what they print is printed again. A registry of the script's that is an object of its own class gets the class twice if the same hook also registers it with a library.
+By reasoning: more hooks run again, so what they print is printed again.
+
+## Review
+
+Hooks that ran late filled a dict of lists twice and advanced a counter, even if they only called `inspect` or `logging`. Those programs had been right. Such hooks are skipped again.
+A hook that raised before `numbers.Number.register(cls)` had failed the task, and now gave a wrong `isinstance` with no error. It raises again.
+The tests are "dict of lists" and `hook_fails_before`. Generic abstract classes with a metaclass, attrs and pydantic were right.

@@ -20,6 +20,7 @@ from cloudpickle import cloudpickle
 
 _REGISTERING = re.compile("register|^add_|^copyreg$")
 _FIRST_ENTRIES = 100
+_WITHOUT_STATE = {FunctionType, bool, classmethod, float, int, staticmethod, str, type(None)}
 
 
 class Origins(NamedTuple):
@@ -50,7 +51,7 @@ class _Skipped:
 
 
 class _Repeated(_Skipped):
-    """The class is still empty, so the hook may fail. That must not keep the class from being loaded."""
+    """The class is still empty, so the hook may fail. One that runs on a guess must not stop the load."""
 
     def __get__(self, instance: object, owner: type) -> Any:
         hook = self._hook.__get__(instance, owner)
@@ -73,11 +74,11 @@ def holders_of(metaclass: type, bases: tuple[object, ...]) -> list[tuple[type, s
 
 
 @contextlib.contextmanager
-def for_a_copy(holders: list[tuple[type, str]], origins: Origins) -> Iterator[None]:
+def for_a_copy(holders: list[tuple[type, str]], origins: Origins, is_late: bool = False) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for holder, name in holders:
             if holder in origins.copies and name in vars(holder):
-                stack.enter_context(_replaced(holder, name, origins))
+                stack.enter_context(_replaced(holder, name, origins, is_late))
         yield
 
 
@@ -86,7 +87,7 @@ def run_late(holder: type, name: str, cls: type, origins: Origins) -> None:
     holders = [it for it in holders_of(type(cls), cls.__bases__) if it[1] == name and name in vars(it[0])]
     others = {it.__module__ for it, _ in holders if it not in origins.copies}
     if others <= {"abc", "builtins", "typing"}:  # Any other has run already, and `super()` would repeat it.
-        with for_a_copy(holders, origins), contextlib.ExitStack() as stack:
+        with for_a_copy(holders, origins, is_late=True), contextlib.ExitStack() as stack:
             _save_tables(vars(cls).values(), stack)
             if type(hook := vars(holder).get(name)) is _Repeated and name == "__init__":
                 hook.__get__(cls, type(cls))(cls.__name__, cls.__bases__, {})
@@ -95,32 +96,50 @@ def run_late(holder: type, name: str, cls: type, origins: Origins) -> None:
 
 
 @contextlib.contextmanager
-def _replaced(holder: type, name: str, origins: Origins) -> Iterator[None]:
+def _replaced(holder: type, name: str, origins: Origins, is_late: bool) -> Iterator[None]:
+    """A hook that plainly uses a library runs, and may raise. Others run only if that can be undone."""
     hook, helpers = vars(holder)[name], list[FunctionType]()
+    function = getattr(hook, "__func__", hook)
+    ways = _registers(function, holder, origins, helpers) if type(function) is FunctionType else set()
     with contextlib.ExitStack() as stack:
         stack.callback(type.__setattr__, holder, name, hook)
-        if not _must_run_again(getattr(hook, "__func__", hook), holder, origins, helpers):
-            type.__setattr__(holder, name, _Skipped(holder, name))
-        else:
-            if name != "__new__":
-                type.__setattr__(holder, name, _Repeated(holder, name))
+        if not is_late and ("by name" in ways or _uses_only_libraries(function, origins)):
             _save_variables(holder, helpers, stack)
+        elif (
+            ways
+            and name != "__new__"
+            and all(_is_restored(it, holder, origins) for it in _save_variables(holder, helpers, stack))
+        ):
+            type.__setattr__(holder, name, _Repeated(holder, name))
+        else:
+            type.__setattr__(holder, name, _Skipped(holder, name))
         yield
 
 
-def _save_variables(holder: type, functions: list[FunctionType], stack: contextlib.ExitStack) -> None:
+def _save_variables(holder: type, functions: list[FunctionType], stack: contextlib.ExitStack) -> list[Any]:
     values: list[Any] = []
     for function in functions:
         namespace = function.__globals__
+        names = namespace.keys() & cloudpickle._extract_code_globals(function.__code__)
+        values += (variables := {name: namespace[name] for name in names}).values()
         if namespace.get("__name__") == "__main__":
-            names = namespace.keys() & cloudpickle._extract_code_globals(function.__code__)
-            stack.callback(namespace.update, variables := {name: namespace[name] for name in names})
-            values += variables.values()
+            stack.callback(namespace.update, variables)
+        with contextlib.suppress(ValueError):  # A cell is empty.
+            values += (it.cell_contents for it in function.__closure__ or ())
         for name in vars(holder).keys() & function.__code__.co_names:
             if type(value := vars(holder)[name]) is int:
                 stack.callback(type.__setattr__, holder, name, value)
             values.append(value)
     _save_tables(values, stack)
+    return values
+
+
+def _is_restored(value: Any, holder: type, origins: Origins) -> bool:
+    """Not a counter, a dict of lists or an object of the script's, which would get the class twice."""
+    if type(value) in (dict, list, set, tuple):
+        entries = value.values() if type(value) is dict else value
+        return all(type(it) in _WITHOUT_STATE or isinstance(it, type) for it in entries)
+    return type(value) in _WITHOUT_STATE or value is holder or origins.is_registry(value)
 
 
 def _save_tables(values: Iterable[Any], stack: contextlib.ExitStack) -> None:
@@ -136,31 +155,34 @@ def _refill(table: Any, entries: Any) -> None:
         table.extend(entries) if type(table) is list else table.update(entries)
 
 
-def _must_run_again(hook: object, holder: type, origins: Origins, helpers: list[FunctionType]) -> bool:
+def _uses_only_libraries(hook: object, origins: Origins) -> bool:
     if type(hook) is not FunctionType:
         return False
     names = hook.__globals__.keys() & cloudpickle._extract_code_globals(hook.__code__)
-    uses_only_libraries = bool(names) and all(origins.is_library_code(hook.__globals__[it]) for it in names)
-    return _registers(hook, holder, origins, helpers) or uses_only_libraries
+    return bool(names) and all(origins.is_library_code(hook.__globals__[it]) for it in names)
 
 
-def _registers(function: FunctionType, holder: type, origins: Origins, seen: list[FunctionType]) -> bool:
-    """As in `numbers.Number.register(cls)` or `yaml.add_representer(cls, write)`, also in a helper."""
+def _registers(function: FunctionType, holder: type, origins: Origins, seen: list[FunctionType]) -> set[str]:
+    """The ways in which it or a helper does, as in `numbers.Number.register(cls)`."""
     seen.append(function)
     value: Any = None
-    found = is_foreign = has_foreign_locals = False
+    found = set[str]()
+    is_foreign = is_named = has_import = has_foreign_locals = False
     last = ["", ""]
     for step in dis.get_instructions(function):
         is_attribute = step.opname in ("LOAD_ATTR", "LOAD_METHOD")
         if step.opname == "LOAD_GLOBAL":
             is_foreign = origins.is_library_code(value := function.__globals__.get(step.argval))
+            is_named = True
         elif is_attribute:
             is_foreign = is_foreign or origins.is_registry(value)
             value = vars(value if type(value) is ModuleType else holder).get(step.argval)
             value = value.__func__ if isinstance(value, classmethod | staticmethod) else value
         else:
-            found |= step.opname == "STORE_SUBSCR" and last == ["foreign", "LOAD_FAST"]  # `lib.TABLE[cls] =`
-            has_foreign_locals |= step.opname == "IMPORT_NAME"
+            if step.opname == "STORE_SUBSCR" and last == ["foreign", "LOAD_FAST"]:  # `lib.TABLE[cls] =`
+                found.add("by a variable")
+            is_named = has_import = has_import or step.opname == "IMPORT_NAME"
+            has_foreign_locals |= has_import
             has_foreign_locals |= step.opname == "STORE_FAST" and origins.is_registry(value)
             is_local = step.opname.startswith("LOAD_FAST") and (
                 step.arg != 0 or not function.__code__.co_argcount
@@ -168,9 +190,10 @@ def _registers(function: FunctionType, holder: type, origins: Origins, seen: lis
             value, is_foreign = None, has_foreign_locals and is_local
         has_foreign_locals |= any(map(origins.is_registry, _entries_of(value)))
         last = [last[1], "foreign" if is_foreign and is_attribute else step.opname]
-        found |= is_foreign and bool(_REGISTERING.search(str(step.argval)))
+        if is_foreign and _REGISTERING.search(str(step.argval)):
+            found.add("by name" if is_named else "by a variable")
         if type(value) is FunctionType and not origins.is_library_code(value) and value not in seen:
-            found |= not is_foreign and _registers(value, holder, origins, seen)
+            found |= set() if is_foreign else _registers(value, holder, origins, seen)
     return found
 
 
