@@ -23,3 +23,7 @@ Objects that were not made of the large value are left alone, and so is one that
 ## Cost
 
 By reasoning: a pool's start walks the variables of each module that has such an object.
+
+## Review
+
+The code was read and its tests were run. No new program was aimed at it. It shares its links with [W181](W181-array-in-two-variables.md#review), where they were mended.

@@ -7,9 +7,11 @@ Each changed variable is pickled on its own, so `BOOK["curve"]` would be a copy 
 import abc
 import contextlib
 import functools
+import gc
 import sys
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Container, Iterator
+from enum import Enum
 from types import CellType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -33,31 +35,38 @@ Route = tuple[str | int, ...]
 
 
 class Link(NamedTuple):
-    """In the caller, the route from one variable leads to the value of another."""
+    """In the caller, the routes from one variable lead to the value of another."""
 
     variable: Variable
-    route: Route
+    routes: list[Route]
     target: Variable
     is_sent: bool
     """Whether the first was sent. Then it has a copy, which gives way only to an equal object."""
 
     def make(self) -> None:
-        with contextlib.suppress(Exception):  # The worker's import has made something else there.
-            own, target = _follow(self.variable, self.route), _follow(self.target, ())
-            is_alike = own is not target and type(own) is type(target)
-            if is_alike and (not self.is_sent or _globals.are_equal(own, target)):
-                self._set(target)
+        equal = None  # Thousands of trades may have one copy of a curve.
+        for route in self.routes:
+            with contextlib.suppress(Exception):  # The worker's import has made something else there.
+                own, target = _follow(self.variable, route), _follow(self.target, ())
+                if own is not target and type(own) is type(target):
+                    if self.is_sent and own is not equal and not _globals.are_equal(own, target):
+                        return
+                    equal = own
+                    self._set({route: target})
 
     def save(self) -> Callable[[], None]:
-        with contextlib.suppress(Exception):
-            return functools.partial(self._set, _follow(self.variable, self.route))
-        return lambda: None
+        parts = {}
+        for route in self.routes:
+            with contextlib.suppress(Exception):
+                parts[route] = _follow(self.variable, route)
+        return functools.partial(self._set, parts)
 
-    def _set(self, part: object) -> None:
+    def _set(self, parts: dict[Route, object]) -> None:
         module, path = self.variable
-        with contextlib.suppress(Exception):  # A call has taken that place away.
-            if (new := _with_part(old := _follow(self.variable, ()), self.route, part)) is not old:
-                setattr(_follow((module, path[:-1]), ()), path[-1], new)
+        for route, part in parts.items():
+            with contextlib.suppress(Exception):  # A call has taken that place away.
+                if (new := _with_part(old := _follow(self.variable, ()), route, part)) is not old:
+                    setattr(_follow((module, path[:-1]), ()), path[-1], new)
 
 
 def find(
@@ -71,11 +80,38 @@ def find(
     modules, of_replaced = {module for module, _ in replaced}, {id(values[it]) for it in replaced}
     for variable, value in values.items():
         if (is_sent := variable in sent) or variable[0] in modules:
+            routes: dict[int, list[Route]] = {}
             for route, part in _routes_to(homes if is_sent else of_replaced, value):
+                routes.setdefault(id(part), []).append(route)
+            references = _references_in(value) if routes and is_sent else None
+            for key, found in routes.items():
                 near = [variable[0], *_modules.uses_of(variable[0])]
-                targets = (it for name in near for it in homes.get(id(part), ()) if it[0] == name)
-                if target := next((it for it in targets if is_sent or it in replaced), None):
-                    yield Link(variable, route, target, is_sent)
+                targets = (it for name in near for it in homes.get(key, ()) if it[0] == name)
+                target = next((it for it in targets if is_sent or it in replaced), None)
+                if target and (not is_sent or _is_only_at(len(found), values[target], references)):
+                    yield Link(variable, found, target, is_sent)
+
+
+def _is_only_at(routes: int, part: object, references: Counter[int] | None) -> bool:
+    """A place without a route would keep the copy or a piece of it, and be parted from the others."""
+    if references is None or (own := _references_in(part)) is None:
+        return False
+    own[id(part)] += routes
+    return all(references[key] <= count for key, count in own.items())
+
+
+def _references_in(value: object) -> Counter[int] | None:
+    """By the ids of its parts that can change. `None` if they are too many."""
+    references, parts = Counter[int](), [value]
+    for holder in parts:
+        for part in gc.get_referents(holder):
+            if type(part) not in _ATOMS and not _globals.is_code(part) and not issubclass(type(part), Enum):
+                is_constant = not gc.is_tracked(part) and _globals._is_constant(part)
+                parts += [] if is_constant or id(part) in references or part is value else [part]
+                references.update([] if is_constant else [id(part)])
+        if len(parts) > _MOST_PARTS:
+            return None
+    return references
 
 
 def _routes_to(wanted: Container[int], value: object) -> Iterator[tuple[Route, object]]:
