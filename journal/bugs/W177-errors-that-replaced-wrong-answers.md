@@ -28,3 +28,7 @@ and "a string like a query". The case `W177` there is expected to fail.
 ## Cost
 
 By reasoning: a global that a string names is pickled once more as a trial whenever its function is.
+
+## Review
+
+Queries that name a list of 200,000 numbers were right, and no slower. The rest was read, and its tests were run. The circles were narrowed: see [W174](W174-keys-in-a-circle.md#review).

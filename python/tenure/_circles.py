@@ -7,15 +7,16 @@ its hash needs, and gets the rest as usual.
 import contextlib
 import copyreg
 import enum
-import gc
 import sys
 import weakref
+from collections import Counter, OrderedDict, defaultdict
 from types import FunctionType, MemberDescriptorType
 from typing import Any
 
 from tenure import _classes
 
 _ATOMS = {bool, bytes, complex, float, int, str, type(None)}
+_TABLES = {Counter, OrderedDict, defaultdict, dict, frozenset, set}
 _OF_CONSTANTS = {"datetime", "decimal", "fractions", "numpy", "pathlib", "uuid"}
 _OWN_WAYS = {
     "__del__",
@@ -50,9 +51,9 @@ def _is_plain(kind: type) -> bool:
 
 
 def reduce(key: object) -> Any:
-    """As usual if it cannot be in a circle, or if its hash needs more than can come first."""
+    """As usual if it shows no sign of a circle, or if its hash needs more than can come first."""
     attributes = _attributes_of(key)
-    if _ATOMS.issuperset(map(type, attributes.values())) or all(map(_is_leaf, attributes.values())):
+    if not any(map(_leads_to_keys, attributes.values())):
         return NotImplemented
     hashed = _names_hashed_by(type(key))
     first = {
@@ -90,11 +91,17 @@ def _is_constant(value: Any, depth: int = 0) -> bool:
     return is_hashed_by_value and str(kind.__module__).partition(".")[0] in _OF_CONSTANTS
 
 
-def _is_leaf(value: Any) -> bool:
-    """Whether it plainly leads to no circle."""
-    if type(value) in (dict, frozenset, list, set):
-        return _ATOMS.issuperset(map(type, gc.get_referents(value)))
-    return _is_constant(value) or (type(value).__name__ == "ndarray" and not value.dtype.hasobject)
+def _leads_to_keys(value: Any) -> bool:
+    """It looks no further than an owner's tables, since many objects may share a large value."""
+    if type(value) in _ATOMS:
+        return False
+    return any(map(_has_keys, _attributes_of(value).values() if _is_plain(type(value)) else [value]))
+
+
+def _has_keys(table: Any) -> bool:
+    """Whether its first key is hashed by its attributes, and has some that may lead back."""
+    first = next(iter(table), None) if type(table) in _TABLES else None
+    return is_key(type(first)) and not _is_constant(first)
 
 
 def _ends(value: Any, depth: int = 0) -> bool:
