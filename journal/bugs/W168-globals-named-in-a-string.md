@@ -12,11 +12,11 @@ A function is sent with the globals that its code mentions.
 ## Fix
 
 Two kinds of string in a script's function now count as mentions (`_quoted.py`): `@NAME` if the function uses `query` or `eval`, and whatever a formula calls.
-In a function that uses `globals`, `eval` or `exec`, so do the names in its strings, and those that begin with a string such as `"price_"`. What cannot be pickled is left out.
+So do the names in a string that is written directly after `eval(`, `exec(`, `globals()[` or `globals().get(`, and those that begin with a string such as `"price_"`. What cannot be pickled is left out.
 
 ## Still open
 
-In a task, `globals()` and Python's `eval` do not find a name that is an argument, or that is wholly computed. Nor is a query or a formula seen if it is an argument or a global.
+In a task, `globals()` and Python's `eval` do not find a name that is an argument, that is in a variable, or that is wholly computed. Nor is a query or a formula seen if it is an argument or a global.
 An Executor sends all the globals of a function that uses `globals()` or `eval`. For tasks that was not tried, since each call would then read them all.
 
 ## Tests
@@ -34,3 +34,8 @@ Programs that had been right were refused, because a string named a lock, a file
 Addresses and strings that look like SQL no longer count, and a formula brings only functions, classes and modules. The test is "a string that only looks like". A formula of patsy's was right.
 
 In a second review, quoted text in a query, as in `owner == '@desk'`, still counted. It no longer does. Other chance matches were [W177](W177-errors-that-replaced-wrong-answers.md).
+
+## Review of the later fix
+
+Every string in a function that uses `eval` counted at first. So `return {"results": eval(text)}` made each call carry the script's list of handles: 1,500 calls took 16 s in place of 0.9 s.
+Only the strings that are given directly count now. The test is "names a global by chance".

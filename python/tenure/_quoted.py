@@ -4,8 +4,9 @@ They are `LIMIT` in `frame.query("loss > @LIMIT")`, `eval("2 * LIMIT")` and `glo
 in a formula such as `"y ~ np.log(x)"`. One that cannot be pickled is left out, as it may be named by chance.
 """
 
+import dis
 import io
-import keyword
+import itertools
 import re
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -21,7 +22,7 @@ _SQL = re.compile(r"(?i)\b(select|where|values|declare|exec|set)\s+[\w@*(]")
 _FORMULA = re.compile(r" ~ |\w~\w")
 _CALL = re.compile(r"(?<![\w.])([^\W\d]\w*)[\w.]*\(")
 _WORD = re.compile(r"(?<![\w.])[^\W\d]\w*")
-_TWO_WORDS = re.compile(r"\b(\w+) +(?=(\w+))")
+_OF_A_CALL = {"CALL", "EXTENDED_ARG", "LOAD_ATTR", "LOAD_METHOD", "PRECALL", "PUSH_NULL"}
 _LOOKUPS = {"eval", "exec", "globals"}
 
 _mentioned = WeakKeyDictionary[CodeType, dict[str, None]]()
@@ -58,17 +59,15 @@ def _can_travel(value: object) -> bool:
 def _looked_up(code: CodeType, function: FunctionType) -> Iterator[str]:
     """A string that ends in `_` may be the start of a name, as in `globals()[f"price_{kind}"]`."""
     namespace, own = function.__globals__, {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-    for constant in code.co_consts:
-        for text in constant if type(constant) in (tuple, frozenset) else [constant]:
-            if type(text) is str and text != function.__doc__ and not _is_prose(text):
-                words = (it for it in _WORD.findall(text) if it not in own or "globals" in code.co_names)
-                yield from (it for it in words if it in namespace and it[:2] != "__")
-                if text.isidentifier() and text[0] != "_" and text[-1] == "_":
-                    yield from (it for it in namespace.copy() if it.startswith(text))
-
-
-def _is_prose(text: str) -> bool:
-    return any(not any(map(keyword.iskeyword, pair)) for pair in _TWO_WORDS.findall(text))
+    steps = (it for it in dis.get_instructions(code) if it.opname not in _OF_A_CALL)
+    # The function's other strings, such as the keys of its result, would name globals by chance.
+    for last, step in itertools.pairwise(steps):
+        is_given = last.opname == "LOAD_GLOBAL" and last.argval in _LOOKUPS and step.opname == "LOAD_CONST"
+        if is_given and type(text := step.argval) is str:
+            words = (it for it in _WORD.findall(text) if it not in own or last.argval == "globals")
+            yield from (it for it in words if it in namespace and it[:2] != "__")
+            if text.isidentifier() and text[0] != "_" and text[-1] == "_":
+                yield from (it for it in namespace.copy() if it.startswith(text))
 
 
 def _names_in(code: CodeType, function: FunctionType) -> Iterator[str]:
