@@ -16,7 +16,7 @@ among its own variables, is from then on pickled and watched as if it mentioned 
 
 ## Still open
 
-- For a handle up to three levels inside lists, tuples and dicts, only constants such as numbers and dates are sent. Sending a table too would part it from the value in more programs
+- For a handle up to three levels inside lists, tuples and dicts, variables are sent only if all that its methods read are constants, such as numbers and dates. Sending a table too would part it from the value in more programs
   ([W175](W175-variables-parted-from-a-put.md)). A handle inside any other argument is not seen.
 - A variable stays as it was at the `put`, with no error, while it cannot be pickled, or has the job's sentinels or keys that equal only themselves. So it does if it has
   been given handles, unless it had some, or was `None` or an empty dict.
@@ -46,3 +46,8 @@ Nobody else has reviewed that part.
 A second review found that programs which filled a dict with such keys between their `put`s still got 0, and that a connection or a dict of handles, assigned after the `put`, made calls fail.
 Such variables now stay as they were (`_put_trial.py`; "cannot be sent apart" and `are_then_put`). Nobody else has reviewed that. What stays is [W175](W175-variables-parted-from-a-put.md).
 It is right that the methods see later globals: the guide says that they share the task's, and one process agrees.
+
+## Review of the later fix
+
+For a handle inside a list, a flag that says a table is loaded was sent without the table, and a method that had been right returned 0. Constants no longer travel if the methods read a table too.
+The test is "a flag that says a table is loaded".

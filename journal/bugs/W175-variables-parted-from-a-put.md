@@ -20,7 +20,7 @@ A task that gets the changed variable has a copy of it with the value's own obje
 The second program asks for three things that exclude each other. The attribute is as it was at the `put`, since a value never changes. The global is as it is at the call. And the two are one object.
 The same goes for an entry of the list that has itself changed. Earlier versions gave up the second of the three. That is worse, since each scenario of `for MARKET["rate"] in rates` then has the first rate.
 
-Entries are united as the task starts, so not for a handle that it reads itself. Give the value to `put` after the last change.
+Entries are united as the task starts, so not for a handle that it reads itself. Nor are they if another global has one of them or a part of one. Give the value to `put` after the last change.
 
 ## Tests
 
@@ -30,3 +30,8 @@ Entries are united as the task starts, so not for a handle that it reads itself.
 
 By reasoning: such a `put` walks up to 10,000 of its objects for each method that compares, and such a task takes two digests of the shared entries.
 What it adds to that list or dict is not there for the function's later calls.
+
+## Review
+
+`HOME in DESKS` had been true in a task, and became false, since the list's entry was replaced and the global `HOME` was not. The list is now left alone if anything else refers to its parts.
+The test is "an entry that another global has too".

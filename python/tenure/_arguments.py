@@ -73,6 +73,9 @@ class Script:
         for members in self.members:
             for name, objects in members.items():
                 by_name.setdefault(name, {}).update(objects)
+        own = self.namespace.get(_put_members.OF_THE_FUNCTION, {}).keys() & self.namespace.keys()
+        if not own or not _is_only_in(self.namespace, _put_members.OF_THE_FUNCTION, *own):
+            return  # Another global that has one of the entries would no longer find it there.
         for name in by_name.keys() - self._covered.keys():
             if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
                 self._covered[name], self.namespace[name] = self.namespace[name], table
@@ -214,9 +217,9 @@ def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
     return tuple(keys)
 
 
-def _is_only_in(namespace: _globals.Namespace, name: str) -> bool:
-    """Whether nothing else refers to that value or to a part of it, as an attribute of the result may."""
-    parts, references = [namespace[name]], Counter([id(namespace[name])])
+def _is_only_in(namespace: _globals.Namespace, *names: str) -> bool:
+    """Whether nothing else refers to those values or to their parts, as an attribute of the result may."""
+    parts, references = [namespace[it] for it in names], Counter(id(namespace[it]) for it in names)
     for at in range(_MOST_PARTS):
         if at == len(parts):
             # The list and the call's argument are the other two.

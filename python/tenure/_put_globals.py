@@ -103,15 +103,21 @@ def among(values: Iterable[object]) -> Mentions:
 
 
 def inside(values: Iterable[object]) -> Mentions:
-    """Of the handles in lists, tuples and dicts. Only constants count, which share nothing with the value."""
-    found = Mentions()
+    """Of the handles in lists, tuples and dicts, if their values mention only constants.
+
+    A table could share objects with the value. And a flag that says it is loaded must not travel without it.
+    """
+    found = set[Mentions]()
     for _ in range(_DEEPEST):
         tables = [it for it in values if type(it) in _TABLES]
         if not (values := gc.get_referents(*tables)) or (kinds := set(map(type, values))) <= _CONSTANTS:
             break
-        found |= among(values if ObjectRef in kinds else ())
+        if ObjectRef in kinds:
+            found.update(by_handle.get(hash(it), Mentions()) for it in values if type(it) is ObjectRef)
     script = vars(sys.modules["__main__"])
-    return Mentions(it for it in found if _is_constant(script.get(it.name)))
+    return Mentions().union(
+        *(each for each in found if all(_is_constant(script.get(it.name)) for it in each))
+    )
 
 
 def _is_constant(value: object) -> bool:

@@ -18,7 +18,7 @@ Members = dict[str, dict[int, object]]
 """By a variable's name, its entries by their serial numbers in the driver."""
 
 _MOST_PARTS = 10_000
-_OF_THE_FUNCTION = "__tenure_members__"
+OF_THE_FUNCTION = "__tenure_members__"
 _ATOMS = {bool, bytes, float, int, str, type(None)}
 
 _compared: set[str] = set()
@@ -81,12 +81,12 @@ def _by_serial(entries: Iterable[object]) -> dict[int, object]:
 
 
 def note(function: FunctionType, members: Members) -> None:
-    function.__globals__[_OF_THE_FUNCTION] = members
+    function.__globals__[OF_THE_FUNCTION] = members
 
 
 def united(namespace: _globals.Namespace, name: str, of_values: dict[int, object]) -> Any:
     """A copy of the variable, or `None`. An object that has changed since the `put` stays apart."""
-    own, table = namespace.get(_OF_THE_FUNCTION, {}).get(name, {}), namespace.get(name)
+    own, table = namespace.get(OF_THE_FUNCTION, {}).get(name, {}), namespace.get(name)
     if type(table) not in (dict, list) or not (serials := list(own.keys() & of_values.keys())):
         return None
     if not _globals.are_equal([own[it] for it in serials], [of_values[it] for it in serials]):
