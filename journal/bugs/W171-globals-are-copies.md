@@ -19,11 +19,11 @@ A dict of the job's own class is filled without its `__setitem__`, as a global, 
 or has a library's base other than `OrderedDict` and `defaultdict`.
 
 A global slice stays a view if its array is sent with the same function. An instance of the script's class among the globals or the arguments is made without its `__new__`,
-if that always makes a new object (`_originals.py`).
+if that always makes a new object and calls nothing else (`_originals.py`).
 
 ## Still open
 
-- A `__new__` with a condition still runs. It may be a singleton's, and then it is what makes the copies in a function and in its arguments one object.
+- A `__new__` still runs if its class has a `__getstate__` or a `__setstate__`, or if it has another call or a condition. It may be a singleton's, and then it is what makes the copies in a function and in its arguments one object.
 - Two slices are parted if their array is not sent. Sending it could make a small task carry a very large array.
 - An argument is a copy that its task may change, while a global lasts from call to call, so one object cannot be both. Use keys that compare by value, such as frozen dataclasses.
 
@@ -39,3 +39,8 @@ By reasoning: such a dict is copied once more when it is pickled, and when it is
 
 Dicts that fold case, keep an index, evict old entries, mirror their attributes or are part of a circle were right. One whose `__setitem__` restores what pickling its values drops then failed:
 see [W177](W177-errors-that-replaced-wrong-answers.md).
+
+## Review of the later fix
+
+An instance lacked the lock that its `__new__` makes and its `__getstate__` leaves out. A singleton that uses a bare `except` became two objects. Both had been right, and their `__new__` runs again.
+The tests are "what \_\_getstate\_\_ leaves out" and "catches an error". Reversed, transposed and reinterpreted slices were right.

@@ -28,3 +28,8 @@ A class that neither the function nor an argument mentions has not been sent, so
 ## Cost
 
 None was measured. In a task, the `repr` of a nested class or of its dataclass instance now has the full name, as in one process.
+
+## Review
+
+`pickle` could save a lambda by its name, so a fallback on cloudpickle was not taken, and another task loaded its own lambda in that place. Lambdas are no longer found ("a lambda, which is not found").
+dill, joblib, Dask and a forked pool inside a task were right. So were enums with mixins, aliases and a `__new__`, as arguments, results and keys.

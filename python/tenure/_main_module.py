@@ -9,11 +9,11 @@ from types import FunctionType, ModuleType
 
 
 def install(definitions: Callable[[], Iterable[type | FunctionType]]) -> None:
-    """Of the definitions that have one name, the first counts."""
+    """Of the definitions that have one name, the first counts. So no lambda is found, as in one process."""
 
     def find(name: str) -> object:
         for it in definitions():
-            if it.__qualname__ == name and it.__module__ == "__main__":
+            if it.__qualname__ == name != "<lambda>" and it.__module__ == "__main__":
                 return it
         raise AttributeError(f"This task's function and arguments do not mention the script's {name!r}.")
 

@@ -8,7 +8,14 @@ from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType
 from typing import Any
 
-_PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__reduce__", "__reduce_ex__"}
+_PICKLING = {
+    "__getnewargs__",
+    "__getnewargs_ex__",
+    "__getstate__",
+    "__reduce__",
+    "__reduce_ex__",
+    "__setstate__",
+}
 
 
 def reduce_without_new(obj: Any) -> Any:
@@ -24,9 +31,11 @@ def reduce_without_new(obj: Any) -> Any:
 
 @functools.lru_cache(maxsize=1024)
 def _always_makes_one(code: CodeType) -> bool:
-    """A singleton's must run, since that is what makes the copies in a task's pickles one object."""
-    has_choice = "setdefault" in code.co_names or any(it.is_jump_target for it in dis.get_instructions(code))
-    return "__new__" in code.co_names and not has_choice
+    """A singleton's must run, which makes the copies in a task's pickles one object. So must a registry's."""
+    steps = list(dis.get_instructions(code))
+    has_choice = code.co_exceptiontable or any(it.is_jump_target for it in steps)
+    effects = sum(it.opname in ("CALL", "CALL_FUNCTION_EX", "STORE_SUBSCR") for it in steps)
+    return "__new__" in code.co_names and not has_choice and effects == 1 + ("super" in code.co_names)
 
 
 def slices_among(values: Iterable[Any], memo: Callable[[], Container[int]]) -> set[int]:
