@@ -792,6 +792,16 @@ These were read by somebody who did not make them.
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
 
+### Tests of a script's pickles
+
+Read by somebody who did not change them.
+
+| Test | Verdict |
+|---|---|
+| The expected failures for W121, W132, W168, W171, W172, W174 to W177, W181, W39 and `W164-inside` | As strict. Each old program is kept, with the same comparison, and must now pass. `W39`, `W39-name`, `W164-inside`, `W168` and `W181` hold new programs that still fail. |
+| `inside_an_argument`, for W164 | Narrowed by the reviewer along with the fix, and checked by nobody else. Its class no longer reads a list too. The test is as new as the fix. |
+| `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
+
 ### The oracle's change for K11
 
 Read by somebody who did not make it. **It is only stricter.** `TaskAwaitsCalm` had three causes. A head in a minority is no longer one. The submitter's own trouble no longer includes a cut between

@@ -106,12 +106,73 @@ HOOKS = {
         class Bond(Product): pass
         check(lambda: Bond.registry.names)
         """,
+    "nothing, though it asks a library and fills a dict of lists": """
+        import collections, inspect
+        class Product:
+            kinds = collections.defaultdict(list)
+            def __init_subclass__(cls):
+                if not inspect.isabstract(cls): cls.kinds["all"].append(cls)
+        class Bond(Product): pass
+        check(lambda: len(Product.kinds["all"]))
+        """,
+    "a hook that fills a dict of lists": """
+        import numbers
+        KINDS = {"all": []}
+        class Product:
+            def __init_subclass__(cls): KINDS["all"].append(numbers.Number.register(cls))
+        class Bond(Product): pass
+        check(lambda: Product and len(KINDS["all"]))
+        """,
+    "W176-keyword": """
+        import numbers
+        KINDS = [numbers.Number]
+        class Product:
+            def __init_subclass__(cls, weight):
+                for kind in KINDS: kind.register(cls)
+        class Bond(Product, weight=2): pass
+        check(lambda it: isinstance(it, numbers.Number), Bond())
+        """,
+    "W176-counter": """
+        import itertools, numbers
+        KINDS, IDS = [numbers.Number], itertools.count()
+        class Product:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+                cls.number = next(IDS)
+        class Bond(Product): pass
+        check(lambda it: isinstance(it, numbers.Number), Bond())
+        """,
 }
 
 
-@pytest.mark.parametrize("way", HOOKS)
+@pytest.mark.parametrize("way", cases(HOOKS))
 def test_a_hook_registers_a_class_with_a_library_through(script, way):
     succeed(script, HOOKS[way])
+
+
+def test_a_task_does_not_go_on_if_a_hook_fails_before_it_has_registered_its_class(script):
+    program = """
+        import numbers
+        class Product:
+            def __init_subclass__(cls):
+                if cls.is_number: numbers.Number.register(cls)
+        class Bond(Product): is_number = True
+        try: assert call(lambda it: isinstance(it, numbers.Number), Bond())
+        except AttributeError as error: assert "is_number" in str(error)
+        """
+    succeed(script, program)
+
+
+def test_an_executor_sees_a_change_to_a_record_in_a_large_list(script):
+    program = """
+        import numpy as np
+        ROWS = list(np.zeros(2000, dtype=[("rate", float)]))
+        def first(): return float(ROWS[0]["rate"])
+        with tenure.Executor(1) as pool:
+            for ROWS[0]["rate"] in (1, 2):
+                assert pool.submit(first).result() == first()
+        """
+    succeed(script, program)
 
 
 DESK = """
@@ -286,6 +347,14 @@ BY_NAME = {
         class Trade: size = 3
         check(lambda saved: pickle.loads(saved).size, pickle.dumps(Trade()))
         """,
+    "a lambda, which is not found": """
+        import cloudpickle, pickle
+        payoff = lambda price: 2 * price
+        def save():
+            try: return pickle.dumps(payoff)
+            except (AttributeError, pickle.PicklingError): return cloudpickle.dumps(payoff)
+        assert call(lambda saved: pickle.loads(saved)(3), call(save)) == 6
+        """,
 }
 
 
@@ -403,6 +472,12 @@ IN_A_STRING = {
         def price(size): return eval("size * 2"), "price"
         assert tenure.get(price.remote(2)) == (4, "price")
         """,
+    "a key that names a global by chance": """
+        class Results(list):
+            def __reduce__(self): return int, ("This cannot be loaded.",)
+        results = Results()
+        check(lambda text: {"results": eval(text)}, "1 + 1")
+        """,
 }
 
 
@@ -491,6 +566,48 @@ COPIES = {
         FRONT, BACK = CURVE[:6], CURVE[4:]
         check(lambda: FRONT.fill(1) or BACK.sum())
         """,
+    "a __new__ that makes what __getstate__ leaves out": """
+        class Cache:
+            def __new__(cls):
+                (cache := super().__new__(cls)).hits = 0
+                return cache
+            def __getstate__(self): return {"size": 1}
+        check(lambda given: given.hits, Cache())
+        """,
+    "a singleton that catches an error": """
+        class Missing:
+            def __new__(cls):
+                try: return cls.only
+                except: cls.only = super().__new__(cls)
+                return cls.only
+        MISSING = Missing()
+        check(lambda given: given is MISSING, MISSING)
+        """,
+    "a frozen lattice, whose hash would take for ever": """
+        @dataclasses.dataclass(frozen=True)
+        class Node: up: object = None; down: object = None
+        root = functools.reduce(lambda node, _: Node(node, node), range(40), Node())
+        assert call(lambda it: it.up is it.down, root)
+        """,
+    "an entry that another global has too, after a put": """
+        DESKS = []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def others(self): return sum(it is not None for it in DESKS) - 1
+        handle = tenure.put(HOME := Desk())
+        Desk()
+        assert call(lambda desk: (desk.others(), HOME in DESKS), handle) == (1, True)
+        """,
+    "a flag that says a table is loaded, after a put": """
+        IS_LOADED, TABLE = False, {}
+        class Bond:
+            def price(self):
+                global IS_LOADED
+                if not IS_LOADED: TABLE["rate"], IS_LOADED = 5, True
+                return TABLE.get("rate", 0)
+        handle = tenure.put(bond := Bond())
+        assert bond.price() == call(lambda it: tenure.get(it[0]).price(), [handle])
+        """,
 }
 
 
@@ -502,15 +619,14 @@ def test_a_tasks_copy_is_like_the_original_for(script, what):
 def test_a_put_value_inside_an_argument_has_the_scripts_constants_as_they_are_at_the_call(script):
     program = """
         import datetime
-        RATE, DAY, DESKS = 0, datetime.date(2020, 1, 1), []
+        RATE, DAY = 0, datetime.date(2020, 1, 1)
         class Desk:
-            def __init__(self): DESKS.append(self)
-            def read(self): return RATE, DAY.year, self in DESKS
+            def read(self): return RATE, DAY.year
         desks = {"rates": [tenure.put(Desk()), tenure.put(Desk())]}
         read = tenure.remote(lambda desks: tenure.get(desks["rates"][0]).read())
         for RATE in (1, 2):
             DAY = DAY.replace(year=2020 + RATE)
-            assert tenure.get(read.remote(desks=desks)) == (RATE, DAY.year, True)
+            assert tenure.get(read.remote(desks=desks)) == (RATE, DAY.year)
         """
     succeed(script, program)
 

@@ -435,6 +435,15 @@ STILL_DIFFERENT = {
         """,
         "import case; case.check()" + IN_A_POOL,
     ),
+    "W226": (
+        "import numpy\nCUBE = numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2\ndef read(): return CUBE.sum()",
+        "import case; run(lambda: int(case.read())); case.CUBE[0, 0, 0] = 1\n"
+        "report(run(lambda: int(case.read())) == 1)",
+    ),
+    "W181": (
+        "CURVE = {'rate': 0}\nBOOK = {(1, 2): CURVE}\ndef check(): return BOOK[1, 2] is CURVE",
+        "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
+    ),
     "W131": (
         "import random\nNUMBERS = [random.random() for _ in range(9)]",
         "import random; random.seed(3); import case, data\n"
@@ -573,6 +582,16 @@ ONCE_DIFFERENT = {
             return is_shared and [CURVE[0], FEES, data.PRICES] == [1, {"swap": 2}, [1, 2]]
         """,
         "import case, data; case.CURVE[0], case.FEES['swap'] = 1, 2; data.PRICES.append(2)" + IN_A_POOL,
+    ),
+    "a curve that thousands of trades have": (
+        "CURVE = {'rate': 0}\nTRADES = [{'size': 1, 'curve': CURVE} for _ in range(4000)]\n"
+        "def check(): return len({id(it['curve']) for it in TRADES}) == 1",
+        "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
+    ),
+    "a curve and a piece of it in one dict": (
+        "CURVE = {'points': []}\nBOOK = {'curve': CURVE, 'points': CURVE['points']}\n"
+        "def check(): return BOOK['curve']['points'] is BOOK['points']",
+        "import case; case.CURVE['points'].append(1)" + IN_A_POOL,
     ),
     "a variable that the script has parted from its holder": (
         "FEES = {}\nBOOK = {'fees': FEES}\ndef check(): return BOOK == {'fees': {1: 1}} and FEES == {2: 2}",

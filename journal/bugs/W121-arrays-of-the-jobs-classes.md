@@ -29,3 +29,7 @@ Such an array is now read as often as a plain one is. Its attributes are pickled
 Tasks kept the attributes that such an array shares with other variables. A pool's worker replaced them by copies, where they had been right. It now keeps those that are equal.
 What is left is true of plain arrays too, and so now of these. In a pool, an array that is also inside a dict became two ([W181](W181-array-in-two-variables.md)).
 A buffer that both the driver's loop and its tasks fill costs a worker for each call ([W88](W88-a-worker-for-each-call.md)).
+
+## Review of the later fix
+
+A column was right in tasks and in a pool. An array whose axes are stored in another order is still missed, as a plain one is: see [W226](W226-arrays-with-permuted-axes.md).

@@ -11,7 +11,8 @@ A call sees what the caller has changed in the script ([W5](W5-globals-merged-by
 
 ## Fix
 
-None has been tried. Keep the table in a module, or give `map` a `chunksize`.
+A table of 1,000 entries or more was compared part by part, as for a task, and pickled only if that found a change. A call then took 45 ms. That was undone (see Review).
+Keep the table in a module, or give `map` a `chunksize`.
 
 ## Tests
 
@@ -20,3 +21,8 @@ None has been tried. Keep the table in a module, or give `map` a `chunksize`.
 ## Cost
 
 None.
+
+## Review
+
+With that shortcut, a call had the old numbers after `ROWS[0]["rate"] = 5`, where `ROWS` is a list of a NumPy array's records. The comparison takes a record for a constant.
+A stale table is worse than a slow call, so the shortcut is gone. The test is `record_in_a_large_list` in `tests/test_script_pickles.py`.

@@ -69,3 +69,7 @@ The old program of the case `W39` is the first in `a_results_method_has_missed_i
 
 A second review narrowed the names that count as calls to attributes of anything but a module, so `statistics.mean` and the built-in `sum` are no longer refused.
 `array.mean()` still is if the global is not shared (`W39-name`). The refusal stays, since the old answer was silently wrong.
+
+## Review of the later fix
+
+Scenarios that change a dict and take it back were right, as was a list that both the task and a method change. No program was found that the sharing makes wrong.
