@@ -578,8 +578,9 @@ COPIES = {
         class Missing:
             def __new__(cls):
                 try: return cls.only
-                except: cls.only = super().__new__(cls)
-                return cls.only
+                except:
+                    cls.only = super().__new__(cls)
+                    return cls.only
         MISSING = Missing()
         check(lambda given: given is MISSING, MISSING)
         """,
