@@ -794,7 +794,7 @@ These were read by somebody who did not make them.
 
 ### Tests of a script's pickles
 
-Read by somebody who did not change them.
+Read by somebody who did not change them. Each fix but W173's has a test that was seen to fail on the code before it.
 
 | Test | Verdict |
 |---|---|
