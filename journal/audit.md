@@ -800,6 +800,16 @@ These were read by somebody who did not make them.
 | `what_travels_is_gone[W134-append]`, `[W134-map]`, `[W134-moved]` | As strict. The three programs are kept with the same check, and must now pass. The new `W134-append` uses `ctypes`, which is still open. |
 | `only_the_driver_has_counts`, and the marks of W15, W23, W40, W91, W108 and W152 | Stricter. The first no longer accepts an error. The marks are strict, or gone with the same program. `by_a_path_that_it_has_made` is skipped where the kernel refuses fanotify. |
 
+### Tests of a script's pickles
+
+Read by somebody who did not change them. Each fix but W173's has a test that was seen to fail on the code before it.
+
+| Test | Verdict |
+|---|---|
+| The expected failures for W121, W132, W168, W171, W172, W174 to W177, W181, W39 and `W164-inside` | As strict. Each old program is kept, with the same comparison, and must now pass. `W39`, `W39-name`, `W164-inside`, `W168` and `W181` hold new programs that still fail. |
+| `inside_an_argument`, for W164 | Narrowed by the reviewer along with the fix, and checked by nobody else. Its class no longer reads a list too. The test is as new as the fix. |
+| `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
+
 ### The oracle's change for K11
 
 Read by somebody who did not make it. **It is only stricter.** `TaskAwaitsCalm` had three causes. A head in a minority is no longer one. The submitter's own trouble no longer includes a cut between

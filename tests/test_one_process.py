@@ -1291,6 +1291,129 @@ PROGRAMS = {
         for RATE, LOCK in ((1, 0), (2, threading.Lock())):
             see(get([read.remote(it) for it in desks]))
     """,
+    "a hook registers a class through a variable": """
+        import numbers
+        KINDS = [numbers.Number]
+        class Amount:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.register(cls)
+        class Euros(Amount): pass
+        see(call(lambda it: isinstance(it, numbers.Number), Euros()))
+    """,
+    "a thread has the hook while another loads a class": """
+        import numbers, sys, threading
+        class Meta(type):
+            def __init__(cls, name, bases, body):  # It runs again, and has another thread act just then.
+                numbers.Number.register(cls)
+                if name == "Bond":
+                    thread = threading.Thread(target=lambda: setattr(sys, "other", Meta("Other", bases, {})))
+                    thread.start(), thread.join()
+        class Product:
+            def __init_subclass__(cls): cls.is_known = True
+        class Bond(Product, metaclass=Meta): pass
+        see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
+    """,
+    "a put value is in a list that has changed since": """
+        DESKS = []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def is_open(self): return self in DESKS
+        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
+    """,
+    "a method leads to frozensets in a circle": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int
+            def sizes(self): return [len(it.peers) for it in BANKS]
+        BANKS = [Bank(number) for number in range(3)]
+        for bank in BANKS:
+            bank.peers = frozenset(BANKS) - {bank}
+        see(call(lambda: Bank(1).sizes()))
+    """,
+    "a task pickles an instance of the script's class": """
+        import pickle
+        @dataclasses.dataclass
+        class Result: loss: float
+        see(call(lambda: pickle.loads(pickle.dumps(Result(1.0))).loss))
+    """,
+    "an enum that is also a date": """
+        import datetime
+        class Day(datetime.date, enum.Enum): END = 2021, 1, 1
+        see(call(lambda: Day.END.year))
+    """,
+    "a dict's value drops its link to the dict": """
+        class Book(dict):
+            def __setitem__(self, name, trade):
+                super().__setitem__(name, trade)
+                trade.book = self
+        class Trade:
+            def __getstate__(self): return {"size": 1}
+        book = Book()
+        book["swap"] = Trade()
+        see(call(lambda book: book["swap"].book is book, book))
+    """,
+    "a string like a query names a lock": """
+        import threading, types
+        desk, db = threading.Lock(), types.SimpleNamespace(query=len)
+        see(call(lambda: db.query("@desk")))
+    """,
+    "a name that is looked up in globals()": """
+        LIMIT = 2
+        see(call(lambda: globals().get("LIMIT", 0)))
+    """,
+    "a frozenset has keys whose hash needs a special method": """
+        class Pair:
+            def __init__(self, *parts): self.parts = parts
+            def __getitem__(self, index): return self.parts[index]
+            def __hash__(self): return hash(self[0])
+            def __eq__(self, other): return [*self] == [*other]
+            def is_liquid(self): return self in LIQUID
+        LIQUID = frozenset([Pair(1, 2)])
+        see(call(lambda it: it.is_liquid(), Pair(1, 2)))
+    """,
+    "a global slice is a view of a global array": """
+        import numpy as np
+        CURVE = np.zeros(10)
+        FRONT = CURVE[:5]
+        see(call(lambda: CURVE.fill(1) or FRONT.sum()))
+    """,
+    "the handle of an earlier put is inside an argument": """
+        RATE = 0
+        class Bond:
+            def price(self): return RATE
+        book = put(Bond())
+        RATE = 1
+        see(call(lambda books: get(books[0]).price(), [book]))
+    """,
+    "a result's method sees a change that the task takes back": """
+        MARKET = {"rate": 0.0}
+        class Bond:
+            def price(self): return 100 / (1 + MARKET["rate"])
+        def stressed(bond):
+            MARKET.update(rate=0.25)
+            price = bond.price()
+            MARKET.update(rate=0.0)
+            return price
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
+    "a result's method consults a cache that the task fills": """
+        CACHE = {}
+        class Bond:
+            def price(self, size): return CACHE.get(size) or size * 2
+        def priced(bond):
+            CACHE[3] = 6
+            return bond.price(3)
+        see(call(priced, remote(lambda: Bond()).remote()))
+    """,
+    "a result has an unused method with the name of one that is called": """
+        import numpy as np
+        MARKET = {"rate": 0}
+        class Book:
+            sizes = [1, 2, 3]
+            def mean(self): return MARKET["rate"]
+        book = remote(lambda: Book()).remote()
+        see(call(lambda it: MARKET.update(rate=1) or np.array(it.sizes).mean(), book))
+    """,
     "a string that only looks like a query or a formula sends nothing": """
         import threading, types
         desk = log = threading.Lock()
@@ -1504,33 +1627,31 @@ STILL_DIFFERENT = {
         see(call(lambda: dice.RNG.random()))
     """,
     "W39": """
-        MARKET = {"rate": 0.0}
+        RATE = 0.0
         class Bond:
-            def price(self): return 100 / (1 + MARKET["rate"])
+            def price(self): return 100 / (1 + RATE)
         def stressed(bond):
-            MARKET.update(rate=0.25)
-            price = bond.price()
-            MARKET.update(rate=0.0)
+            global RATE
+            RATE = 0.25
+            price, RATE = bond.price(), 0.0
             return price
         see(call(stressed, remote(lambda: Bond()).remote()))
     """,
-    "W39-cache": """
-        CACHE = {}
-        class Bond:
-            def price(self, size): return CACHE.get(size) or size * 2
-        def priced(bond):
-            CACHE[3] = 6
-            return bond.price(3)
-        see(call(priced, remote(lambda: Bond()).remote()))
+    "W39-function": """
+        MARKET = {"rate": 0}
+        rate = remote(lambda: lambda: MARKET["rate"]).remote()
+        see(call(lambda rate: MARKET.update(rate=1) or rate(), rate))
     """,
     "W39-name": """
         import numpy as np
-        MARKET = {"rate": 0}
+        RATE = 0
         class Book:
-            sizes = [1, 2, 3]
-            def mean(self): return MARKET["rate"]
-        book = remote(lambda: Book()).remote()
-        see(call(lambda it: MARKET.update(rate=1) or np.array(it.sizes).mean(), book))
+            def mean(self): return RATE
+        def average(book):
+            global RATE
+            RATE = 1
+            return np.ones(2).mean()
+        see(call(average, remote(lambda: Book()).remote()))
     """,
     "W42": """
         import config
@@ -1639,7 +1760,8 @@ ALWAYS_DIFFERENT = {
     "W106-global",
     "W106-script",
     "W38",
-    "W39-cache",
+    "W39",
+    "W39-function",
     "W39-name",
     "W40",
     "W42",
@@ -1785,11 +1907,11 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
 
 NOT_SENT_WITH_A_CALL = {
     "W164-inside": """
-        RATE = 0
+        MARKET = {"rate": 0}
         class Bond:
-            def price(self): return RATE
+            def price(self): return MARKET["rate"]
         book = put(Bond())
-        RATE = 1
+        MARKET["rate"] = 1
         see(call(lambda books: get(books[0]).price(), [book]))
     """,
     "W164-attribute": """
@@ -1806,12 +1928,14 @@ NOT_SENT_WITH_A_CALL = {
         LIMITS[desk] = 2
         see(call(lambda desk: desk.limit(), handle))
     """,
-    "W175-list": """
+    "W175-read": """
         DESKS = []
         class Desk:
-            def __init__(self): DESKS.append(self)
             def is_open(self): return self in DESKS
-        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
+        DESKS.append(Desk())
+        DESK = put(DESKS[0])
+        DESKS.append(Desk())
+        see(call(lambda: get(DESK).is_open()))
     """,
     "W175-part": """
         MARKET = {"rate": 1}
@@ -1831,48 +1955,20 @@ NOT_SENT_WITH_A_CALL = {
         class Euros(Amount): pass
         see(call(lambda: Euros in copyreg.dispatch_table))
     """,
-    "W176-thread": """
-        import numbers, sys, threading
-        class Meta(type):
-            def __init__(cls, name, bases, body):  # It runs again, and has another thread act just then.
-                numbers.Number.register(cls)
-                if name == "Bond":
-                    thread = threading.Thread(target=lambda: setattr(sys, "other", Meta("Other", bases, {})))
-                    thread.start(), thread.join()
-        class Product:
-            def __init_subclass__(cls): cls.is_known = True
-        class Bond(Product, metaclass=Meta): pass
-        see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
-    """,
-    "W177-frozenset": """
-        @dataclasses.dataclass(unsafe_hash=True)
-        class Bank:
-            number: int
-            def sizes(self): return [len(it.peers) for it in BANKS]
-        BANKS = [Bank(number) for number in range(3)]
-        for bank in BANKS:
-            bank.peers = frozenset(BANKS) - {bank}
-        see(call(lambda: Bank(1).sizes()))
-    """,
-    "W177-setitem": """
-        class Book(dict):
-            def __setitem__(self, name, trade):
-                super().__setitem__(name, trade)
-                trade.book = self
-        class Trade:
-            def __getstate__(self): return {"size": 1}
-        book = Book()
-        book["swap"] = Trade()
-        see(call(lambda book: book["swap"].book is book, book))
-    """,
-    "W177-string": """
-        import threading, types
-        desk, db = threading.Lock(), types.SimpleNamespace(query=len)
-        see(call(lambda: db.query("@desk")))
+    "W177": """
+        ALIASES = {"a": "A"}
+        def key(it): return it.label()
+        class Currency:
+            def __init__(self, code): self.code = code
+            def label(self): return ALIASES[self.code]
+            def __hash__(self): return hash(key(self))
+            def is_liquid(self): return len(LIQUID)
+        LIQUID = frozenset([Currency("a")])
+        see(call(lambda it: it.is_liquid(), Currency("a")))
     """,
     "W168": """
         LIMIT = 2
-        see(call(lambda: globals().get("LIMIT", 0)))
+        see(call(lambda name: globals().get(name, 0), "LIMIT"))
     """,
     "W169-import": """
         import os, pathlib
@@ -1912,27 +2008,10 @@ NOT_SENT_WITH_A_CALL = {
         child = remote(lambda: isinstance("1", numbers.Number))
         see(call(lambda: numbers.Number.register(str) and get(child.remote())))
     """,
-    "W171-slice": """
-        import numpy as np
-        CURVE = np.zeros(10)
-        FRONT = CURVE[:5]
-        see(call(lambda: CURVE.fill(1) or FRONT.sum()))
-    """,
     "W171-key": """
         class Desk: pass
         LIMITS = {(RATES := Desk()): 5}
         see(call(lambda desk: LIMITS.get(desk, 0), RATES))
-    """,
-    "W172-pickle": """
-        import pickle
-        @dataclasses.dataclass
-        class Result: loss: float
-        see(call(lambda: pickle.loads(pickle.dumps(Result(1.0))).loss))
-    """,
-    "W172-enum": """
-        import datetime
-        class Day(datetime.date, enum.Enum): END = 2021, 1, 1
-        see(call(lambda: Day.END.year))
     """,
 }
 

@@ -458,22 +458,20 @@ STILL_DIFFERENT = {
         """,
         "import case; case.check()" + IN_A_POOL,
     ),
+    "W226": (
+        "import numpy\nCUBE = numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2\ndef read(): return CUBE.sum()",
+        "import case; run(lambda: int(case.read())); case.CUBE[0, 0, 0] = 1\n"
+        "report(run(lambda: int(case.read())) == 1)",
+    ),
     "W181": (
-        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
-        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
-        "import case; case.CURVE[0] = 1" + IN_A_POOL,
+        "CURVE = {'rate': 0}\nBOOK = {(1, 2): CURVE}\ndef check(): return BOOK[1, 2] is CURVE",
+        "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
     ),
     "W131": (
         "import random\nNUMBERS = [random.random() for _ in range(9)]",
         "import random; random.seed(3); import case, data\n"
         "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
         "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
-    ),
-    "W132": (
-        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
-        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
-        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
-        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
     ),
     "W133-harmless": (
         "",
@@ -574,6 +572,73 @@ ONCE_DIFFERENT = {
         "def draw(): Stream.used += 1; return Stream.numbers[Stream.used]",
         "import random; random.seed(3); import case, data; first = run(lambda: [case.draw(), data.PRICES])\n"
         "data.PRICES = 1; report(run(lambda: [case.draw(), data.PRICES])[0] != first[0])",
+    ),
+    "an array that is also inside a dict": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
+        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
+        "import case; case.CURVE[0] = 1" + IN_A_POOL,
+    ),
+    "an object that a partial has too": (
+        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
+        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
+        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
+    ),
+    "an object that closures and methods have too": (
+        """
+        import data, time
+        BOOK = dict(size=float(data.PRICES.sum()), made=time.time())
+        same = (lambda book: lambda: book)(BOOK)
+        class Desk:
+            def __init__(self, book=BOOK): self.book = book
+            @staticmethod
+            def find(*, book=BOOK): return book
+        def check(): return same() is Desk().book is Desk.find() is BOOK and BOOK["size"] == 100_000
+        """,
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "an entry that it picks from a table by a large value": (
+        "import data\nTABLE = {1: {'fee': 1}, 2: {'fee': 2}}\nFEES = TABLE[int(data.PRICES[0])]\n"
+        "def check(): return FEES == {'fee': 1} and TABLE == {1: {'fee': 1}, 2: {'fee': 2}}",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "dicts and arrays that other variables hold": (
+        """
+        import data, numpy
+        class Book: pass
+        BOOK, CURVE, FEES = Book(), numpy.zeros(3), {}
+        BOOK.parts, data.PRICES = (CURVE, [FEES]), [1]
+        ALL = {"prices": data.PRICES}
+        def check():
+            is_shared = BOOK.parts[0] is CURVE and BOOK.parts[1][0] is FEES and ALL["prices"] is data.PRICES
+            return is_shared and [CURVE[0], FEES, data.PRICES] == [1, {"swap": 2}, [1, 2]]
+        """,
+        "import case, data; case.CURVE[0], case.FEES['swap'] = 1, 2; data.PRICES.append(2)" + IN_A_POOL,
+    ),
+    "a curve that thousands of trades have": (
+        "CURVE = {'rate': 0}\nTRADES = [{'size': 1, 'curve': CURVE} for _ in range(4000)]\n"
+        "def check(): return len({id(it['curve']) for it in TRADES}) == 1",
+        "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
+    ),
+    "a curve and a piece of it in one dict": (
+        "CURVE = {'points': []}\nBOOK = {'curve': CURVE, 'points': CURVE['points']}\n"
+        "def check(): return BOOK['curve']['points'] is BOOK['points']",
+        "import case; case.CURVE['points'].append(1)" + IN_A_POOL,
+    ),
+    "a variable that the script has parted from its holder": (
+        "FEES = {}\nBOOK = {'fees': FEES}\ndef check(): return BOOK == {'fees': {1: 1}} and FEES == {2: 2}",
+        "import case; case.FEES[1] = 1; case.FEES = {2: 2}" + IN_A_POOL,
+    ),
+    "a column of the job's class of array": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nGRID = numpy.zeros((3, 2)).view(Curve)\n"
+        "FIRST = GRID[:, 0]\ndef check():\n GRID[1] = 2\n return FIRST.tolist() == [1, 2, 0]",
+        "import case; case.FIRST[0] = 1" + IN_A_POOL,
+    ),
+    "a window on such an array": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nGRID = numpy.zeros(3).view(Curve)\n"
+        "ALL = numpy.broadcast_to(GRID, (2, 3), subok=True)\ndef check():\n GRID[1] = 2\n"
+        " return ALL[1].tolist() == [1, 2, 0]",
+        "import case; case.GRID[0] = 1" + IN_A_POOL,
     ),
     "an object that is also a default": (
         "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
@@ -889,7 +954,21 @@ AS_IN_ONE_PROCESS = {
         CURVE_CLASS + "def read(): return len(CURVE) * CURVE.unit // 10",
         "import case; from case import read; case.CURVE = case.Curve(5); case.CURVE.unit = 2",
     ),
-    "W121": (
+    "a column of a plain array, seen as the job's class": (
+        CURVE_CLASS + "GRID = numpy.zeros((3, 2))\nFIRST = GRID[:, 0].view(Curve)\n"
+        "def read():\n FIRST[1] = 7\n return int(FIRST[0] * (GRID[1, 0] == 7))",
+        "from case import FIRST, read; FIRST[0] = 1",
+    ),
+    "such a column that is changed only through its array": (
+        CURVE_CLASS + "GRID = Curve((3, 2))\nFIRST = GRID[:, 0]\ndef read(): return int(FIRST[0])",
+        "import case; from case import read; case.GRID[:] = 1",
+    ),
+    "such a slice that cannot be written to": (
+        CURVE_CLASS
+        + "ALL = numpy.broadcast_to(CURVE, (2, 3), subok=True)\ndef read(): return int(ALL[1, 0])",
+        "from case import CURVE, read; CURVE[:] = 1",
+    ),
+    "such an array that has gaps": (
         CURVE_CLASS + "EVERY = CURVE.copy()[::2]\ndef read(): return int(EVERY[0])",
         "from case import EVERY, read; EVERY[:] = 1",
     ),

@@ -6,27 +6,25 @@ in its function and its inputs. A class that is in use keeps its attributes, wha
 changes no class, and a task sees nothing that another left in one.
 """
 
-import abc
 import contextlib
-import dis
 import enum
 import functools
 import importlib
 import inspect
 import itertools
 import math
-import re
 import sys
 import threading
 import uuid
+import weakref
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, cast
+from typing import Any
 from weakref import WeakSet
 
 from cloudpickle import cloudpickle
 
-from tenure import _keys, _native
+from tenure import _hooks, _keys, _native
 from tenure._code import local
 
 Attributes = dict[str, Any]
@@ -41,7 +39,7 @@ _METHOD_WRAPPERS = classmethod, functools.cached_property, property, staticmetho
 _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__str__", "tuple": "__iter__"}
 """What a function needs of the class, as in `hash(str(self))`."""
 
-_REGISTERING = re.compile("register|^add_|^copyreg$")
+_SIMPLE = {ModuleType, bool, float, int, str, type(None)}
 
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
@@ -50,6 +48,9 @@ _empty: WeakSet[type] = WeakSet()
 
 _copies: WeakSet[type] = WeakSet()
 """All that a load has made."""
+
+_missed_hooks = weakref.WeakKeyDictionary[type, list[tuple[str, weakref.ref[type]]]]()
+"""By a base or a metaclass that is still empty, the classes that were made without its hooks."""
 
 _making = threading.RLock()
 
@@ -74,6 +75,8 @@ class Task:
         """How many classes it has made, by their digest."""
         self.settled: dict[type, float] = {}
         """Those that have this task's attributes, each with the time from which a pickle may replace them."""
+        self.functions = weakref.WeakValueDictionary[str, FunctionType]()
+        """Those of the script's that came with its arguments and inputs."""
         self.has_started = False
         self.time = 0
         """Later than that of any class that it has loaded."""
@@ -111,10 +114,13 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
         arguments[3]["__slots__"] = body["__slots__"]
+    if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
+        arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
         arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
+        make = _make_enum_of_attributes if is_made_of_attributes(cls) else make
         body = {name: value for name, value in body.items() if name not in members}
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
@@ -141,8 +147,19 @@ def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) 
     if issubclass(cls, tuple) and "_fields" in body:
         making.append("__new__")
     hashing = ["__hash__", "__eq__"] if body.get("__hash__") is not None else []
-    steps = _with_helpers(hashing, body), _with_helpers(making, body)
+    # A hash may call others without naming them, as through a function or `self[0]`.
+    others = {name: it for name, it in body.items() if hashing and name[:5] != "__set" and _needs_no_data(it)}
+    steps = others | _with_helpers(hashing, body), _with_helpers(making, body)
     return [_FirstMethods(cls, it, members) for it in steps if it]
+
+
+def _needs_no_data(method: object) -> bool:
+    """Then it cannot lead to a table whose keys need the hash."""
+    if type(method) is not FunctionType or method.__closure__ or method.__kwdefaults__ or vars(method):
+        return False
+    values = [*map(method.__globals__.get, cloudpickle._extract_code_globals(method.__code__))]
+    values += *(method.__defaults__ or ()), *method.__annotations__.values()
+    return all(type(it) in _SIMPLE or (type(it) is type and it.__module__ == "builtins") for it in values)
 
 
 def _with_helpers(names: list[str], body: Attributes) -> Attributes:
@@ -163,13 +180,44 @@ def _with_helpers(names: list[str], body: Attributes) -> Attributes:
 
 def contents_of(cls: type[enum.Enum]) -> Attributes:
     """What to make each member from. A `__new__` may have made it another number than its value."""
-    kind: Any = getattr(cls, "_member_type_", None)
+    kind: Any = getattr(cls, "_member_type_", object)
+    if is_made_of_attributes(cls):  # They follow, and the value among them.
+        members = list(map(id, cls.__members__.values()))
+        return {name: members.index(id(member)) for name, member in cls.__members__.items()}
+    if kind.__module__ in ("datetime", "decimal"):
+        return {name: kind.__reduce__(member)[1] for name, member in cls.__members__.items()}
     if kind not in (int, float, str):
         return {name: member.value for name, member in cls.__members__.items()}
     contents = {name: kind.__getnewargs__(member)[0] for name, member in cls.__members__.items()}
     if len(set(contents.values())) < len(set(map(id, cls.__members__.values()))):
         raise TypeError(f"the enum {cls.__name__} has members that are equal, so define it in a module")
     return contents
+
+
+def is_made_of_attributes(cls: type[enum.Enum]) -> bool:
+    """Whether the enum derives from a dataclass or the like."""
+    kind: Any = getattr(cls, "_member_type_", object)
+    is_plain = kind.__new__ is object.__new__ and not any(vars(it).get("__slots__") for it in kind.__mro__)
+    return kind is not object and is_plain
+
+
+def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attributes, *rest: Any) -> type:
+    """The base's `__init__` is not run, since its arguments are not known."""
+
+    def new(cls: type, number: int) -> object:
+        member: object = object.__new__(cls)
+        vars(member)["_value_"] = number
+        return member
+
+    body = {"__new__": new, "__init__": lambda *_: None, "__setattr__": object.__setattr__}
+    cls: type = cloudpickle._make_skeleton_enum(bases, name, qualname, body | members, *rest)
+    for method in ("__init__", "__setattr__", "__new_member__"):
+        type.__delattr__(cls, method)
+    if vars(cls)["_member_type_"] is object:  # The base is still empty.
+        type.__setattr__(
+            cls, "_member_type_", next(it for it in cls.__mro__ if not issubclass(it, enum.Enum))
+        )
+    return cls
 
 
 def own_attributes(member: enum.Enum) -> Attributes:
@@ -273,60 +321,25 @@ def _announce() -> None:
 
 
 def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
-    """Without running `__init_subclass__` or a metaclass again, if that is itself a copy.
-
-    They ran when the original was defined, and what they did travels with the class and the globals. A second
-    run would list the class twice in a registry, and would see neither its attributes nor its keywords.
-    """
-    is_enum = make is cloudpickle._make_skeleton_enum
+    """Without running `__init_subclass__` or a metaclass again, if that is itself a copy (`_hooks`)."""
+    is_enum = make in (cloudpickle._make_skeleton_enum, _make_enum_of_attributes)
     metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
-    hooks = [(it, "__init_subclass__") for base in bases if isinstance(base, type) for it in base.__mro__]
-    hooks += ((it, name) for it in metaclass.__mro__ for name in ("__new__", "__init__"))
-    with _making, contextlib.ExitStack() as stack:
-        for holder, name in dict.fromkeys(hooks):
-            if holder in _copies and name in vars(holder) and not _must_run_again(vars(holder)[name], holder):
-                stack.callback(type.__setattr__, holder, name, vars(holder)[name])
-                type.__delattr__(holder, name)
+    holders = _hooks.holders_of(metaclass, bases)
+    with _making, _hooks.for_a_copy(holders, _hooks.Origins(_copies, is_of_the_job)):
         _copies.add(cls := make(*arguments))
+    for holder, name in holders:
+        if holder in _empty:
+            _missed_hooks.setdefault(holder, []).append((name, weakref.ref(cls)))
     return cls
 
 
-def _must_run_again(hook: object, holder: type) -> bool:
-    """It may register the class with a library or an abstract class, and that does not travel."""
-    if type(function := getattr(hook, "__func__", hook)) is not FunctionType:
-        return False
-    names = function.__globals__.keys() & cloudpickle._extract_code_globals(function.__code__)
-    values = [function.__globals__[name] for name in names]
-    return (bool(values) and all(map(_is_library_code, values))) or _registers(function, holder, set())
-
-
-def _is_library_code(value: object) -> bool:
-    if type(value) not in (FunctionType, ModuleType) and not isinstance(value, type):
-        return False
-    home = str(value.__name__ if type(value) is ModuleType else value.__module__)
-    return home != "__main__" and not is_of_the_job(home)
-
-
-def _registers(function: FunctionType, holder: type, seen: set[object]) -> bool:
-    """As in `numbers.Number.register(cls)` or `yaml.add_representer(cls, write)`, also in a helper."""
-    seen.add(function)
-    value, is_foreign, has_import = None, False, False
-    for step in dis.get_instructions(function):
-        has_import = has_import or step.opname == "IMPORT_NAME"
-        if step.opname == "LOAD_GLOBAL":
-            is_foreign = _is_library_code(value := function.__globals__.get(step.argval))
-        elif step.opname in ("LOAD_ATTR", "LOAD_METHOD"):
-            is_foreign = is_foreign or (isinstance(value, abc.ABCMeta) and value not in _copies)
-            value = vars(value if type(value) is ModuleType else holder).get(step.argval)
-            value = value.__func__ if isinstance(value, classmethod | staticmethod) else value
-        else:
-            value, is_foreign = None, has_import and step.opname.startswith("LOAD_FAST")
-        if is_foreign and _REGISTERING.search(str(step.argval)):
-            return True
-        is_new_helper = type(value) is FunctionType and not is_foreign and value not in seen
-        if is_new_helper and _registers(cast(FunctionType, value), holder, seen):
-            return True
-    return False
+def _run_missed_hooks(holder: type) -> None:
+    for name, reference in _missed_hooks.pop(holder, ()):
+        if (cls := reference()) is not None:
+            attributes = dict(vars(cls))  # It may be whole, and the hook may wrap its methods.
+            with _making:
+                _hooks.run_late(holder, name, cls, _hooks.Origins(_copies, is_of_the_job))
+            restore(cls, attributes)
 
 
 def _find_in_module(tracking_id: str) -> type | None:
@@ -361,6 +374,7 @@ def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> No
     if type(early) is _keys.EarlyHash:
         early.file_again(body)
     _empty.discard(cls)
+    _run_missed_hooks(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
 
@@ -373,7 +387,9 @@ def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attrib
 
 def set_member(member: enum.Enum, attributes: Attributes) -> None:
     value = attributes.get("_value_", member.value)
-    if isinstance(member, int | float | str) and member.value != value:
+    is_scalar = isinstance(member, int | float | str) or type(member.value) is int
+    is_numbered = type(member.value) is int and type(value) is not int  # By `_make_enum_of_attributes`.
+    if is_numbered or (is_scalar and member.value != value):
         by_value = type(member)._value2member_map_
         if by_value.get(member.value) is member:
             del by_value[member.value]
