@@ -807,7 +807,7 @@ Read by somebody who did not change them. Each fix but W173's has a test that wa
 | Test | Verdict |
 |---|---|
 | The expected failures for W121, W132, W168, W171, W172, W174 to W177, W181, W39 and `W164-inside` | As strict. Each old program is kept, with the same comparison, and must now pass. `W39`, `W39-name`, `W164-inside`, `W168` and `W181` hold new programs that still fail. |
-| `inside_an_argument`, for W164 | Narrowed by the reviewer along with the fix, and checked by nobody else. Its class no longer reads a list too. The test is as new as the fix. |
+| `inside_an_argument`, for W164 | Narrowed along with the fix, and as new as that. Its class no longer reads a list too, so it was looser. That case is now the strict expected failure `W164-beside-a-list`. |
 | `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
 
 ### The oracle's change for K11

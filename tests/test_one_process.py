@@ -1756,6 +1756,7 @@ STILL_DIFFERENT = {
 
 
 ALWAYS_DIFFERENT = {
+    "W164-beside-a-list",
     "W106-attribute",
     "W106-global",
     "W106-script",
@@ -1913,6 +1914,15 @@ NOT_SENT_WITH_A_CALL = {
         book = put(Bond())
         MARKET["rate"] = 1
         see(call(lambda books: get(books[0]).price(), [book]))
+    """,
+    "W164-beside-a-list": """
+        RATE, DESKS = 0, []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def read(self): return [RATE, self in DESKS]
+        desks = [put(Desk()), put(Desk())]
+        RATE = 1
+        see(call(lambda desks: get(desks[0]).read(), desks))
     """,
     "W164-attribute": """
         class Bond: spread = 0

@@ -458,11 +458,6 @@ STILL_DIFFERENT = {
         """,
         "import case; case.check()" + IN_A_POOL,
     ),
-    "W226": (
-        "import numpy\nCUBE = numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2\ndef read(): return CUBE.sum()",
-        "import case; run(lambda: int(case.read())); case.CUBE[0, 0, 0] = 1\n"
-        "report(run(lambda: int(case.read())) == 1)",
-    ),
     "W181": (
         "CURVE = {'rate': 0}\nBOOK = {(1, 2): CURVE}\ndef check(): return BOOK[1, 2] is CURVE",
         "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
@@ -971,6 +966,20 @@ AS_IN_ONE_PROCESS = {
     "such an array that has gaps": (
         CURVE_CLASS + "EVERY = CURVE.copy()[::2]\ndef read(): return int(EVERY[0])",
         "from case import EVERY, read; EVERY[:] = 1",
+    ),
+    "an array with permuted axes": (
+        "import numpy\nCUBE = numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2\ndef read(): return CUBE.sum()",
+        "import case; run(lambda: int(case.read())); case.CUBE[0, 0, 0] = 1\n"
+        "def read(): return int(case.read())",
+    ),
+    "a slice of one with permuted axes": (
+        "import numpy\nROW = (numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2)[2]\n"
+        "def read(): return int(ROW.sum())",
+        "from case import ROW, read; ROW[1, 3] = 1",
+    ),
+    "one of the job's class with permuted axes": (
+        CURVE_CLASS + "CUBE = Curve((2, 3, 4)).transpose(1, 0, 2) * 0\ndef read(): return int(CUBE[2, 1, 3])",
+        "from case import CUBE, read; CUBE[2, 1, 3] = 1",
     ),
     "W109-index": (
         "TOTALS = []\ndef read():\n TOTALS[0] += 1\n return 1",

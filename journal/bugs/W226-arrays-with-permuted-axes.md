@@ -1,4 +1,4 @@
-# W226: a change inside an array with permuted axes is missed (open)
+# W226: a change inside an array with permuted axes is missed
 
 ## How it showed
 
@@ -11,12 +11,12 @@ Such an array owns its memory, but is in neither C's order nor Fortran's. `_summ
 
 ## Fix
 
-None has been tried. An array that owns its memory has no gaps, so `ravel("K")` should read it without a copy. Make it with `numpy.ascontiguousarray`.
+An array has no gaps if some order of its axes is C's. Such an array is read in the order of its memory, without a copy.
 
 ## Tests
 
-`W226` in `tests/test_sent_state.py` is expected to fail.
+The three cases with `permuted` in `tests/test_sent_state.py` fail without the fix: a plain array, a slice of one, and one of the job's own class.
 
 ## Cost
 
-None.
+Such an array is now read like any other when the driver looks for changes.

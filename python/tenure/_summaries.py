@@ -206,7 +206,7 @@ class _Pickler(pickle.Pickler):
 
     def _parts_of_numbers(self, obj: Any, numbers: Any) -> object:
         """A slice with gaps is compared through its base, as a plain one is."""
-        if numbers.flags.forc:
+        if _has_no_gaps(numbers):
             return self._parts_of_array(numbers)
         base = type(numbers).base.__get__(obj)
         return numbers.shape, numbers.strides, str(numbers.dtype), numbers.ctypes.data, base
@@ -216,12 +216,18 @@ class _Pickler(pickle.Pickler):
         layout, base = (array.shape, array.strides, str(array.dtype)), array.base
         if type(base) is type(array):
             return layout, array.ctypes.data - base.ctypes.data, base
-        if not array.flags.forc or type(base).__name__ in ("mmap", "memmap"):
+        if not _has_no_gaps(array) or type(base).__name__ in ("mmap", "memmap"):
             return self._identity_of(array)
         flat = array.ravel("K")
         if array.dtype.hasobject:
             return layout, flat[: _MOST_BYTES // 8].tolist()
         return layout, pickle.PickleBuffer(flat.view("u1"))
+
+
+def _has_no_gaps(array: Any) -> bool:
+    """Its axes may be in any order."""
+    axes = sorted(range(array.ndim), key=lambda it: -array.strides[it])
+    return bool(array.flags.forc or array.transpose(axes).flags.c_contiguous)
 
 
 def numbers_of(obj: Any) -> Any:
