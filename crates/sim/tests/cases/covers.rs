@@ -361,3 +361,72 @@ fn a_kept_name_is_listed_before_what_its_loader_sent_during_the_cut() {
         }
     }
 }
+
+/// From 2 s on, the driver in slot 0 and node 1 are cut off from the head and from the other slots up to `last`.
+fn on_the_small_side(mut script: Script, last: usize, seconds: u64) -> Script {
+    for near in [0, 1].map(Place::Node) {
+        for far in (2..=last).map(Place::Node).chain([Place::Head]) {
+            for (from, to) in [(Some(near), Some(far)), (Some(far), Some(near))] {
+                script = script.at(2.0, Fault::Cut { from, to, span: Duration::from_secs(seconds) });
+            }
+        }
+    }
+    script
+}
+
+fn reads_what_it_loaded(script: Script, values: u64) {
+    script.check(|report| {
+        saw(report, "hold: name's owner lost", 1..);
+        saw(report, "get: values", values..);
+        saw(report, "error", ..1);
+    });
+}
+
+/// The owner has a head throughout. It lets go in the loader's grace period, or after the loader's verdict.
+#[test]
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value() {
+    for (released_at, span) in [(13.0, 14), (13.0, 40), (35.0, 40), (100.0, 130)] {
+        let rest = span as f32 + 30.0;
+        let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(rest), get(0)]).driver([
+            put(LARGE, &[]),
+            publish(0),
+            sleep(released_at),
+            release(0),
+            sleep(30.0),
+        ]);
+        reads_what_it_loaded(on_the_small_side(script, 5, span), 1);
+    }
+}
+
+/// The head vouches for the owner until it stops at 14 s. The load gives up 2 s later, and the owner lets go at once.
+#[test]
+fn a_load_that_gives_up_just_after_the_head_is_lost_keeps_its_value() {
+    let span = Duration::from_secs(30);
+    let (loader, owner) = (Some(Place::Node(0)), Some(Place::Node(2)));
+    let script = Script::new(1, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)])
+        .driver([put(LARGE, &[]), publish(0), sleep(16.8), release(0), sleep(60.0)])
+        .at(2.0, Fault::Cut { from: loader, to: owner, span })
+        .at(2.0, Fault::Cut { from: owner, to: loader, span })
+        .at(14.0, Fault::CrashHead { manner: Plain, restart_after: span, folder: Folder::Current });
+    reads_what_it_loaded(script, 1);
+}
+
+/// Only that value holds the worker's. The oracle checks that both leave memory within 30 s if nobody loads the name.
+#[test]
+fn a_value_that_is_kept_for_its_name_keeps_another_owners_value_inside_it() {
+    let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    let wrap = [make, get(0), put(SMALL, &[1]), publish(2), release(0), release(1)];
+    let script = |loader: &[Step]| {
+        let owner = [&wrap[..], &[sleep(13.0), release(2), sleep(120.0)]].concat();
+        on_the_small_side(Script::new(4, loader).driver(owner), 5, 70)
+    };
+    reads_what_it_loaded(script(&[sleep(3.0), Step::Load(0), sleep(90.0), get(0), get(1)]), 3);
+    script(&[sleep(100.0)]).check(|report| saw(report, "error", ..1));
+}
+
+#[test]
+fn a_put_of_half_the_store_is_kept_for_its_name() {
+    let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)]);
+    let owner = [put(1 << 29, &[]), publish(0), sleep(13.0), release(0), sleep(90.0)];
+    reads_what_it_loaded(on_the_small_side(script.driver(owner), 5, 14), 1);
+}
