@@ -13,7 +13,7 @@ use crate::policy::{OutageId, Outages};
 use crate::runner::Doom;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
-    ResultId, RosterUpdate, Set, Time, ToHead,
+    RosterUpdate, Set, Time, ToHead,
 };
 
 /// A node that stalls for this long, within so long before it hears its own verdict, may have frozen under a task.
@@ -312,6 +312,7 @@ impl Node {
         }
         locator.ask_again(cx);
         to_reassure.into_iter().for_each(|node| cx.send(node, Message::WasOnlyCutOff));
+        self.uncovered.retain(|&handle| self.services.borrows.holds(handle) > 0);
         for (runner, ended, outcome) in returned {
             self.accept_withheld(runner, ended, outcome);
         }
@@ -346,14 +347,20 @@ impl Node {
         returned
     }
 
-    /// At the verdict the runner let go of the handles inside the outputs, and asked their owners to retain them. A worker's
-    /// is granted or refused for certain. A driver may be silent, so the task runs again unless this node holds that handle itself.
+    /// At the verdict the runner let go of the handles inside the outputs, and asked their owners to retain them. So the task
+    /// runs again unless each is granted. The exception is a driver's handle that this node holds itself: that driver may be silent.
     fn accept_withheld(&mut self, runner: NodeId, ended: Ended, outcome: Outcome) {
-        let is_held = |&handle: &ResultId| match self.owners.get(handle.owner) {
-            Some(owner) => handle.owner == ended.task.owner && owner.is_held(handle.seq),
-            None => handle.owner.process != ProcessId::DRIVER || self.services.borrows.holds(handle) > 0,
-        };
-        let is_covered = outcome.values(ended.task).flat_map(|(_, value)| &value.inner).all(is_held);
+        let mut is_covered = true;
+        for &handle in outcome.values(ended.task).flat_map(|(_, value)| &value.inner) {
+            if let Some(owner) = self.owners.get(handle.owner) {
+                is_covered &= handle.owner == ended.task.owner && owner.is_held(handle.seq);
+            } else if handle.owner.process == ProcessId::DRIVER
+                && (self.services.borrows.holds(handle) == 0 || self.uncovered.contains(&handle))
+            {
+                is_covered &= !self.services.cx.roster.is_dead(handle.owner.node);
+                self.uncovered.insert(handle);
+            }
+        }
         let outcome = if is_covered { outcome } else { Outcome::HandedBack };
         let ended = Ended { is_void: ended.is_void || !is_covered, ..ended };
         self.owners.on_ended(runner, ended, outcome, &mut self.services);

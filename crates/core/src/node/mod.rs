@@ -56,7 +56,7 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, PARK_AFTER, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
-    Remains, Resources, ResultId, Sizes, TaskId, Time, ToHead, Usage,
+    Remains, Resources, ResultId, Set, Sizes, TaskId, Time, ToHead, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -91,6 +91,8 @@ pub struct Node {
     ticked: Time,
     /// When it last woke from a long pause of its own.
     stalled_at: Option<Time>,
+    /// Other drivers' handles that this node first held after its own verdict, in outputs that had been withheld.
+    uncovered: Set<ResultId>,
     parking: Parking,
     unanswered: Unanswered,
     last_warnings: Option<last_warnings::LastWarnings>,
@@ -138,6 +140,7 @@ impl Node {
             report_missed_at: now,
             ticked: now,
             stalled_at: None,
+            uncovered: Set::default(),
             parking: Parking::default(),
             unanswered: Unanswered::default(),
             has_had_events: false,

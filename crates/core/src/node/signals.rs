@@ -76,7 +76,9 @@ impl Node {
             Gate::Container(container) => services.borrows.release(container, &mut services.cx),
             Gate::Outcome(slot) => self.runner.on_listed(slot, services),
             Gate::Output { owner, task, attempt, was_withheld: true }
-                if refused.iter().any(|(result, _)| result.owner.process != ProcessId::DRIVER) =>
+                if refused.iter().any(|(result, _)| {
+                    result.owner.process != ProcessId::DRIVER || self.uncovered.contains(result)
+                }) =>
             {
                 if let Some(owner) = self.owners.of(owner) {
                     owner.on_withheld_too_long(task, attempt, services);

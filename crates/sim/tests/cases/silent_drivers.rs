@@ -466,13 +466,30 @@ fn so_does_one_that_has_returned_a_handle_of_its_childs() {
     }
 }
 
-/// What is left of K20.
-#[test]
-#[should_panic(expected = "\"task: run again\" in")]
-fn a_task_that_has_returned_a_third_drivers_handle_outlasts_its_drivers_verdict() {
+/// The task also loads the name of a driver in slot 4, which lets go this long after it has published that.
+fn returning_a_third_drivers_handle(how: Silence, keeps_for: f32) -> Script {
     let task = task_on(1, [Step::Load(0), sleep(0.5)], value(SMALL, &[0, 1]));
-    let third = [sleep(2.0), put(LARGE, &[]), publish(0), sleep(100.0)];
-    loses_nothing(returning_behind_two_silences(task, Silence::Cut, 28.0).driver(third));
+    let third = [sleep(2.0), put(LARGE, &[]), publish(0), sleep(keeps_for), release(0), sleep(100.0)];
+    returning_behind_two_silences(task, how, 28.0).driver(third)
+}
+
+#[test]
+fn a_task_that_has_returned_a_third_drivers_handle_outlasts_its_drivers_verdict() {
+    for (how, keeps_for) in SILENCES.into_iter().flat_map(|how| [(how, 100.0), (how, 5.0)]) {
+        loses_nothing(returning_a_third_drivers_handle(how, keeps_for));
+    }
+}
+
+/// Its verdict comes before the task's driver is back, or while that waits to be listed.
+#[test]
+fn a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too() {
+    for silent_from in [10.0, 30.0] {
+        let script = returning_a_third_drivers_handle(Silence::Cut, 100.0);
+        script.silence(Silence::Stall, 4, silent_from, 35.0).check(|report| {
+            saw(report, "task: run again", 1..=1);
+            saw(report, "error: freed", ..1);
+        });
+    }
 }
 
 #[test]
