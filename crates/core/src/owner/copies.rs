@@ -70,9 +70,9 @@ fn is_first(books: &Books, seq: Seq, node: NodeId) -> bool {
     books.results.get(seq).and_then(Entry::stored).is_some_and(|stored| stored.copies.first() == Some(&node))
 }
 
-/// A value with no recipe needs none of this, since its owner's node keeps it.
+/// A value with no recipe needs this only if its owner's copy was damaged, until that is repaired.
 fn promote_next(books: &mut Books, seq: Seq, cx: &mut Context) {
-    let held = books.results.get(seq).filter(|entry| entry.holds > 0 && entry.output.is_some());
+    let held = books.results.get(seq).filter(|entry| entry.holds > 0);
     if let Some(&next) = held.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
         let location = books.results.location(seq, cx).expect("it is stored");
         cx.send(next, Message::Adopt(location));

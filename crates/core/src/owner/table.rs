@@ -412,9 +412,8 @@ impl Owner {
                 securing::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
             }
             Keeping::Cut { size } => lineage::on_fetched(books, copy, size, step.is_ok(), services),
-            Keeping::Repair if step == Err(Unavailable::NoSource) => {
-                copies::repair(books, copy.result.seq, services)
-            }
+            // A store refuses only after it has waited for room, so this does not spin.
+            Keeping::Repair if step.is_err() => copies::repair(books, copy.result.seq, services),
             Keeping::Repair => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Part, Pick, Step};
+use tenure_sim::plan::{Fault, Manner, Part, Pick, Step};
 
 use crate::script::*;
 
@@ -137,4 +137,34 @@ fn a_read_does_not_wait_for_ever_for_a_disk_that_stays_at_fault() {
     with_small_store(0, steps)
         .at(0.0, Fault::FailDisk(0, Duration::from_secs(500)))
         .check(|report| saw(report, "error: store full", 1..));
+}
+
+/// The node has read two values, which are then damaged on the driver's disk. That is full for longer than a repair waits,
+/// and memory can be overdrawn for only one. The node dies once the driver has had room again for a while.
+#[test]
+fn a_repair_that_found_no_room_is_tried_again() {
+    let read = submit(task_on(1, [], value(SMALL, &[])), &[0, 1], &[]);
+    let steps =
+        [put(LARGE, &[]), put(LARGE, &[]), read, finish(2)].into_iter().chain(vec![put(LARGE, &[]); 4]);
+    let steps = steps.chain([sleep(4.0), get(0), get(1), sleep(100.0), get(1)]).chain((0..7).map(release));
+    damage_all(with_small_store(0, steps.collect()), 0, 2.0)
+        .at(2.0, Fault::FillDisk(0, Duration::from_secs(350)))
+        .at(380.0, crash(1, Manner::Plain))
+        .check(|report| saw(report, "error: corrupt", ..1));
+}
+
+/// The same, but the node makes other values while the repair waits, and needs the room.
+#[test]
+fn the_copy_that_a_repair_waits_for_is_not_evicted() {
+    let read = submit(task_on(1, [], value(SMALL, &[])), &[0, 1], &[]);
+    let steps =
+        [put(LARGE, &[]), put(LARGE, &[]), read, finish(2)].into_iter().chain(vec![put(LARGE, &[]); 4]);
+    let others = (7..11).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    let steps = steps.chain([fork(&[0, 1], [sleep(4.0), get(0), get(1)]), sleep(10.0)]).chain(others);
+    let mut script =
+        with_small_store(0, steps.chain([sleep(30.0)]).chain((2..11).map(release)).chain([get(1)]).collect());
+    script.0.nodes[1].store_bytes = 5 * LARGE / 2;
+    damage_all(script, 0, 2.0)
+        .at(2.0, Fault::FillDisk(0, Duration::from_secs(350)))
+        .check(|report| saw(report, "error: corrupt", ..1));
 }
