@@ -1,5 +1,7 @@
 """What check/check.py found with failing disks, cut down."""
 
+import subprocess
+
 import pytest
 
 from .test_store import UNSHARE, add_node
@@ -153,3 +155,35 @@ def test_a_spill_file_that_has_reached_its_size_limit_is_not_waited_for(site):
     driver = start_on_small_disk(site, script)
     driver.read(30)
     assert "both full of held results" in driver.output()
+
+
+def test_a_put_outlasts_a_device_that_fails_writes_behind_the_page_cache(site):
+    """The driver's disk is a thin volume, whose pool is full for 4 s. Its pages then leave the cache."""
+    pool, disk = site.write("pool/empty").parent, site.write("disk/empty").parent
+    mount = (
+        f"mount -t tmpfs -o size=100m pool {pool} && truncate -s 200M {pool}/volume"
+        f" && mkfs.ext4 -q -O ^has_journal -E lazy_itable_init=0 {pool}/volume"
+        f" && mount -o loop,errors=continue {pool}/volume {disk}"
+    )
+    if subprocess.run([*UNSHARE, "sh", "-c", mount], capture_output=True).returncode:
+        pytest.skip("it needs a loop device and mkfs.ext4")
+    site.add_nodes()
+    driver = site.start(f"""
+        import glob, threading
+        if "HAS_DISK" not in os.environ:
+            os.environ["HAS_DISK"] = os.environ["TMPDIR"] = "{disk}"
+            os.execvp("unshare", [*{UNSHARE}, "sh", "-c", '{mount} && exec "$@"', "sh", sys.executable, *sys.argv])
+        tenure.init(object_store_memory=20_000_000)
+        os.system("sync -f {disk}; cat /dev/zero > {pool}/filler")
+        mended = threading.Timer(4, os.remove, ["{pool}/filler"])
+        mended.start()
+        values = [bytes([n + 1]) * 4_000_000 for n in range(10)]
+        refs = [tenure.put(value) for value in values]
+        os.system("sync -f {disk}")
+        mended.join()
+        links = (os.path.realpath(link) for link in glob.glob("/proc/self/fd/*"))
+        with open(next(link for link in links if link.endswith("tenure.spill"))) as spill:
+            os.posix_fadvise(spill.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        report(outcome(lambda: tenure.get(refs, timeout=30) == values))
+        """)
+    assert driver.read() is True

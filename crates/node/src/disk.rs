@@ -2,13 +2,17 @@
 //!
 //! Its queues hold only what the core has asked for, and each operation stands for an extent of the store.
 
+use std::ops::Range;
 use std::sync::mpsc;
 use std::task::{Context, Poll};
 use std::{io, thread};
 
-use tenure_core::{DiskError, DiskOp, Event};
+use tenure_core::{DiskError, DiskOp, Event, Extent};
 use tenure_store::Arena;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// Spills that lie within this much of the file wait for the device together.
+const BATCH_BYTES: u64 = 16 << 20;
 
 /// Once it is dropped, the thread ends with the operation that it is on.
 pub struct Disk {
@@ -36,27 +40,64 @@ impl Disk {
 }
 
 fn work(arena: &Arena, queued: &mpsc::Receiver<DiskOp>, finished: &UnboundedSender<Event>) {
-    let mut last_failure = None;
-    let free_at_start_bytes = arena.free_disk_bytes();
-    for op in queued.iter().take_while(|_| !finished.is_closed()) {
-        let outcome = arena.perform(op);
+    let mut reporter =
+        Reporter { arena, finished, free_at_start_bytes: arena.free_disk_bytes(), last_failure: None };
+    let mut next = None;
+    while let Some(op) = next.take().or_else(|| queued.recv().ok()).filter(|_| !finished.is_closed()) {
+        let Some(mut span) = kept_spill(op) else {
+            reporter.report(op, arena.perform(op).as_ref().copied());
+            continue;
+        };
+        // Waiting for the device after each small value would be a hundred times slower.
+        let mut batch = vec![(op, arena.perform(op))];
+        while let Ok(op) = queued.try_recv() {
+            let wider = kept_spill(op).map(|to| span.start.min(to.start)..span.end.max(to.end));
+            let Some(wider) = wider.filter(|it| it.end - it.start <= BATCH_BYTES) else {
+                next = Some(op);
+                break;
+            };
+            span = wider;
+            batch.push((op, arena.perform(op)));
+        }
+        let written_back = arena.write_back(Extent { offset: span.start, len: span.end - span.start });
+        for (op, written) in batch {
+            reporter.report(op, written.as_ref().and(written_back.as_ref()).copied());
+        }
+    }
+}
+
+/// Where it goes, if it is a spill that must reach the device.
+fn kept_spill(op: DiskOp) -> Option<Range<u64>> {
+    let DiskOp::Spill { to, is_kept: true, .. } = op else { return None };
+    Some(to.offset..to.offset + to.len)
+}
+
+struct Reporter<'a> {
+    arena: &'a Arena,
+    finished: &'a UnboundedSender<Event>,
+    free_at_start_bytes: u64,
+    last_failure: Option<io::ErrorKind>,
+}
+
+impl Reporter<'_> {
+    fn report(&mut self, op: DiskOp, outcome: Result<(), &io::Error>) {
         // A full disk fails again and again, and its log may be on that very disk.
-        if let Err(error) = &outcome
-            && last_failure != Some(error.kind())
+        if let Err(error) = outcome
+            && self.last_failure != Some(error.kind())
         {
             tracing::warn!(%error, ?op, "the disk failed");
         }
         if !matches!(op, DiskOp::Trim(_)) {
-            last_failure = outcome.as_ref().err().map(io::Error::kind);
+            self.last_failure = outcome.err().map(io::Error::kind);
             let is_write = matches!(op, DiskOp::Spill { .. } | DiskOp::Reserve(_));
             let outcome = outcome.map_err(|error| {
-                if is_write && arena.has_filled_disk(&error, free_at_start_bytes) {
+                if is_write && self.arena.has_filled_disk(error, self.free_at_start_bytes) {
                     DiskError::Full
                 } else {
-                    tenure_store::classify(&error)
+                    tenure_store::classify(error)
                 }
             });
-            let _ = finished.send(Event::DiskDone(outcome));
+            let _ = self.finished.send(Event::DiskDone(outcome));
         }
     }
 }

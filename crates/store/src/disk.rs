@@ -3,6 +3,7 @@
 
 use std::io;
 use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use memmap2::{Advice, MmapMut};
@@ -68,10 +69,29 @@ impl Arena {
         }
     }
 
-    /// Blocks for as long as the disk takes.
+    /// Waits until the device has taken what was written to this part of the spill file. Nothing need outlast a loss
+    /// of power, so it does not wait for the file system's journal, as `fdatasync` would.
+    #[expect(unsafe_code)]
+    pub fn write_back(&self, extent: Extent) -> io::Result<()> {
+        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+        let (file, offset) = self.locate(extent);
+        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointer, and the descriptor is open for as long as `self` lives.
+        if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, extent.len as i64, flags) } == 0 {
+            return Ok(());
+        }
+        match io::Error::last_os_error() {
+            // Some sandboxes lack the call.
+            error if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => file.sync_data(),
+            // A thin volume says that it is full, but the file system had room, so the store has not filled it.
+            error => Err(io::Error::other(error)),
+        }
+    }
+
+    /// Blocks for as long as the disk takes. A spill of a kept copy needs [`write_back`](Self::write_back) too.
     pub fn perform(&self, op: DiskOp) -> io::Result<()> {
         match op {
-            DiskOp::Spill { from, to } => self.write(to, self.view(from)),
+            DiskOp::Spill { from, to, .. } => self.write(to, self.view(from)),
             DiskOp::Reserve(extent) => self.reserve(extent),
             DiskOp::Verify(extent, expected) => self.scan(extent, expected, |_, _| Ok(())),
             DiskOp::Restore { from, to, checksum } => self.scan(from, checksum, |at, bytes| {

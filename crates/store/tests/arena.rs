@@ -40,7 +40,7 @@ fn a_spilled_value_outlives_the_trim_of_its_memory() {
     let (arena, _, _dir) = store();
     let memory = File::from(arena.descriptors()[0].try_clone_to_owned().unwrap());
     arena.write(IN_MEMORY, &value()).unwrap();
-    arena.perform(DiskOp::Spill { from: IN_MEMORY, to: ON_DISK }).unwrap();
+    arena.perform(DiskOp::Spill { from: IN_MEMORY, to: ON_DISK, is_kept: false }).unwrap();
     assert!(memory.metadata().unwrap().blocks() > 0);
     arena.trim(Extent { offset: 0, len: 2 << 20 }).unwrap();
     assert_eq!(memory.metadata().unwrap().blocks(), 0);

@@ -191,7 +191,7 @@ impl Shelf {
         else {
             return;
         };
-        let from = copy.extent;
+        let Copy { extent: from, is_kept, .. } = *copy;
         let Some(to) = self.extents.allocate_disk(from.len) else {
             return self.on_disk_full(Some(id), DiskError::Full, cx);
         };
@@ -199,7 +199,7 @@ impl Shelf {
         self.extents.pin(from);
         self.spilling_bytes += from.len;
         self.jobs.push_back(Job::Spill { copy: id, from, to, for_room });
-        cx.effects.push(Effect::Disk(DiskOp::Spill { from, to }));
+        cx.effects.push(Effect::Disk(DiskOp::Spill { from, to, is_kept }));
     }
 
     /// Asks the disk for room. Gives the applicant back if there is no point.

@@ -171,8 +171,9 @@ pub enum Effect {
 /// Work for the disk, done one at a time and in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum DiskOp {
-    /// Copy from shared memory to the spill file. It fails if the disk is full.
-    Spill { from: Extent, to: Extent },
+    /// Copy from shared memory to the spill file. It fails if the disk is full. If the bytes may be a value's only
+    /// copy, it is not done until the device has taken them, since the page cache hides a write that fails there.
+    Spill { from: Extent, to: Extent, is_kept: bool },
     /// Allocate blocks, so that a later write does not find the disk full.
     Reserve(Extent),
     /// Read an extent of either tier. It fails if the bytes are missing or differ.

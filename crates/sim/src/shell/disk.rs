@@ -67,7 +67,7 @@ impl Disk {
                 return Ok(Some(Event::DiskDone(outcome)));
             }
             DiskOp::Reserve(extent) => (extent, Bytes::Reserved),
-            DiskOp::Spill { from, to } => {
+            DiskOp::Spill { from, to, .. } => {
                 store.unlock(from);
                 (to, store.peek(from).expect("it was locked"))
             }
