@@ -15,7 +15,11 @@ Only the owner's node can answer, and no other machine can reach it.
 The wait is fixed. A node that is not on loopback no longer takes the head's word for a peer that is, and that it has never heard
 (`is_behind_loopback` in `cluster/membership.rs`). The cost: on one machine, such a first read also gives up if the peer takes over 8 s to answer.
 
-The read cannot be made to succeed. A relay would have to open its loopback to other machines, which H15 rejected. Stopping the node would lose the values.
+A relay was then tried. With the check in `may_reach` (`crates/link/src/tunnel.rs`) removed, the read succeeded, and the expected failure passed. That was undone. A member may advertise any
+address, so any machine of the cluster could then reach every service on a head's loopback, and [the guide to operating](../../docs/operating.md) promises that it cannot. That is worse than
+this error, which loses nothing: the values can still be read on their own machine. Stopping the node would lose them.
+
+A relay could be limited to the ports of members that have called it from its own loopback. That would still change that promise, and was not built.
 
 ## What a user sees, and how to avoid it
 

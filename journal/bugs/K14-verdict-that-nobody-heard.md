@@ -39,6 +39,17 @@ every live member and the node itself had called without it. A second review und
 The attempt passed only with looser oracles, which are [undone too](../audit.md#later-changes-to-tests). Asking dead members as well would close the first hole, but not the last.
 A late verdict costs a node its workers, with an error that says so. A verdict that some have heard and others never will is worse.
 
+## Why no fix is left
+
+A head must save a verdict before it says it, or a later head could revive a member that others have buried. Whatever it saves last, it can stop between that and its first message.
+Take two runs with the same saved records. In one it stops there. In the other it first answers one `tenure status`, or tells one member, which acts and then dies. Every survivor is in the same
+state after both, so no later head can tell them apart. The verdict must stand in the second, which the two `a_verdict_stands…` tests require. So it stands in the first.
+
+A further round of messages before the announcement only moves that instant, as the quorum check did. And the node had been silent for 6 s, so the contract allows the loss of its workers:
+what is wrong is only that it comes late.
+
+**This has had a real attempt, and no fix is left to try.**
+
 ## Tests
 
 - `verdict_that_nobody_heard` in `tests/bugs/test_checked.py`.

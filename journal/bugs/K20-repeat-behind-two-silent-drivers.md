@@ -21,18 +21,20 @@ and drops it when `Ended` comes. If it hears its own verdict first, it accepts t
 The attempt's cover lasts for the slack as before, and the result is ready only once the driver's node is listed for the handles inside.
 
 The runner's holds end at the verdict. It first asks the owners to retain the handles inside, as it does for an outcome that it has sent. If a worker's handle is refused
-all the same, because that worker has died meanwhile, the task runs again and uses no retry. Another driver's handle must still be held by the driver's node itself, as those that it gave to the task are.
+all the same, because that worker has died meanwhile, the task runs again and uses no retry. So it is for a third driver's handle that the task's own driver did not hold, such as one that the task loaded by name.
+That used to cause a repeat at once. The output is now used if that driver grants the handle.
 
 ## What is left
 
-The task still runs again if its output also contains a third driver's handle that its own driver does not hold, such as one that the task loaded by name. If that driver is silent,
-nobody can say whether it has freed the result. Accepting the output only if that driver answers was not tried.
+The task still runs again if that third driver has a verdict too, which takes three silent drivers at once. Nobody can then say whether it has freed the result. To use the output
+could hand out a freed handle, and to wait could take for ever, since that driver may be dead. A repeat is what promise 5 allows. No fix is left to try.
 
 ## Tests
 
 `has_returned_a_silent` in `tests/bugs/test_checked.py`. In `crates/sim/tests/cases/silent_drivers.rs`, `a_task_that_has_returned_a_silent_lenders_handle…` and
 `a_withheld_output_serves_the_next_task…` fail without the fix. So does `a_task_that_has_returned_its_own_handle_too…`.
-`a_withheld_output_is_not_used_if_the_worker…` has the worker or its node die first. `a_task_that_has_returned_a_third_drivers_handle…` shows what is left, and is expected to fail.
+`a_withheld_output_is_not_used_if_the_worker…` has the worker or its node die first. `a_task_that_has_returned_a_third_drivers_handle…` failed before the last change.
+`that_third_driver_has_a_verdict_too` requires that no freed handle is handed out, and `three_silent_drivers` shows the repeat, and is expected to fail.
 
 ## Cost
 

@@ -27,7 +27,31 @@ What can be done is to use any copy that does exist when the damage is found:
 | Restored to the owner's shared memory | It takes the damaged copy's place. That was not so until [K42](K42-restored-bytes-not-used.md). |
 | Only in a view that a process still has | The view stays right, but the store does not take bytes back from it. |
 
-Damage is found only by a read of the disk, so another copy may have been evicted by then. And if the owner's node has no room at all for the repair, it is not tried again. Reads then use the other node's copy for as long as that lasts.
+## What was tried
+
+- **A repair that found no room was given up.** It now goes on until there is room (`owner/table.rs`). Meanwhile the other node's copy is adopted, so that it is not evicted (`owner/copies.rs`).
+- **A write that the device failed was not noticed**, though the bytes were still in memory. That was avoidable, and is fixed: [K60](K60-write-that-the-device-fails.md).
+- **Bytes that only a view has.** We made the first read of such a value restore it to shared memory, where the store can use the view's bytes. On real processes, a read after the damage
+  then succeeded while the view lived, and failed as before 4 s after it had gone. So it saved no value, and made each such read push others out of memory. It was undone.
+
+Damage is found only by a read of the disk. More reads, on a timer or before each eviction of another copy, would save a value only when some other copy happened to exist at the time. A `put`
+that nobody has read has none.
+
+## What the check reports
+
+The theme `owners_disks` truncates one driver's spill file and overwrites parts of another's, after their `put` values have gone there. The contract lets a `put` be refused only when memory and disk
+are both full, so those values must leave memory. With one lasting copy, no system can avoid these:
+
+| Promise | The break |
+|---|---|
+| B1, U1, U3 | A read of such a value raises `ObjectLostError`, if no other node had a copy when the damage came. |
+| B5 | A task that takes it never runs. |
+| C16, C11 | That task's reader, or the reader of a name, gets that error where the judge expects another answer. |
+
+The nodes' disks are sound in that theme, so a second copy on a node would pass it. Any other break there is not this bug: a wrong value, an error for a value with a recipe, or a loss from a disk
+that was only full, read-only or erased.
+
+**This has had a real attempt. No fix is left to try but a second lasting copy**, which is a new feature.
 
 ## What a user sees, and how to avoid it
 
@@ -36,8 +60,9 @@ Damage is found only by a read of the disk, so another copy may have been evicte
 ## Tests
 
 `outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, which is expected to fail. `repaired_from_another_nodes_cached_copy` there shows the repair.
+`found_no_room` and `a_repair_waits_for` in the simulator's `cases/disks.rs` failed before the changes to it.
 The check's `owners_disks` theme still reports this bug, and its judge does not excuse it.
 
 ## Cost
 
-None.
+While a repair waits for room, others that need room on that node may wait 3 s behind it.

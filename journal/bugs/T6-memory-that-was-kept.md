@@ -33,6 +33,10 @@ In three ways, 64 MiB stayed in shared memory for longer than promise 3's 30 s.
 needs the other. Each owner sees only that another node is listed, so it needs a trace across nodes that is safe under cuts and pauses. That was not built: a mistake
 there would free a held value. To avoid it, do not return a handle that was unpickled before its task had finished.
 
+A safe half of that was built and undone. An owner moved to disk each value that had been pickled, had other owners' handles inside and was held only by other nodes, with all that only it held.
+The cycle then left shared memory in time, but stayed on disk, so its test still failed. And a sound program, whose task held such a value by its name, had 80 MB inside it moved to disk
+while it was in use. That program is the more common one. No data is lost by this bug. The trace across nodes is the one fix that is left, and it is a new protocol.
+
 ## Tests
 
 - `…dropped_after_shutdown…`, `…inside_another_owners_value…` and `…contains_its_own_handle…`, which first showed it.

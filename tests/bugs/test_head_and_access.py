@@ -393,7 +393,7 @@ def test_a_read_of_what_a_node_on_another_machines_loopback_owns_does_not_wait_f
     sandboxed(read_from_afar_what_a_loopback_node_owns, True)
 
 
-@pytest.mark.xfail(reason="H52")
+@pytest.mark.xfail(reason="H52", strict=True)
 def test_another_machine_reads_what_a_node_on_loopback_owned_before_it_joined(sandboxed):
     """The read fails, and the driver warns."""
     sandboxed(read_from_afar_what_a_loopback_node_owns)

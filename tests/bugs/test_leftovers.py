@@ -94,7 +94,7 @@ def two_values_contain_each_other(owners):
     require(comes_true(lambda: stage.disk_bytes() < 16 * MIB, 10), "the values are still on disk")
 
 
-@pytest.mark.parametrize("owners", [1, pytest.param(2, marks=pytest.mark.xfail(reason="T6"))])
+@pytest.mark.parametrize("owners", [1, pytest.param(2, marks=pytest.mark.xfail(reason="T6", strict=True))])
 def test_two_values_that_contain_each_other_are_reclaimed(sandboxed, owners):
     """Only pickled handles can make such a cycle. One through two owners stays in memory for as long as they live."""
     sandboxed(two_values_contain_each_other, owners)

@@ -492,6 +492,18 @@ fn a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too() {
     }
 }
 
+/// What is left of K20.
+#[test]
+#[should_panic(expected = "\"task: run again\" in")]
+fn a_task_that_has_returned_outlasts_three_silent_drivers() {
+    loses_nothing(returning_a_third_drivers_handle(Silence::Cut, 100.0).silence(
+        Silence::Stall,
+        4,
+        10.0,
+        35.0,
+    ));
+}
+
 #[test]
 fn a_withheld_output_is_not_used_if_the_worker_that_owns_a_handle_inside_it_has_died() {
     let task = task_on(1, [put(LARGE, &[]), sleep(0.5)], value(SMALL, &[0, 1]));
