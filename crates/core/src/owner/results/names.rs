@@ -52,7 +52,8 @@ impl Results {
     /// A load of the name has returned without waiting to be listed.
     pub fn on_claimed(&mut self, seq: Seq, services: &mut Services) {
         let is_kept = self.names.kept.contains_key(&seq);
-        if (is_kept || self.names.named.contains(seq)) && self.names.claimed.insert(seq) && is_kept {
+        let is_first = (is_kept || self.names.named.contains(seq)) && self.names.claimed.insert(seq);
+        if is_first && is_kept {
             self.claim_inner(seq, services);
         }
     }
