@@ -157,21 +157,28 @@ def test_a_spill_file_that_has_reached_its_size_limit_is_not_waited_for(site):
     assert "both full of held results" in driver.output()
 
 
-def test_a_put_outlasts_a_device_that_fails_writes_behind_the_page_cache(site):
-    """The driver's disk is a thin volume, whose pool is full for 4 s. Its pages then leave the cache."""
+@pytest.mark.parametrize("folder", ["", "overlay"], ids=["plain", "overlay"])
+def test_a_put_outlasts_a_device_that_fails_writes_behind_the_page_cache(site, folder):
+    """The driver's disk is a thin volume, whose pool is full for 4 s. Its pages then leave the cache.
+    A container's `/tmp` is usually an overlay."""
     pool, disk = site.write("pool/empty").parent, site.write("disk/empty").parent
     mount = (
         f"mount -t tmpfs -o size=100m pool {pool} && truncate -s 200M {pool}/volume"
         f" && mkfs.ext4 -q -O ^has_journal -E lazy_itable_init=0 {pool}/volume"
         f" && mount -o loop,errors=continue {pool}/volume {disk}"
     )
+    if folder:
+        mount += (
+            f" && (cd {disk} && mkdir lower upper work overlay"
+            " && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay overlay)"
+        )
     if subprocess.run([*UNSHARE, "sh", "-c", mount], capture_output=True).returncode:
-        pytest.skip("it needs a loop device and mkfs.ext4")
+        pytest.skip("it needs a loop device, mkfs.ext4 and the right to mount")
     site.add_nodes()
     driver = site.start(f"""
         import glob, threading
         if "HAS_DISK" not in os.environ:
-            os.environ["HAS_DISK"] = os.environ["TMPDIR"] = "{disk}"
+            os.environ["HAS_DISK"] = os.environ["TMPDIR"] = "{disk / folder}"
             os.execvp("unshare", [*{UNSHARE}, "sh", "-c", '{mount} && exec "$@"', "sh", sys.executable, *sys.argv])
         tenure.init(object_store_memory=20_000_000)
         os.system("sync -f {disk}; cat /dev/zero > {pool}/filler")
@@ -187,3 +194,18 @@ def test_a_put_outlasts_a_device_that_fails_writes_behind_the_page_cache(site):
         report(outcome(lambda: tenure.get(refs, timeout=30) == values))
         """)
     assert driver.read() is True
+
+
+@pytest.mark.parametrize("error", ["ENOSYS", "EINVAL", "EOPNOTSUPP"])
+def test_a_sandbox_that_lacks_sync_file_range_is_not_a_failing_disk(site, monkeypatch, error):
+    stub = f"#include <errno.h>\nint sync_file_range() {{ errno = {error}; return -1; }}"
+    library = site.root / "lacking.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", site.write("lacking.c", stub), "-o", library], check=True)
+    site.add_nodes()
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    driver = site.start("""
+        tenure.init(object_store_memory=20_000_000)
+        values = [bytes([n]) * 4_000_000 for n in range(10)]
+        report(tenure.get([tenure.put(value) for value in values]) == values)
+        """)
+    assert driver.read(30) is True

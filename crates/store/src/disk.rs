@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use memmap2::{Advice, MmapMut};
-use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatvfs};
+use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatfs, fstatvfs};
 use rustix::io::{Errno, retry_on_intr};
 use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -71,20 +71,31 @@ impl Arena {
 
     /// Waits until the device has taken what was written to this part of the spill file. Nothing need outlast a loss
     /// of power, so it does not wait for the file system's journal, as `fdatasync` would.
-    #[expect(unsafe_code)]
     pub fn write_back(&self, extent: Extent) -> io::Result<()> {
+        // A thin volume says that it is full, but the file system had room, so the store has not filled it.
+        self.sync(extent).map_err(io::Error::other)
+    }
+
+    #[expect(unsafe_code)]
+    fn sync(&self, extent: Extent) -> io::Result<()> {
         use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
         let (file, offset) = self.locate(extent);
+        // There the call succeeds and does nothing, since the pages belong to the file underneath.
+        if fstatfs(file).is_ok_and(|disk| disk.f_type == libc::OVERLAYFS_SUPER_MAGIC) {
+            return file.sync_data();
+        }
         let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the call takes no pointer, and the descriptor is open for as long as `self` lives.
         if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, extent.len as i64, flags) } == 0 {
             return Ok(());
         }
-        match io::Error::last_os_error() {
-            // Some sandboxes lack the call.
-            error if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => file.sync_data(),
-            // A thin volume says that it is full, but the file system had room, so the store has not filled it.
-            error => Err(io::Error::other(error)),
+        let error = io::Error::last_os_error();
+        match error.raw_os_error() {
+            // Some sandboxes lack the call, and each has its own way to say so.
+            Some(libc::ENOSYS | libc::EPERM | libc::EACCES | libc::EINVAL | libc::EOPNOTSUPP) => {
+                file.sync_data()
+            }
+            _ => Err(error),
         }
     }
 
