@@ -40,12 +40,15 @@ and fill the disk (C24). The load cannot wait instead, because of promise 4. Eve
 - **Room.** Besides the largest, the kept values with no recipe take an eighth of the store. Or the value has not reached a full disk after 9 s, and promise 3 wants its memory.
 - **A drain.** A draining node keeps nothing, or it could not end in time (D8).
 
+With another owner's value inside, the room may be lacking at either owner. And a second cut between the two owners can let the reader's hold on the inner value arrive before the word that it is claimed.
+The outer value is then read, and the inner handle is dead. Before, the outer read failed. Nothing has been built for that race.
+
 Two attempts to do more were built and undone, since each broke a rule of the simulator's oracle:
 
 - Awaiting a driver for 5 minutes after its verdict left results behind for too long after one had died (`NoLeftovers`, in three cases).
 - Holding the other owners' values, where they are now named, counted them as held for over 30 s after their last reference (`Reclaimed`).
 
-**This has had a real attempt, and no fix is left to try.** The bounds can be moved, but not removed.
+**The bounds have had a real attempt, and no fix is left to try.** They can be moved, but not removed.
 
 ## Tests
 
@@ -60,7 +63,7 @@ For the owner's part: `loaded_during_a_silence_outlasts` and `behind_a_long_cut_
 `one_that_its_driver_lets_go_just_after_the_silence…`, which requires the value.
 
 For the later change, in `cases/covers.rs`: `small_side_of_a_cut_keeps`, `just_after_the_head_is_lost`, `another_owners_value_inside_it` and `half_the_store`. All four failed without it. The first was the
-expected failure, and now has three more timings. What is left: `cut_of_minutes` and `however_much_else_is_kept` in `cases/remainders.rs`, which are expected to panic.
+expected failure, and now has three more timings. What is left: `cut_of_minutes`, `however_much_else_is_kept` and `whichever_asks_its_owner_first` in `cases/remainders.rs`, which are expected to panic.
 
 ## Cost
 
@@ -90,3 +93,9 @@ All three are in the simulator's `cases/covers.rs`. Kept values leave shared mem
 A second reviewer read those mends, and ran 68 scripts in which the owner lets go after a load has given up behind a cut. The loader read, returned the handle or passed it on, at times around the end of the cut.
 No read found the value freed, and no load hung. A read can reach the owner between the two holds, but its refusal is not believed while the hold is unanswered (`locator.rs`).
 `a_kept_name_is_listed_before_what_its_loader_sent…` keeps some of those scripts. No real processes were run.
+
+The later change was reviewed by somebody who did not write it, in the simulator, against the code before it. It stays as it is.
+
+- A second cut between the two owners, or a full disk at the inner one, gives the dead inner handle that is described above. Each such script failed before too, at the outer value.
+- C11: while a member was silent, a driver that reached the owners was refused both names, unless a load had given up on the outer one.
+- Promise 3: the oracle found nothing left in memory when named values with handles inside were dropped for 30 s beside a silent driver, with either owner's disk full, or beside a node that kept pausing.

@@ -62,3 +62,6 @@ Those scripts and that change to the fuzzer were not kept. `make fuzz-core` has 
 
 Accepting workers' handles was reviewed later, by somebody who did not write it. The child's worker was killed, or its node lost power, before, at and after the driver's return
 (`breaks_no_rule_if_its_childs_worker`). The oracle found no broken promise.
+
+So was accepting a third driver's handle. That driver was silenced in each way, before and around the return of the task's own, for 12 or 22 s, and either kept its handle or had let go.
+The oracle found no broken promise, and no freed handle was handed out.

@@ -66,3 +66,8 @@ The check's `owners_disks` theme still reports this bug, and its judge does not 
 ## Cost
 
 While a repair waits for room, others that need room on that node may wait 3 s behind it.
+
+## Review
+
+Somebody who did not write the change to repairs ran it in the simulator, with a disk that stayed full of other files, and with one that failed for 200 s. Small tasks and reads went on meanwhile.
+The repair did not spin, and the program got the same values and errors as before. By reading: if the store's own values fill the disk, each new try makes the line wait again, for as long as that lasts.

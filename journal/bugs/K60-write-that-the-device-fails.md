@@ -21,7 +21,8 @@ on the disk or on its way there, or one whose error another process's wait has t
 
 ## Tests
 
-`fails_writes_behind_the_page_cache` in `tests/bugs/test_disks.py`, which failed without the fix. It needs a loop device.
+`fails_writes_behind_the_page_cache` in `tests/bugs/test_disks.py`, which failed without the fix. It needs a loop device, and is skipped without one.
+`lacks_sync_file_range` there covers sandboxes.
 
 ## Cost
 
@@ -33,4 +34,14 @@ on the disk or on its way there, or one whose error another process's wait has t
 | 5,000 of 100 KB | 0.9 and 1.0 s | 2.0 and 2.5 s |
 | 100,000 of 2 KB | 10.5 and 11.6 s | 13.2 and 13.4 s |
 
-Results that can be rebuilt are spilled as before.
+Results that can be rebuilt are spilled as before, but one that its worker writes straight to the disk waits too.
+
+## Review
+
+Somebody who did not write the fix found two faults, on real processes. Both are mended, by using `fdatasync` there:
+
+- **On an overlay, such as a container's `/tmp`, the value was still lost.** `sync_file_range` succeeds there and does nothing. The test now has that case. Puts beyond the store's size took
+  about twice as long there as with no wait.
+- **A sandbox that refused the call with `EINVAL` or `EOPNOTSUPP` counted as a failing disk**, so a `put` that used to succeed waited for it.
+
+These found nothing: a spill file on tmpfs, `ENOSYS`, and a wait of 4 s for each call, which only made `put` slower. The test leaves no loop device behind. NFS was not tried, nor two processes whose waits fail at once.

@@ -34,6 +34,33 @@ fn a_load_that_gave_up_keeps_its_value_however_much_else_is_kept() {
     assert!(!is_freed(300 << 20), "K13: the load returned, and the value was freed afterwards");
 }
 
+/// The loader and node 1 are cut off from 2 s to 16 s. The value that it loads contains a handle of a worker's on node 2.
+fn reading_inside_a_kept_value(reads_at: f32) -> Script {
+    let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    let wrap = [make, get(0), put(SMALL, &[1]), publish(2), release(0), release(1)];
+    let mut script =
+        Script::new(4, [sleep(3.0), Step::Load(0), sleep(reads_at), get(0), get(1), sleep(20.0)])
+            .driver([&wrap[..], &[sleep(13.0), release(2), sleep(80.0)]].concat());
+    for near in [0, 1].map(Place::Node) {
+        for far in [2, 3, 4, 5].map(Place::Node).into_iter().chain([Place::Head]) {
+            script = with_cut(script, near, far, 2.0, 14);
+        }
+    }
+    script
+}
+
+fn with_cut(script: Script, one: Place, other: Place, at: f32, span: u64) -> Script {
+    let cut = |from, to| Fault::Cut { from: Some(from), to: Some(to), span: seconds(span) };
+    script.at(at, cut(one, other)).at(at, cut(other, one))
+}
+
+/// K13. A second cut delays the outer owner's word that the inner handle is claimed, and the reader asks first.
+#[test]
+#[should_panic(expected = "is refused, under Value")]
+fn a_load_that_gave_up_keeps_the_value_inside_whichever_asks_its_owner_first() {
+    passes(&with_cut(reading_inside_a_kept_value(7.0), Place::Node(5), Place::Node(2), 15.0, 5).0);
+}
+
 /// The loader is cut off together with node 1. Its owner is in touch with the head, and lets go at 13 s.
 #[test]
 #[should_panic(expected = "K13: the load")]
