@@ -791,7 +791,7 @@ These were read by somebody who did not make them.
 | `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
-| `small_side_of_a_cut_keeps`, `a_third_drivers_handle_outlasts`, for K13's and K20's expected failures | Stricter: the same faults must now pass, with more timings and no error at all. Both fail without their fixes, as do the other new tests for K13 and K40. K13's no longer tries a cut of 5 s, in which no load gives up. The new expected failures are cases that are still open. The oracle did not change. |
+| `a_third_drivers_handle_outlasts`, for K20's expected failure | Stricter: the same faults must now pass, with more kinds of silence. It fails without the fix, as do the new tests for K40 and K60. The new expected failure is a case that is still open. The oracle did not change. |
 | The marks of H52 and T6 | Stricter: they are now strict. |
 
 ### The oracle's change for K11

@@ -23,32 +23,26 @@ It covers an owner that is paused or cut off, and any cut with no head or with a
 
 A first version kept everything that a silent driver let go, and needed no message. It did not cover a cut with no head, and sent results with no name to disk.
 
-That left four cases, which a later change covers:
-
-- **The loader is cut off together with a few nodes, and the owner has the head.** The head's `Ack` now says `may_be_missed` while any member has been unheard for 3 s. A silent
-  driver is also awaited for 2 minutes after its verdict, and for 6 s after its return (`cluster/membership.rs`).
-- **The head was lost during the load's wait**, so the load gave up before the owner had missed the head. The head now tells an owner that some member cannot reach it.
-- **The value has other owners' handles inside.** Its owner sends `Named` for each before it lets them go, and `Unconfirmed` once a load has claimed the value. Their owners keep them by the same rule.
-- **The value is a large `put`.** Names now have a budget of their own, which recipes cannot use up, and the largest value is not counted against it.
-
 ## What is left
 
-The owner cannot tell a name that was loaded behind a cut from one that nobody will load, nor a driver behind a cut from a dead one. So what it keeps must be bounded, or a name would keep things alive (C11)
-and fill the disk (C24). The load cannot wait instead, because of promise 4. Every bound leaves a case, and the read then raises `ObjectFreedError`:
+- The loader is a driver that is cut off together with a few nodes, and the owner is with the head and most members. The owner sees nothing amiss. It could keep named results while
+  the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was built and undone: see below. The simulator's
+  `a_load_on_the_small_side_of_a_cut_keeps_its_value` shows it, and is expected to panic.
+- By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives,
+  or one that has not reached a disk after 9 s, since promise 3 wants its memory. Nor are values with no recipe beyond an eighth of the store's size, nor anything on a draining node.
 
-- **Time.** The hold arrives over 2 minutes after its driver's verdict, or over 5 minutes after the release.
-- **Room.** Besides the largest, the kept values with no recipe take an eighth of the store. Or the value has not reached a full disk after 9 s, and promise 3 wants its memory.
-- **A drain.** A draining node keeps nothing, or it could not end in time (D8).
+## A wider fix that was undone
 
-With another owner's value inside, the room may be lacking at either owner. And a second cut between the two owners can let the reader's hold on the inner value arrive before the word that it is claimed.
-The outer value is then read, and the inner handle is dead. Before, the outer read failed. Nothing has been built for that race.
+The head's `Ack` told owners while any member was unheard or could not reach them, and owners awaited a silent driver for 2 minutes after its verdict. Meanwhile they kept their released names.
+Other owners' handles inside counted as named, and the largest `put` was outside the budget. In the simulator that saved the value in each case above but for cuts of minutes, a lack of room and a drain.
 
-Two attempts to do more were built and undone, since each broke a rule of the simulator's oracle:
+A reviewer found two faults:
 
-- Awaiting a driver for 5 minutes after its verdict left results behind for too long after one had died (`NoLeftovers`, in three cases).
-- Holding the other owners' values, where they are now named, counted them as held for over 30 s after their last reference (`Reclaimed`).
+- **It failed a test of promise 3.** A driver borrowed 288 MiB by name, and lost power. The owner cannot tell that from a cut, so it went on keeping those results, and a refill of the store
+  overflowed by 64 MiB (`what_it_borrowed_is_freed` in `tests/test_silent_drivers.py`).
+- A second cut between two owners let the reader's hold on an inner value overtake the word that it was claimed. The outer value was then read with a dead handle inside.
 
-**The bounds have had a real attempt, and no fix is left to try.** They can be moved, but not removed.
+Left to try: keep names only while the head reports a silence, and not when the hold that ends is the silent driver's own. The wait after a verdict cannot stay as it was.
 
 ## Tests
 
@@ -62,16 +56,10 @@ For the owner's part: `loaded_during_a_silence_outlasts` and `behind_a_long_cut_
 `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` required this very loss. Its owner now lets go before the silence, and its old script is
 `one_that_its_driver_lets_go_just_after_the_silence…`, which requires the value.
 
-For the later change, in `cases/covers.rs`: `small_side_of_a_cut_keeps`, `just_after_the_head_is_lost`, `another_owners_value_inside_it` and `half_the_store`. All four failed without it. The first was the
-expected failure, and now has three more timings. What is left: `cut_of_minutes`, `however_much_else_is_kept` and `whichever_asks_its_owner_first` in `cases/remainders.rs`, which are expected to panic.
-
 ## Cost
 
 Protocol: the request `Name` and the message `Named`, one for each `pickle.dumps` of a handle. While a result is kept, its worker is not retired. A load that gives up cannot be told from one that began after the release,
 so it gets the value either way, and so do later loads of that name while it is kept. A hold that is refused after its load gave up costs a second round trip.
-
-The later change adds a field to `Ack`. Every owner now keeps its released names on disk while any member is silent, and for over 2 minutes after a driver has lost power.
-A value inside a kept one can be loaded by its own name for as long as a load has claimed the outer one.
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
 
@@ -93,9 +81,3 @@ All three are in the simulator's `cases/covers.rs`. Kept values leave shared mem
 A second reviewer read those mends, and ran 68 scripts in which the owner lets go after a load has given up behind a cut. The loader read, returned the handle or passed it on, at times around the end of the cut.
 No read found the value freed, and no load hung. A read can reach the owner between the two holds, but its refusal is not believed while the hold is unanswered (`locator.rs`).
 `a_kept_name_is_listed_before_what_its_loader_sent…` keeps some of those scripts. No real processes were run.
-
-The later change was reviewed by somebody who did not write it, in the simulator, against the code before it. It stays as it is.
-
-- A second cut between the two owners, or a full disk at the inner one, gives the dead inner handle that is described above. Each such script failed before too, at the outer value.
-- C11: while a member was silent, a driver that reached the owners was refused both names, unless a load had given up on the outer one.
-- Promise 3: the oracle found nothing left in memory when named values with handles inside were dropped for 30 s beside a silent driver, with either owner's disk full, or beside a node that kept pausing.

@@ -73,8 +73,6 @@ pub(super) struct Attendance {
     arrears: Arrears,
     /// Whether most nodes were quiet to this head at the last tick.
     misses_most: bool,
-    /// Whether any was unheard then, even one that its peers can reach.
-    misses_any: bool,
     /// Whether most members have found this head, or have had their time to.
     is_established: bool,
     quorum: Quorum,
@@ -102,8 +100,6 @@ struct Life {
     usage: Option<Usage>,
     /// Whether its last heartbeat was a repeat.
     is_in_long_step: bool,
-    /// Until then, some member counts as unable to reach it.
-    unreachable_until: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,7 +147,6 @@ impl Attendance {
             heard_anybody: now,
             arrears: Arrears::default(),
             misses_most: false,
-            misses_any: false,
             is_established: false,
             quorum: Quorum::default(),
             quorum_check: None,
@@ -173,7 +168,6 @@ impl Attendance {
             stamps,
             usage: None,
             is_in_long_step: false,
-            unreachable_until: Time::default(),
         };
         self.lives.insert(peer.incarnation.node, life);
     }
@@ -299,7 +293,6 @@ impl Attendance {
             self.woke = Some(self.listened);
         }
         self.misses_most = self.census(QUIET_AFTER).is_minority();
-        self.misses_any = self.lives.values().any(|life| self.listened - life.heard >= UNHEARD_AFTER);
         self.is_established |= self.awake >= GATHERING_TAKES || (self.lives.len() > 1 && !self.misses_most);
         let machines = || self.lives.values().map(|life| life.peer.address.ip()).collect::<BTreeSet<_>>();
         self.overload.review(|_| machines().len(), now);
@@ -463,21 +456,6 @@ impl Attendance {
             return !self.arrears.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
         }
         life.silent_since() >= self.lapsed + HEARTBEAT
-    }
-
-    /// A member reports that it cannot reach these. If it then falls silent, that is remembered until it counts as unheard.
-    pub fn hear_of_unreachable(&mut self, nodes: &[NodeId], now: Time) {
-        for node in nodes {
-            if let Some(life) = self.lives.get_mut(node) {
-                life.unreachable_until = now + UNHEARD_AFTER;
-            }
-        }
-    }
-
-    /// Whether some member may give up on this one. It learns of that before any does: a member waits for longer than it
-    /// takes to report a peer as unreachable, and then to become unheard itself.
-    pub fn may_be_missed(&self, node: NodeId, now: Time) -> bool {
-        self.misses_any || self.lives.get(&node).is_some_and(|life| now < life.unreachable_until)
     }
 
     pub fn ticked(&self) -> Time {

@@ -258,7 +258,6 @@ impl Head {
                     self.allocator.on_heartbeat(sender.node, &usage);
                 }
                 self.attendance.hear_beat(sender, connection, span, usage, is_repeat);
-                self.attendance.hear_of_unreachable(&unreachable, now);
                 let wanted =
                     if self.stage > Stage::Listening { self.introduce(strangers) } else { Vec::new() };
                 self.feeds.on_heartbeat(connection, wanted, now);
@@ -276,7 +275,6 @@ impl Head {
                     vouched,
                     dead_owners,
                     silent_drivers,
-                    may_be_missed: self.attendance.may_be_missed(sender.node, now),
                     quiet,
                 };
                 self.send(connection, ack);

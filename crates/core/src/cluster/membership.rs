@@ -24,10 +24,6 @@ const MOST_PATIENCE: u32 = 4;
 /// A peer may hear of a new node a moment before that node is welcomed. After this long, the welcome has been lost.
 const WELCOME_IS_LOST_AFTER: Duration = Duration::from_secs(4);
 
-/// For so long after its verdict, a silent driver may return with handles that it has made from names. Most are dead, and
-/// meanwhile every owner keeps what it has named, so this is less than a cut may last.
-const DRIVER_AWAITED_FOR: Duration = Duration::from_secs(120);
-
 #[derive(Clone, Debug)]
 pub(crate) struct Membership {
     address: std::net::SocketAddr,
@@ -43,10 +39,8 @@ pub(crate) struct Membership {
     /// What peers have shown it since, and no update has confirmed.
     hearsay: BTreeMap<NodeId, Recency>,
     verdicts_expected_until: Time,
-    /// After a time in which they may have missed this node, peers have until then to reach it again.
+    /// After a time with no head, peers have until then to reach this node again.
     reconnecting_until: Time,
-    /// The drivers that have had a verdict but may be running behind a cut, and until when each is awaited.
-    absent_drivers: BTreeMap<NodeId, Time>,
     silent_drivers: Vec<Incarnation>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
@@ -81,7 +75,6 @@ impl Membership {
             hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
             reconnecting_until: Time::default(),
-            absent_drivers: BTreeMap::new(),
             silent_drivers: Vec::new(),
             quiet: Default::default(),
         }
@@ -103,18 +96,7 @@ impl Membership {
 
     /// Whether some peer may have given up on this node, and have yet to reach it again.
     pub fn may_seem_dead(&self, now: Time) -> bool {
-        self.has_missed_head(now) || now < self.reconnecting_until || !self.absent_drivers.is_empty()
-    }
-
-    /// The driver has had a verdict, but may return.
-    pub fn on_driver_absent(&mut self, driver: NodeId, now: Time) {
-        self.absent_drivers.insert(driver, now + DRIVER_AWAITED_FOR);
-    }
-
-    pub fn on_peer_joined(&mut self, node: NodeId, now: Time) {
-        if self.absent_drivers.remove(&node).is_some() {
-            self.reconnecting_until = now + VERDICT_AFTER;
-        }
+        self.has_missed_head(now) || now < self.reconnecting_until
     }
 
     /// No peer gives up on a node within a shorter silence.
@@ -186,14 +168,9 @@ impl Membership {
                 is_overloaded,
                 ref vouched,
                 ref silent_drivers,
-                may_be_missed,
                 ref quiet,
                 ..
             } => {
-                self.absent_drivers.retain(|_, until| cx.now < *until);
-                if may_be_missed {
-                    self.reconnecting_until = cx.now + VERDICT_AFTER;
-                }
                 if is_overloaded {
                     cx.suspicion.on_overload_reported(cx.now);
                 }

@@ -63,7 +63,7 @@ impl Node {
             }
             Message::Unconfirmed(result) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
-                    owner.on_unconfirmed(result.seq, services);
+                    owner.on_unconfirmed(result.seq);
                 }
             }
             Message::Named(result) => {

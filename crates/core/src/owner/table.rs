@@ -177,8 +177,8 @@ impl Owner {
     }
 
     /// A node has made a handle from the result's name, without waiting to be listed.
-    pub fn on_unconfirmed(&mut self, seq: Seq, services: &mut Services) {
-        self.books.results.on_claimed(seq, services);
+    pub fn on_unconfirmed(&mut self, seq: Seq) {
+        self.books.results.on_claimed(seq);
         if seq < self.next_seq && !self.holders.can_list(seq, &self.books.results) {
             self.stale_names.insert(seq);
         }

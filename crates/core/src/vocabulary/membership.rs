@@ -267,8 +267,6 @@ pub enum FromHead {
         dead_owners: Vec<OwnerId>,
         /// The drivers that would have had their verdict by now, but for their grace period.
         silent_drivers: Vec<Incarnation>,
-        /// Some member is out of the head's hearing, or cannot reach the receiver. So it may soon give up on the receiver.
-        may_be_missed: bool,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },

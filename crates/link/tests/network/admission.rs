@@ -20,7 +20,6 @@ const ACK: FromHead = FromHead::Ack {
     vouched: Vec::new(),
     dead_owners: Vec::new(),
     silent_drivers: Vec::new(),
-    may_be_missed: false,
     quiet: Vec::new(),
 };
 

@@ -29,9 +29,8 @@ impl Retained {
 }
 
 impl Results {
-    /// What is kept for names has a budget of its own, and no cut would free it.
     pub fn retained_bytes(&self) -> u64 {
-        self.retained.bytes.saturating_sub(self.bytes_kept_for_names())
+        self.retained.bytes
     }
 
     /// The bytes of kept values that these retained results are or lead to. Each one's are split among its retainers.
