@@ -26,10 +26,23 @@ A first version kept everything that a silent driver let go, and needed no messa
 ## What is left
 
 - The loader is a driver that is cut off together with a few nodes, and the owner is with the head and most members. The owner sees nothing amiss. It could keep named results while
-  the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was not built. The simulator's
+  the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was built and undone: see below. The simulator's
   `a_load_on_the_small_side_of_a_cut_keeps_its_value` shows it, and is expected to panic.
 - By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives,
   or one that has not reached a disk after 9 s, since promise 3 wants its memory. Nor are values with no recipe beyond an eighth of the store's size, nor anything on a draining node.
+
+## A wider fix that was undone
+
+The head's `Ack` told owners while any member was unheard or could not reach them, and owners awaited a silent driver for 2 minutes after its verdict. Meanwhile they kept their released names.
+Other owners' handles inside counted as named, and the largest `put` was outside the budget. In the simulator that saved the value in each case above but for cuts of minutes, a lack of room and a drain.
+
+A reviewer found two faults:
+
+- **It failed a test of promise 3.** A driver borrowed 288 MiB by name, and lost power. The owner cannot tell that from a cut, so it went on keeping those results, and a refill of the store
+  overflowed by 64 MiB (`what_it_borrowed_is_freed` in `tests/test_silent_drivers.py`).
+- A second cut between two owners let the reader's hold on an inner value overtake the word that it was claimed. The outer value was then read with a dead handle inside.
+
+Left to try: keep names only while the head reports a silence, and not when the hold that ends is the silent driver's own. The wait after a verdict cannot stay as it was.
 
 ## Tests
 
