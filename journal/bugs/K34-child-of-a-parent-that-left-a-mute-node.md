@@ -1,4 +1,4 @@
-# K34: a child waited beside its parent's idle node (open)
+# K34: a child waited beside its parent's idle node
 
 No value was wrong.
 
@@ -8,15 +8,20 @@ Simulator seed 4544 broke `NoStarvation`. A task was ready for 7 s while its own
 
 ## Cause
 
-The head died before it had welcomed a new node, which then did not answer ([S23](S23-lost-welcome.md)). The parent was sent there, and then ran elsewhere.
-Its children inherited that node as lost. Such a child keeps away from its parent's node for 10 s, unless the lost node answers (`owner/poison.rs`).
-That much is in the trace. The oracle probably counts no strike, since that node had no fault.
+The head died before it had welcomed a new node, which then did not answer ([S23](S23-lost-welcome.md)). The parent was sent there, and its children inherited that node as lost.
+Such a child keeps away from its parent's node for 10 s, or for 4 s if the lost node answers. In the scripted case the parent's next attempt ran on the lost node itself, once that spoke.
+A node is not its own peer, so the child's owner never found it to be answering.
 
-## What was tried
+## Fix
 
-No fix was tried.
+A node counts itself as answering (`owner/poison.rs`). The oracle did not change.
+
+Seed 4544 had stopped showing the bug before this. In that seed the parent had gone on to another node, so it may have had a second cause, which the script does not show.
 
 ## Tests
 
-`a_child_soon_uses_the_idle_node_of_a_parent_that_has_returned`, in the simulator's `cases`, is expected to panic. It scripts the same fault, and a child
-waits beside its owner's idle node. It replaces a test that ran seed 4544, which stopped showing the bug when the fixes to K43, K44 and K45 were merged.
+`a_child_soon_uses_the_idle_node_of_a_parent_that_has_returned`, in the simulator's `cases`, was expected to panic, and now passes unchanged.
+
+## Cost
+
+None is known. The other nodes that a child has inherited were already treated so.

@@ -128,8 +128,9 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
         }
         let Some(strikes) = &mut books.tasks.run(seq).strikes else { continue };
         let cx = &services.cx;
-        let is_answering =
-            |&node: &NodeId| cx.roster.peer(node).is_some() && !cx.suspicion.is_late(node, now);
+        let is_answering = |&node: &NodeId| {
+            node == cx.me.node || (cx.roster.peer(node).is_some() && !cx.suspicion.is_late(node, now))
+        };
         if strikes.only_inherited().is_some_and(|nodes| nodes.iter().all(is_answering)) {
             strikes.apart_until = Some(now);
         }

@@ -169,9 +169,8 @@ fn a_node_whose_welcome_was_lost_with_the_head_answers_its_peers() {
     }
 }
 
-/// Open: K34. In some timings a parent is first sent to node 2, which has not been welcomed and so does not answer.
+/// In some timings a parent is first sent to node 2, which has not been welcomed and so does not answer.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_child_soon_uses_the_idle_node_of_a_parent_that_has_returned() {
     let child = submit(Task::new([sleep(12.0)], vec![value(SMALL, &[])]), &[], &[]);
     let parent = submit(Task::new([sleep(0.2), child], vec![value(SMALL, &[0])]), &[], &[]);
