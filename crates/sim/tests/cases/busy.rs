@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tenure_core::{Resources, UNIT};
-use tenure_sim::plan::{Fault, Manner, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Place, Step, Task};
 use tenure_sim::{Exemption, Report};
 
 use crate::script::*;
@@ -87,9 +87,27 @@ fn a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died() {
         .check(|report| assert!(report.exemptions.contains_key(&Exemption::NodeSavesUp)));
 }
 
-/// Open: K35. A change to the core may change what this seed does.
+/// Node 1 shelves the attempt while it cannot reach the owner of a handle, and is full by the time that it hands it back.
+/// In some timings the task is checked on its way to node 2.
 #[test]
 #[should_panic(expected = "NoStarvation")]
 fn a_task_that_is_handed_back_as_a_cut_heals_has_not_starved() {
-    passes(&tenure_sim::plan::Plan::from_seed(7924));
+    let reader = submit(anywhere(1, [sleep(2.5), get(0)]), &[], &[0]);
+    let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
+    filler.needs.cpu *= 2;
+    let late = vec![sleep(15.0), submit(filler, &[], &[]), sleep(30.0), get(1), get(2), get(3)];
+    let steps = [vec![sleep(1.0), Step::Load(0)], vec![reader; 3], late].concat();
+    for hundredths in (0..50_u64).step_by(2) {
+        let mut script = Script::new(2, steps.clone()).driver([put(LARGE, &[]), publish(0), sleep(60.0)]);
+        let restart_after = Duration::from_secs(40);
+        script = script
+            .at(2.8, Fault::CrashHead { manner: Manner::Plain, restart_after, folder: Folder::Current });
+        script.0.pace.link = Duration::from_millis(20);
+        let span = Duration::from_millis(25_000 + 10 * hundredths);
+        for (from, to) in [(1, 3), (3, 1)].map(|(from, to)| (Some(Place::Node(from)), Some(Place::Node(to))))
+        {
+            script = script.at(2.8, Fault::Cut { from, to, span });
+        }
+        passes(&script.0);
+    }
 }
