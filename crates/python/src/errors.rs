@@ -129,7 +129,8 @@ fn freed(result: ResultId) -> PyErr {
     ))
 }
 
-pub fn store_full(what_failed: &str, StoreFull { size, capacity, largest }: &StoreFull) -> PyErr {
+pub fn store_full(what_failed: &str, full: &StoreFull) -> PyErr {
+    let StoreFull { size, capacity, largest, is_disk_at_fault } = full;
     let (size, capacity) = (ByteSize(*size), ByteSize(*capacity));
     let holders = largest.iter().map(|&(OwnerId { node, process }, bytes)| match process {
         ProcessId::DRIVER => format!("{} of the driver of job {node}", ByteSize(bytes)),
@@ -141,10 +142,15 @@ pub fn store_full(what_failed: &str, StoreFull { size, capacity, largest }: &Sto
             "{what_failed}: it takes {size}, and the whole store has {capacity}. Split it up, or raise \
              object_store_memory (for a node, --store-memory)."
         )
-    } else if largest.is_empty() {
+    } else if *is_disk_at_fault {
         format!(
             "{what_failed}: it takes {size}, the store is full, and its disk refuses writes. That disk is failing, \
              read-only or full of other files. Check the node's folder."
+        )
+    } else if largest.is_empty() {
+        format!(
+            "{what_failed}: it takes {size}, the store ({capacity}) is full of values that are still being read \
+             or written, and its disk is full. Drop views that are no longer needed, or make room on the disk."
         )
     } else {
         format!(

@@ -159,7 +159,12 @@ impl Session {
                     let error = ObjectStoreFullError::new_err(format!(
                         "The store of node {node} is full, and writing to its disk failed: {error}. Check that disk."
                     ));
-                    let full = StoreFull { size: extent.len, capacity: extent.len, largest: Vec::new() };
+                    let full = StoreFull {
+                        size: extent.len,
+                        capacity: extent.len,
+                        largest: Vec::new(),
+                        is_disk_at_fault: true,
+                    };
                     return Err(errors::for_want_of_room(py, error, &full));
                 }
             }

@@ -105,7 +105,7 @@ fn count(
     {
         return None;
     }
-    if matches!(&outcome, Outcome::NoRoom(full) if full.is_disk_at_fault()) {
+    if matches!(&outcome, Outcome::NoRoom(full) if full.is_disk_at_fault) {
         let now = services.cx.now;
         if books.tasks.run(seq).disk_fault_since.is_none() {
             services.prints.warn(books.results.job, Warning::DiskAtFault { node: runner }, &mut services.cx);

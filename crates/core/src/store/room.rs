@@ -122,7 +122,7 @@ impl Room {
                 if can_fit && self.spill_for(size, shelf, cx) {
                     return None;
                 }
-                Err(StoreFull { size, capacity: self.budget, largest: Vec::new() })
+                Err(StoreFull { size, capacity: self.budget, largest: Vec::new(), is_disk_at_fault: false })
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, shelf, cx)) {
                 return None;
             } else if !shelf.is_disk_full(cx.now) {
@@ -259,6 +259,11 @@ impl Room {
 
     fn full(&self, size: u64, shelf: &Shelf) -> StoreFull {
         let largest = if shelf.is_disk_at_fault { Vec::new() } else { shelf.copies.largest_owners(3) };
-        StoreFull { size, capacity: self.budget, largest }
+        StoreFull {
+            size,
+            capacity: self.budget,
+            largest,
+            is_disk_at_fault: shelf.is_disk_at_fault && size <= self.budget,
+        }
     }
 }

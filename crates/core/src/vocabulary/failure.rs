@@ -86,15 +86,10 @@ pub struct StoreFull {
     pub size: u64,
     pub capacity: u64,
     /// The owners with most in the store and on its disk, largest first, and their bytes. It is empty if
-    /// they are not why the disk refused.
+    /// the disk is at fault, or if views of freed values are all that the store has.
     pub largest: Vec<(OwnerId, u64)>,
-}
-
-impl StoreFull {
     /// The disk is failing, read-only or full of other files. That may pass without anything being released.
-    pub fn is_disk_at_fault(&self) -> bool {
-        self.size <= self.capacity && self.largest.is_empty()
-    }
+    pub is_disk_at_fault: bool,
 }
 
 /// A job avoids a node, because its tasks fail there and succeed elsewhere.

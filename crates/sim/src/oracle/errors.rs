@@ -225,7 +225,7 @@ impl Oracle {
         limit: Duration,
         env: &Env,
     ) -> Checked {
-        let is_early = full.is_disk_at_fault() && env.now() - since < limit;
+        let is_early = full.is_disk_at_fault && env.now() - since < limit;
         let exemption = Exemption::first_of([
             (Exemption::ValueTooLarge, full.size > full.capacity),
             (Exemption::DiskFull, self.may_have_had_no_room(node, since) && !is_early),

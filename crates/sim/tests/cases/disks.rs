@@ -42,6 +42,16 @@ fn a_task_whose_input_is_damaged_on_its_own_node_runs_on_a_rebuilt_one() {
     });
 }
 
+/// The store has no copy left, and so no holder to name. The oracle fails a run in which a disk at fault is not waited for.
+#[test]
+fn a_disk_is_not_blamed_for_a_store_that_is_full_of_views_of_freed_values() {
+    let mut script = Script::new(1, [put(LARGE, &[]), get(0), release(0), sleep(2.0), put(LARGE, &[])]);
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (3 * LARGE / 2, LARGE / 2);
+    // A disk has its limit only until the last fault.
+    let script = script.at(20.0, Fault::Reconnect(1));
+    script.check(|report| assert!(report.exemptions.contains_key(&tenure_sim::Exemption::DiskFull)));
+}
+
 #[test]
 fn a_put_outlasts_an_outage_of_its_disk() {
     for read in [vec![get(0)], vec![submit(leaf(1), &[0], &[]), get(4)]] {

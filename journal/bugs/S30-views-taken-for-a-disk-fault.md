@@ -1,0 +1,24 @@
+# S30: a store that was full of views blamed its disk
+
+No value was wrong.
+
+## How it showed
+
+Simulator seed 16065 broke `ErrorsHaveCause`. A task was refused room after 3 s, with an error which said that the disk was at fault. Such a disk must be waited for.
+
+## Cause
+
+A refusal that named no holders stood for a disk at fault. But a store has no holder to name either when views of freed values are all that fill it. The user was then sent to check a sound disk,
+and the task's owner retried it for 5 minutes.
+
+## Fix
+
+The refusal says whether the disk is at fault (`StoreFull`), and the error for such a store says to drop views. The oracle reads that field, as it read the method that this replaces.
+
+## Tests
+
+`a_disk_is_not_blamed_for_a_store_that_is_full_of_views_of_freed_values`, in the simulator's `cases`, fails without the fix. No test reads the new text of the error.
+
+## Cost
+
+`StoreFull` has one more field, so the protocol has changed.
