@@ -235,20 +235,21 @@ impl Oracle {
     pub(super) fn lenders(&self, call: &Call) -> FxHashSet<NodeId> {
         let given = self.with_all_inside(call.handles().chain(call.outputs()), |_| true);
         // A backup is the last to begin, and the attempt that it lost to is the last to end.
-        let last_to_end =
-            call.attempts.borrow().runs.iter().max_by_key(|run| run.ended).map(|run| run.worker);
+        let last_to_end = call.attempts.borrow().runs.iter().max_by_key(|run| run.ended).copied();
+        let gave_up_on = call.gave_up_on.borrow();
+        let missed = gave_up_on.iter().filter(|(_, at)| last_to_end.is_none_or(|run| *at >= run.began));
         let found = call
             .fate
             .get()
             .last_ran_on
             .into_iter()
-            .chain(last_to_end)
+            .chain(last_to_end.map(|run| run.worker))
             .flat_map(|worker| self.holds.ever_by(worker));
         let found = found.filter(|(_, hold)| hold.since >= call.submitted).map(|(result, _)| result);
         given
             .into_iter()
             .chain(found)
-            .chain(call.gave_up_on.borrow().clone())
+            .chain(missed.map(|&(result, _)| result))
             .map(|result| result.owner.node)
             .collect()
     }

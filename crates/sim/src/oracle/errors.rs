@@ -316,7 +316,7 @@ impl Oracle {
                     )
             };
             let has_read = |worker| self.holds.ever_on(lost).iter().any(|hold| hold.process == worker);
-            call.gave_up_on.borrow().contains(&lost)
+            call.gave_up_on.borrow().iter().any(|&(it, _)| it == lost)
                 || call.inputs.contains(&lost) && is_silent_to(call.id.owner)
                 || call
                     .attempts

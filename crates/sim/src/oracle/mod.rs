@@ -71,8 +71,8 @@ pub struct Call {
     fate: Cell<Fate>,
     /// For each of its exceptions, whom the worker had been misled about.
     raised_after_being_told: RefCell<Vec<Vec<OwnerId>>>,
-    /// The results whose owners its runs were provisionally told were lost.
-    gave_up_on: RefCell<Vec<ResultId>>,
+    /// The results whose owners its runs were provisionally told were lost, each with when.
+    gave_up_on: RefCell<Vec<(ResultId, Time)>>,
 }
 
 impl Call {
@@ -484,7 +484,7 @@ impl Oracle {
                 if failure.cause == Cause::OwnerLost && failure.is_provisional {
                     let unheard = &self.history.life(reader).claimed[self.history.life(reader).ends_heard..];
                     for call in unheard.iter().filter_map(|&task| self.call_of(task)) {
-                        call.gave_up_on.borrow_mut().push(failure.result);
+                        call.gave_up_on.borrow_mut().push((failure.result, env.now()));
                     }
                 }
                 let is_own_driver = failure.is_provisional

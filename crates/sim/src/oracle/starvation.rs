@@ -401,7 +401,8 @@ impl Oracle {
         let mut family = std::iter::once(call).chain(self.ancestors(call));
         let struck_at = self.struck_attempts(call, machines, env).into_iter().map(|(_, at)| at);
         let strikes = self.count_strikes(call, machines, env);
-        let kept_for = KEPT_APART_FOR + if strikes > 1 { EXPECTED_BACK_FOR } else { Duration::ZERO };
+        let may_wait_longer = strikes > 1 && self.has_alternative(call, node, machines, env);
+        let kept_for = KEPT_APART_FOR + if may_wait_longer { EXPECTED_BACK_FOR } else { Duration::ZERO };
         family.any(|it| it.id.owner.node == node && !crate::is_driver(it.id.owner))
             && strikes > 0
             && struck_at.fold(self.waits.ready_since[&call.id], Time::max) > env.ago(kept_for + WAIT_LIMIT)
@@ -455,8 +456,9 @@ impl Oracle {
         let heard_by = env.ago(WAIT_LIMIT + deaf_for);
         let was_outside = self.waits.outside_at.get(&(call.id, idle)) > Some(&env.ago(WAIT_LIMIT));
         let was_sent = machines.running().any(|it| it.core.has_attempt_of(call.id));
+        let is_trial = self.can_be_trial(call, idle, machines, env);
         // The submitter's clock runs from when it hears of the failure.
-        let broken_since = env.ago(BROKEN_FOR + WAIT_LIMIT);
+        let broken_since = env.ago(if is_trial { TRIAL_EVERY } else { BROKEN_FOR } + WAIT_LIMIT);
         let has_just_heard = self.waits.no_worker_at.get(&(owner, idle, call.job)) > Some(&broken_since);
         let mut false_starts =
             self.history.false_starts(call.job, if has_just_heard { Time::default() } else { broken_since });
@@ -491,6 +493,25 @@ impl Oracle {
                 .history
                 .false_starts(call.job, call.submitted)
                 .any(|it| it == call.id.owner.node || call.runners.borrow().contains(&it));
+        let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
+        let is_trial = self.can_be_trial(call, node, machines, env);
+        // An attempt that stays on its owner's node is not seen on any link.
+        let may_have_been_refused = call.fate.get().found_no_room || node == call.id.owner.node;
+        let has_cause =
+            has_failed(FAILURES_TO_EXCLUDE, if is_trial { TRIAL_EVERY } else { LONGEST_EXCLUSION })
+                || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
+                || (is_retry && has_failed_lately)
+                || (may_have_been_refused
+                    && self.may_have_had_no_room(
+                        node,
+                        call.submitted.max(env.ago(RETRY_AVOIDS_FOR + WAIT_LIMIT)),
+                    ))
+                || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
+        has_cause && self.has_alternative(call, node, machines, env)
+    }
+
+    /// Whether a node other than this one fits the task, and is live or may be back.
+    fn has_alternative(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
         let is_expected_back =
             |it| self.history.declared_at(it).is_some_and(|at| at > env.ago(EXPECTED_BACK_FOR + WAIT_LIMIT));
         let is_alternative = |(&other, plan): (&NodeId, &NodePlan)| {
@@ -500,9 +521,11 @@ impl Oracle {
                     || is_expected_back(other)
                     || self.may_await_verdict(other, &[call.id.owner.node], machines, env))
         };
-        let false_starts = self.history.false_starts(call.job, env.ago(LONGEST_EXCLUSION + WAIT_LIMIT));
-        // An attempt that stays on its owner's node is not seen on any link.
-        let may_have_been_refused = call.fate.get().found_no_room || node == call.id.owner.node;
+        self.history.plans.iter().any(is_alternative)
+    }
+
+    /// Whether the task may be sent to the node while its job has excluded that.
+    fn can_be_trial(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
         let is_sound = |it: &Machine| {
             self.history.plan_of(it.id).resources.can_run(&call.task.needs)
                 && self.history.has_joined(it.id)
@@ -512,16 +535,9 @@ impl Oracle {
         };
         // A failure that is heard late puts off the next trial.
         let sites = [call.id.owner.node, node].map(Site::Node);
-        let is_trial = call.runs.get() == 0
+        call.runs.get() == 0
             && machines.running().any(is_sound)
-            && env.troubles.hindered_until(&sites) <= env.ago(TRIAL_EVERY + WAIT_LIMIT);
-        let has_cause =
-            has_failed(FAILURES_TO_EXCLUDE, if is_trial { TRIAL_EVERY } else { LONGEST_EXCLUSION })
-                || false_starts.filter(|&it| it == node).count() >= FAILURES_TO_EXCLUDE as usize
-                || (is_retry && has_failed_lately)
-                || (may_have_been_refused && self.may_have_had_no_room(node, call.submitted))
-                || (call.task.max_retries == Some(0) && has_failed(FAILURES_TO_EXCLUDE, PROBATION));
-        has_cause && self.history.plans.iter().any(is_alternative)
+            && env.troubles.hindered_until(&sites) <= env.ago(TRIAL_EVERY + WAIT_LIMIT)
     }
 
     /// Whether no head could lend the idle node. A submitter that has no head itself must be trying others.
