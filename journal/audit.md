@@ -809,3 +809,37 @@ All four were undone, and what became of their cases is under [S13](bugs/S13-mor
 | 4759 | The oracle is wrong to miss a late member that has since been forgotten, but the replacement was **looser**. It counted every member of every earlier folder, so a cut of the head made machines "late" that had died long before. |
 | 62238 | **A wider exemption.** `NodeSavesUp` needs the larger task to be waiting. The change excused 5 s more, and reworded the guarantee to match. |
 | 20849, 57438 | **A wider exemption.** `LoansOfSilentDriver` covered what the driver had borrowed or lent. The change added all that descends from any task that had ever given up on it. |
+
+### The scheduler and its oracle
+
+The first two rows were read by somebody who did not write them.
+
+| Change | Verdict |
+|---|---|
+| K34's script, for seed 4544 (26446a94) | As strict for what it shows. It has the same fault and the same check of the oracle, in 240 timings, and it failed by the bug's own rule. But it is **not the same case**: its parent runs again on the node that was mute, and the seed's ran elsewhere. The seed had stopped failing, so it showed nothing any more. |
+| The four checks that were named as too loose | All four are as [tightened](#tightened): the clock of `NodeFailedToStartWorkers` is kept by job, `PlatformGone` has `was_back_for`, the fleet asserts that a spilled copy is archived, and the forged verdict on a new id is among the audit's forgeries. |
+| `TaskAwaitsNode`, for [K35](bugs/K35-handed-back-as-a-cut-heals.md) | **It passes more, and awaits a second reader.** For one audit after a task is sent on, a cut of the node that it has left counts too. The oracle looked at the wrong attempt, as for seed 14607. |
+| K35's script, for seed 7924 | It awaits a second reader. It fails by the same rule with the old oracle. |
+
+These have been narrowed further.
+
+| Check | Now |
+|---|---|
+| `NodeFailedToStartWorkers` | It lasts 4 s, and not 30, for a task that can be a trial. |
+| `NodeRunsAncestor` | The 5 minutes need another node that fits the task, and is live or expected back. |
+| `NodeFailedTasks`, for a full disk on the idle node | The disk must have been full within 5 minutes. Any time since the task was submitted used to do. |
+| A task's lenders | One that it gave up on counts only if that was during or after the run that ended last. |
+
+The other rows of [the table](#still-looser-than-at-d808c23) stay, for these reasons.
+
+| Row | Why |
+|---|---|
+| `names.rs` | It is the open bug [K13](bugs/K13-load-that-gives-up.md), and can go only with that. |
+| A provisional loss that comes down, or is shown to a silent driver's worker | The contract now requires it. |
+| A task that raises with retries left, after a passing failure in the same run | Such a task stalls and uses no retry, so the old check would fail a run that is right. |
+| A lost result of a live table, and another job's task that fails for a suspended one | At d808c23 that table died with its worker, and `OwnerDied` excused both, with more. |
+| `WorkerFrozen` for a stalled task | A task that hangs is now stopped before it is replaced. It must have stalled for the whole limit, by the simulator's own clock. At d808c23 `LostRace` excused that kill. |
+| `LoansOfSilentDriver` | A silent driver's workers' tables, and tasks that wait for it, are now kept for its hour. The old check would require their loss. It still does not ask which replica a sleeping task needs, and no narrowing of that was tried. |
+| A held task's handles, at rest | The task holds them while it is pending. A task that is pending for no reason is left to `NoStarvation` and to the check for progress. No narrowing was tried. |
+| Tasks that are not ready | Each waits by design for something other than a CPU, and each wait has its own bound or cause in the oracle. |
+| A refused `put` counts as a value | The task cannot succeed on a node whose store is smaller, so that node is not idle for it. |

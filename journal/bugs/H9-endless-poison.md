@@ -18,6 +18,14 @@ not failed with it. A child that is to be isolated keeps off its ancestors' node
 Slow poison tasks among real churn can still be retried for ever, since they show nothing that an innocent one does not.
 The simulator's `a_slow_poison_task_fails_though_other_nodes_are_failing_as_often` shows that, and is expected to panic.
 
+## A further attempt, which was undone
+
+A poison task tends to kill its node at the same age each time. So a rule was built that failed a task, whatever other nodes did, once eight of its strikes were within a tenth of the longest.
+The open case then passed. But a sound task of 30 s, on three nodes that were all killed every 7, 9, 11 or 13 s, failed with `NodeCrashedError` in each of the four runs.
+Without the rule it finishes once the kills stop. An error for a sound task is worse than retries of one that the user can cancel, so the rule was undone.
+
+No limit on strikes avoids that. Whatever record of deaths a poison task leaves, faults at those same moments leave it under a sound one, and an owner must treat both alike.
+
 ## Tests
 
 `keeps_killing_the_only_node` in `tests/bugs/test_deadlines.py`, and `child_kills_its_node` in `tests/bugs/test_core.py`. In the simulator's

@@ -23,7 +23,17 @@ The rest were traced, and have scripted cases, since any change to the core may 
 | 4759 | The head withheld verdicts. | The oracle was wrong. It missed a late member that had since died and been forgotten. | The oracle counts the members that the head has forgotten too, but each only for lateness while it lived. |
 | 62238 | A task waited beside an idle CPU. | The node was saving up for a larger task, whose submitter had died 40 ms before the check. | **Open.** No node can know of a death so soon, and one that never left a CPU idle for 5 s would starve large tasks. A wider exemption was [undone](../audit.md#four-changes-that-were-undone). |
 | 56758 | An innocent task got `NodeCrashedError`. | Four of its nodes crashed under it by chance. | **Open**, as [L8](L8-innocent-tasks.md). |
-| 29606 | The same. | Other tasks killed the only node twelve times. The task was blocked in a read, so its isolation ended after 10 s, but its owner still counted the next crash as an isolated one. | **Open**, as L8. Not counting it would let a task that waits for 10 s and then kills its node run for ever. That was not built. |
+| 29606 | The same. | Other tasks killed the only node twelve times. The task was blocked in a read, so its isolation ended after 10 s, but its owner still counted the next crash as an isolated one. | The owner is told: see [L8](L8-innocent-tasks.md#a-task-that-is-blocked). |
+| 16065 | A sound disk was blamed for a full store. | [S30](S30-views-taken-for-a-disk-fault.md) | See there. |
+
+## Why the core cannot mend 62238
+
+Take two runs that are the same until the large task's driver loses power in one of them, just before a check. The node has heard the same in both, so it does the same in both.
+To pass in the one, it must therefore never leave the CPU idle for 5 s in the other either, where the large task still waits.
+
+Now let a node of two CPUs have an endless supply of small tasks of 20 s, with two of them begun 10 s apart. If a free CPU is refilled within 5 s, the large task can start only when two of them end within
+5 s of each other, and their lengths can always be such that none do. So it would starve, unless the node killed a running task or overcommitted its CPUs. Each of those is worse than this wait,
+which ends with the reservation. Only a wider exemption would make the case pass, and that has been refused.
 
 ## Tests
 
@@ -38,7 +48,7 @@ All are in the simulator's `cases`. These were expected to fail, and now pass un
 
 `a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died` is still expected to fail.
 
-Of seeds 0 to 29,999, only 29606 failed after these fixes. `a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` stands for it, and is expected to fail. Later seeds were not run on the final code.
+Of seeds 0 to 29,999, only 29606 failed after these fixes. `a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` stands for it, and now passes.
 
 ## Cost
 

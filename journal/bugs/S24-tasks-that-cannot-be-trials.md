@@ -11,7 +11,14 @@ Most such tasks wait until the exclusion ends, for up to 60 s. One with no retri
 
 ## Fix
 
-None was tried. Sending the task would turn a wait into an error whenever the node is still sick.
+One was built and undone: a task with no retries could be a trial too. The open case then passed. But the same script with the node still sick gave `WorkerCrashedError`,
+where it now gives the value, and `a_task_with_no_retries_does_not_follow_a_trial` failed.
+
+No fix is possible for such a task. Until something runs on the node, the submitter sees the same in both scripts. The waiting task is the only one that it may run there, and
+`max_retries=0` forbids a second run after a failure. So it waits in both or risks the error in both, and a wait is the lesser harm. Only the job's own code can show that the node
+has recovered, since the cause may be a file or a library that only that code uses.
+
+A retry that has not failed on that node could be a trial, since its failure would be refunded. That was not built.
 
 ## Tests
 
