@@ -31,7 +31,7 @@ The rest were traced, and have scripted cases, since any change to the core may 
 Take two runs that are the same until the large task's driver loses power in one of them, just before a check. The node has heard the same in both, so it does the same in both.
 To pass in the one, it must therefore never leave the CPU idle for 5 s in the other either, where the large task still waits.
 
-Now let a node of two CPUs have an endless supply of small tasks of 20 s, with two of them begun 10 s apart. If a free CPU is refilled within 5 s, the large task can start only when two of them end within
+Now let a node of two CPUs have an endless supply of small tasks, whose lengths it cannot know. If a free CPU is refilled within 5 s, the large task can start only when two of them end within
 5 s of each other, and their lengths can always be such that none do. So it would starve, unless the node killed a running task or overcommitted its CPUs. Each of those is worse than this wait,
 which ends with the reservation. Only a wider exemption would make the case pass, and that has been refused.
 
