@@ -4,7 +4,7 @@ No value was wrong.
 
 ## How it showed
 
-Simulator seed 16065 broke `ErrorsHaveCause`. A task was refused room after 3 s, with an error which said that the disk was at fault. Such a disk must be waited for.
+Simulator seeds 16065, 26324, 29086, 32750, 33160 and 38963 broke `ErrorsHaveCause`. A task was refused room after 3 s, with an error which said that the disk was at fault. Such a disk must be waited for.
 
 ## Cause
 

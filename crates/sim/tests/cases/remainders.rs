@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Harm, Manner, Place, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Harm, Manner, Place, Step, Task};
 
 use crate::script::*;
 
@@ -53,4 +53,25 @@ fn a_slow_poison_task_fails_though_other_nodes_are_failing_as_often() {
     assert!(nodes_brought_down(0) <= 12);
     let count = nodes_brought_down(100);
     assert!(count <= 12, "H9: it brought down {count} nodes");
+}
+
+/// Two nodes pause in turn, which makes the owner give up the task's outputs again and again. Then node 2 dies with the head.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_was_doubted_eight_times_does_not_wait_for_a_dead_node_with_no_verdict() {
+    let script = |pauses: u8| {
+        let task = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
+        let (manner, restart_after) = (Manner::Silent, seconds(600));
+        let time = |turn| 8.0 + 9.0 * f32::from(turn);
+        let mut script = Script::new(2, [sleep(2.0), submit(task, &[], &[]), get(0)]);
+        script.0.nodes[2].starts_after = seconds(3);
+        for turn in 0..pauses {
+            script = script.at(time(turn), Fault::Pause(Place::Node(1 + usize::from(turn % 2)), seconds(5)));
+        }
+        script
+            .at(time(pauses), Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+            .at(time(pauses), Fault::CrashNode { slot: 2, manner, restart_after })
+    };
+    passes(&script(7).0);
+    passes(&script(9).0);
 }
