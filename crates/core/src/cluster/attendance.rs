@@ -421,6 +421,11 @@ impl Attendance {
         self.listened - self.lapsed >= VERDICT_AFTER
     }
 
+    /// The same for any driver, which is allowed longer.
+    pub fn knows_every_driver(&self) -> bool {
+        self.listened - self.lapsed >= DRIVER_GRACE_PERIOD
+    }
+
     /// A new head that the members are still finding does not count.
     pub fn withholds_verdicts(&self) -> bool {
         self.quorum.withholds_verdicts() && self.is_established

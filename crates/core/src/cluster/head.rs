@@ -435,7 +435,7 @@ impl Head {
 
     /// A new horizon condemns whoever is not known, so every node must have had its time to call.
     fn forget_the_dead(&mut self, now: Time) {
-        if now >= self.forget_at && self.attendance.knows_every_member() && !self.feeds.awaits_rosters(now) {
+        if now >= self.forget_at && self.attendance.knows_every_driver() && !self.feeds.awaits_rosters(now) {
             self.forget_at = now + self.remembrance;
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(&horizon);

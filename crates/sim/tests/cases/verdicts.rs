@@ -188,6 +188,18 @@ fn a_silent_member_that_a_head_does_not_know_is_declared_dead_by_its_horizon() {
         .check(|_| {});
 }
 
+/// The old folder may lack the driver, and the only node that knew it has died.
+#[test]
+fn a_paused_driver_keeps_its_grace_period_with_a_head_that_does_not_know_it() {
+    for folder in [Folder::Current, Folder::Old] {
+        let no_head = Fault::CrashHead { manner: Manner::Plain, restart_after: seconds(3.0), folder };
+        let mut script = Script::new(1, [sleep(40.0)]);
+        script.0.nodes[0].starts_after = seconds(1.0);
+        let pause = Fault::Pause(Place::Node(0), seconds(12.0));
+        script.at(3.0, no_head).at(3.5, crash(1, Manner::Plain)).at(5.5, pause).check(|_| {});
+    }
+}
+
 /// With odd seeds the first of the late members is forgotten by the time that the fourth answers.
 #[test]
 fn a_member_that_was_late_and_is_forgotten_still_counts_toward_an_overload() {
