@@ -26,6 +26,21 @@ The rest were traced, and have scripted cases, since any change to the core may 
 | 29606 | The same. | Other tasks killed the only node twelve times. The task was blocked in a read, so its isolation ended after 10 s, but its owner still counted the next crash as an isolated one. | The owner is told: see [L8](L8-innocent-tasks.md#a-task-that-is-blocked). |
 | 16065 | A sound disk was blamed for a full store. | [S30](S30-views-taken-for-a-disk-fault.md) | See there. |
 
+## Seeds 0 to 79,999
+
+These were run later, in parts, while the fixes to L8, K34 and S30 were made. Each that failed had failed before those fixes too, as far as it was replayed: all but five of S30's were. No value was wrong.
+
+| Seeds | What happened |
+|---|---|
+| 16065, 26324, 29086, 32750, 33160, 38963 | [S30](S30-views-taken-for-a-disk-fault.md), which is fixed. |
+| 71337 | [S33](S33-horizon-before-a-drivers-grace-period.md), which is fixed. |
+| 36339, 75002 | **Open**, as [S31](S31-doubted-eight-times.md). |
+| 45393, 56599, 62430 | **Open**, as [S32](S32-result-waits-for-an-idle-attempt.md). |
+| 43634, 44741, 46136, 64799 | **Open**, as [L8](L8-innocent-tasks.md). In 43634 the last crash took four nodes at once, which one task cannot do. No rule uses that yet. |
+| 42359, 49150, 70505 | **Open, not traced, and with no script.** A task waited for 5, 70 and 10 s beside an idle node. |
+| 78267 | **The same.** A reader was shown a provisional `OwnerLostError`, of a paused driver, for which the oracle found no ancestor. |
+| 79711 | **The same.** One result's entry was left at the end, with no bytes. |
+
 ## Why the core cannot mend 62238
 
 Take two runs that are the same until the large task's driver loses power in one of them, just before a check. The node has heard the same in both, so it does the same in both.

@@ -75,3 +75,20 @@ fn a_task_that_was_doubted_eight_times_does_not_wait_for_a_dead_node_with_no_ver
     passes(&script(7).0);
     passes(&script(9).0);
 }
+
+/// The first attempt's outcome waits on node 1, which cannot reach the owner of a handle that it has returned. A reset
+/// starts a second attempt on node 2, whose result then waits for the first.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
+    let script = |span| {
+        let task = Task::new([stall(0..1, 2.0)], vec![value(SMALL, &[0])]);
+        let steps = [sleep(1.0), Step::Load(0), submit(task, &[], &[0]), get(1)];
+        let mut script = Script::new(2, steps).driver([put(LARGE, &[]), publish(0), sleep(60.0)]);
+        script.0.nodes[2].starts_after = Duration::from_millis(1500);
+        let cut = Fault::Cut { from: Some(Place::Node(1)), to: Some(Place::Node(3)), span: seconds(span) };
+        script.at(0.9, cut).at(2.8, Fault::Reconnect(0))
+    };
+    script(3).check(|_| {});
+    script(20).check(|_| {});
+}
