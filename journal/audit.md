@@ -812,14 +812,14 @@ All four were undone, and what became of their cases is under [S13](bugs/S13-mor
 
 ### The scheduler and its oracle
 
-The first two rows were read by somebody who did not write them.
+Each row was read by somebody who did not write the change.
 
 | Change | Verdict |
 |---|---|
 | K34's script, for seed 4544 (26446a94) | As strict for what it shows. It has the same fault and the same check of the oracle, in 240 timings, and it failed by the bug's own rule. But it is **not the same case**: its parent runs again on the node that was mute, and the seed's ran elsewhere. The seed had stopped failing, so it showed nothing any more. |
 | The four checks that were named as too loose | All four are as [tightened](#tightened): the clock of `NodeFailedToStartWorkers` is kept by job, `PlatformGone` has `was_back_for`, the fleet asserts that a spilled copy is archived, and the forged verdict on a new id is among the audit's forgeries. |
-| `TaskAwaitsNode`, for [K35](bugs/K35-handed-back-as-a-cut-heals.md) | **It passes more, and awaits a second reader.** For one audit after a task is sent on, a cut of the node that it has left counts too. The oracle looked at the wrong attempt, as for seed 14607. |
-| K35's script, for seed 7924 | It awaits a second reader. It fails by the same rule with the old oracle. |
+| `TaskAwaitsNode`, for [K35](bugs/K35-handed-back-as-a-cut-heals.md) | **A wider exemption, and undone.** For one audit after a task was sent on, a cut of the node that it had left counted too. |
+| K35's script, for seed 7924 | As strict. It has the same cut and hand-back, and is expected to panic by the same rule of the same oracle. |
 
 These have been narrowed further.
 

@@ -301,9 +301,7 @@ impl Oracle {
         let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
         let sources: Vec<_> = machines.running().filter(has_input).map(|machine| machine.id).collect();
         let lenders = self.lenders(call);
-        let left = self.node_just_left(call);
-        let nodes: Vec<_> =
-            sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).chain(left).collect();
+        let nodes: Vec<_> = sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).collect();
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
         let was_tried = call.runners.borrow().contains(&idle);
@@ -360,16 +358,6 @@ impl Oracle {
             (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
             (Exemption::TaskAwaitsCalm, self.awaits_calm(call, idle, machines, env)),
         ])
-    }
-
-    /// The node on which the task waited, if it has been sent on since the last audit, and so has had no time to start.
-    fn node_just_left(&self, call: &Call) -> Option<NodeId> {
-        match call.attempts.borrow().sent[..] {
-            [.., before, last] if before.at <= self.audited_at && self.audited_at < last.at => {
-                Some(before.to)
-            }
-            _ => None,
-        }
     }
 
     /// Whether the task has lately used up its retries, and others have failed on one of its nodes too.
