@@ -34,20 +34,20 @@ the cluster has five nodes or fewer, and otherwise up to eight. The user gets `N
 `a_task_outlasts_four_crashes_that_each_come_just_as_it_starts` shows it, and is expected to panic.
 `check.py --theme singles` showed it with the seeds 27015 and 27041, when a later kill was the fifth under the task, on six nodes.
 
-## A task that is blocked
+One more case is open, and may have a fix. A task that stays blocked loses its isolation after 10 s, but its owner is not told, and counts a later crash as an isolated one (seed 29606).
+`a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` is expected to panic.
 
-In seed 29606 other tasks killed the only node twelve times, while a sound one was blocked in a read there. A task that stays blocked loses its isolation after 10 s.
-But its owner was not told, and counted the next crash as an isolated one.
+A fix was built and undone. The runner told the owner when the task had lost its isolation by blocking, and again when it went on, and up to twelve crashes in between did not fail it.
+The sound task then failed at about the 24th crash of its only node. But its reviewer found that poison tasks cost more nodes, in the simulator, with three timings each:
 
-The runner now says `Dormant` when that happens, and again when the task goes on. A crash in between is not an isolated one, so it neither holds the task back nor fails it.
-A task that waits and then kills its node is judged as before.
+| The task waits 15 s for another, and then | Nodes | Crashes before | With the fix |
+|---|---|---|---|
+| its child brings down the node that they share | 2 | 12 | 23 |
+| brings its node down at once, so that the second message is lost | 4 | 5 to 7 | 6 to 15 |
+| the same | 16 | 8 | 9 to 13 |
 
-Only twelve crashes are spared so. A blocked task can still kill its node through another thread or a subprocess, and the second message can be lost in the crash, so with no limit a poison task could
-run for ever. Such a task now costs up to twelve more nodes. A sound one fails at about the 24th crash of its only node, which `a_blocked_task_outlasts_any_number_of_crashes_of_its_only_node` shows, and is expected to panic.
-A task that has gone on counts as isolated again, though other tasks may have begun beside it.
-
-`a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` was expected to panic, and now passes, with 22 crashes as well as its 13.
-`one_that_is_blocked_for_long_before_it_brings_its_node_down_costs_no_more_nodes` pins the other side. The protocol has one more message.
+That breaks the limit of twelve ([H9](H9-endless-poison.md)) for an ordinary task that gathers its inputs and then exhausts its machine. The old bug needs a dozen crashes under one blocked task while no other node fails,
+and gives an error. It is neither worse nor likelier. `one_that_is_blocked_for_long_costs_no_more_than_twelve_nodes` has both tasks on two nodes.
 
 ## Tests
 

@@ -23,12 +23,12 @@ The rest were traced, and have scripted cases, since any change to the core may 
 | 4759 | The head withheld verdicts. | The oracle was wrong. It missed a late member that had since died and been forgotten. | The oracle counts the members that the head has forgotten too, but each only for lateness while it lived. |
 | 62238 | A task waited beside an idle CPU. | The node was saving up for a larger task, whose submitter had died 40 ms before the check. | **Open.** No node can know of a death so soon, and one that never left a CPU idle for 5 s would starve large tasks. A wider exemption was [undone](../audit.md#four-changes-that-were-undone). |
 | 56758 | An innocent task got `NodeCrashedError`. | Four of its nodes crashed under it by chance. | **Open**, as [L8](L8-innocent-tasks.md). |
-| 29606 | The same. | Other tasks killed the only node twelve times. The task was blocked in a read, so its isolation ended after 10 s, but its owner still counted the next crash as an isolated one. | The owner is told: see [L8](L8-innocent-tasks.md#a-task-that-is-blocked). |
+| 29606 | The same. | Other tasks killed the only node twelve times. The task was blocked in a read, so its isolation ended after 10 s, but its owner still counted the next crash as an isolated one. | **Open**, as [L8](L8-innocent-tasks.md). A fix was undone. |
 | 16065 | A sound disk was blamed for a full store. | [S30](S30-views-taken-for-a-disk-fault.md) | See there. |
 
 ## Seeds 0 to 79,999
 
-These were run later, in parts, while the fixes to L8, K34 and S30 were made. Each that failed had failed before those fixes too, as far as it was replayed: all but five of S30's were. No value was wrong.
+These were run later, in parts, while the fixes to K34 and S30 were made, and one to L8 and a change to the oracle for K35, which have both been undone. Each that failed had failed before those fixes too, as far as it was replayed: all but five of S30's were. No value was wrong.
 
 | Seeds | What happened |
 |---|---|
@@ -63,7 +63,7 @@ All are in the simulator's `cases`. These were expected to fail, and now pass un
 
 `a_node_saves_up_for_a_moment_after_the_large_tasks_driver_has_died` is still expected to fail.
 
-Of seeds 0 to 29,999, only 29606 failed after these fixes. `a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` stands for it, and now passes.
+Of seeds 0 to 29,999, only 29606 failed after these fixes. `a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` stands for it, and is expected to panic.
 
 ## Cost
 

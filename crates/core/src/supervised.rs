@@ -16,12 +16,11 @@ pub(crate) struct Supervised(BTreeMap<(NodeId, AttemptId), Attempt>);
 struct Attempt {
     supervision: Supervision,
     began: Option<Time>,
-    is_dormant: bool,
 }
 
 impl Supervised {
     pub fn on_sent(&mut self, node: NodeId, attempt: AttemptId, supervision: Supervision) {
-        self.0.insert((node, attempt), Attempt { supervision, began: None, is_dormant: false });
+        self.0.insert((node, attempt), Attempt { supervision, began: None });
     }
 
     pub fn on_prepared(&mut self, node: NodeId, attempt: AttemptId, cx: &mut Context) {
@@ -29,10 +28,6 @@ impl Supervised {
             *began = Some(cx.now);
             cx.send(node, Message::Begin(attempt));
         }
-    }
-
-    pub fn on_dormant(&mut self, node: NodeId, attempt: AttemptId, is_dormant: bool) {
-        self.0.entry((node, attempt)).and_modify(|it| it.is_dormant = is_dormant);
     }
 
     pub fn on_ended(&mut self, node: NodeId, attempt: AttemptId, cx: &mut Context) {
@@ -60,7 +55,7 @@ impl Supervised {
         let unanswered_for = cx.suspicion.silence(node, cx.now).saturating_sub(PING_AFTER);
         let length = (cx.now - began).saturating_sub(unanswered_for);
         let was_isolated = attempt.isolated_until().is_some_and(|end| began + length < end);
-        Some(Strike { length: Some(length), was_isolated, was_dormant: attempt.is_dormant, ..unsupervised })
+        Some(Strike { length: Some(length), was_isolated, ..unsupervised })
     }
 
     pub fn len(&self) -> usize {

@@ -129,9 +129,6 @@ impl Node {
             }
             Message::Begin(attempt) => self.runner.on_begin(slot(attempt), services),
             Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
-            Message::Dormant { attempt, is_dormant } => {
-                services.placement.supervised.on_dormant(from, attempt, is_dormant)
-            }
             Message::AskLease => services.cx.send(from, Message::Lease),
             Message::Lease => self.runner.on_lease(from, services),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),

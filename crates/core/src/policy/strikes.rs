@@ -28,8 +28,7 @@ const MOST_REMEMBERED: usize = 16;
 const FEWEST_IF_SLOW: usize = 8;
 
 /// A slow task that has its nodes to itself leaves too little time without it for any chance to become small. So this many
-/// strikes are enough while no other node fails. It also bounds the cuts that are excused, since a task can cause those, and
-/// the strikes of a blocked task, since one of its other threads can cause those.
+/// strikes are enough while no other node fails. It also bounds the cuts that are excused, since a task can cause those.
 const ENOUGH: usize = 12;
 
 /// The chance of bad luck at which a task is isolated, and at which it fails, if no other node has failed lately. Each
@@ -61,7 +60,6 @@ pub(crate) struct Strikes {
     /// When it stops keeping away from its ancestors' nodes, once it has been ready since its last strike.
     pub apart_until: Option<Time>,
     excused: usize,
-    dormant: usize,
     fit: Fit,
 }
 
@@ -88,8 +86,6 @@ pub(crate) struct Strike {
     /// The longest that the attempt can have run. `None` unless it was supervised.
     pub length: Option<Duration>,
     pub was_isolated: bool,
-    /// Its task had been blocked for so long that other tasks were let onto the node.
-    pub was_dormant: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,15 +99,7 @@ pub(crate) enum Ruling {
 
 impl Strike {
     pub fn new(outage: OutageId, node: NodeId, attempt: Option<AttemptId>) -> Self {
-        Self {
-            outage,
-            node,
-            attempt,
-            has_failed: None,
-            length: None,
-            was_isolated: false,
-            was_dormant: false,
-        }
+        Self { outage, node, attempt, has_failed: None, length: None, was_isolated: false }
     }
 
     /// A node that is back at once has only had its connection reset. But that is not certain for a moment, since a dead
@@ -145,14 +133,8 @@ impl Strikes {
         Some(Self { all: vec![strike], inherited: lost_nodes.into(), ..Self::default() })
     }
 
-    pub fn add(&mut self, mut strike: Strike) {
+    pub fn add(&mut self, strike: Strike) {
         if self.all.iter().all(|it| it.outage != strike.outage) {
-            strike.was_dormant &= self.dormant < ENOUGH;
-            if strike.was_dormant {
-                // Only the latest is kept. They would push out older strikes, whose outages would then excuse the task for ever.
-                self.all.retain(|it| !it.was_dormant);
-                (strike.was_isolated, self.dormant) = (false, self.dormant + 1);
-            }
             self.all.retain(|it| it.attempt != strike.attempt);
             self.all.push(strike);
             self.all.sort_by_key(|it| (it.attempt.is_some(), it.outage));

@@ -3,7 +3,6 @@
 //! The node starts nothing else until what is running has ended, or has run for far longer than the attempt's earlier
 //! nodes survived. It then starts only the attempt and the tasks that it submits here. Every step has a time limit, so
 //! neither a silent submitter nor a long task holds the node for ever. A blocked task holds it for [`LONGEST_BLOCK`].
-//! It is then *dormant* until it goes on, and its submitter is told of both, so as not to blame it for what others do.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,8 +29,6 @@ pub(super) struct Isolation {
     waiting: VecDeque<(SlotId, IsolationTerms, Time)>,
     /// After an isolation that could not begin, other tasks get as long to run. They may be what has to end first.
     open_until: Time,
-    /// The attempts that have lost their isolation by blocking, each with whether its submitter takes it for dormant.
-    lapsed: Vec<(SlotId, bool)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +69,7 @@ impl Isolation {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.current.is_none() && self.waiting.is_empty() && self.lapsed.is_empty()
+        self.current.is_none() && self.waiting.is_empty()
     }
 
     /// Whether a queued attempt may start while the isolation is on.
@@ -89,7 +86,6 @@ impl Isolation {
 /// Takes the steps that are due.
 pub(super) fn advance(slots: &mut Slots, pool: &mut Pool, services: &mut Services) {
     expire(slots, pool, services);
-    report_dormant(slots, pool, services);
     take_next(slots, pool, services);
     clear_node(slots, pool, services);
     report(slots, pool, services);
@@ -103,33 +99,17 @@ fn expire(slots: &mut Slots, pool: &Pool, services: &mut Services) {
         let has_run = matches!(step, Step::Running { .. });
         current.deadline = deadline.min(if has_run { now + PATIENCE } else { now });
     }
-    let awaits_leave = stage == Some(&Stage::AwaitingLeave);
     if let Some(&Stage::Assigned(process)) = stage
         && pool.get(process).is_some_and(|worker| has_stayed_blocked(worker, now))
         && pool.running.is_empty()
     {
         current.deadline = now;
-        slots.isolation.lapsed.push((id, false));
     }
     if now < current.deadline {
         slots.isolation.current = Some(current);
-    } else if awaits_leave {
+    } else if stage == Some(&Stage::AwaitingLeave) {
         slots.isolation.open_until = now + terms.settles_after() + PATIENCE;
         slots.end(id, Outcome::HandedBack, services);
-    }
-}
-
-fn report_dormant(slots: &mut Slots, pool: &Pool, services: &mut Services) {
-    for (id, was_dormant) in std::mem::take(&mut slots.isolation.lapsed) {
-        let worker = match slots.get(id).map(|slot| &slot.stage) {
-            Some(&Stage::Assigned(process)) => pool.get(process),
-            _ => continue,
-        };
-        let is_dormant = worker.is_some_and(|worker| has_stayed_blocked(worker, services.cx.now));
-        if is_dormant != was_dormant {
-            services.cx.send(id.submitter, Message::Dormant { attempt: id.attempt, is_dormant });
-        }
-        slots.isolation.lapsed.push((id, is_dormant));
     }
 }
 

@@ -91,11 +91,6 @@ pub enum Message {
     Begin(AttemptId),
     /// The owner's node has this isolated attempt's outcome.
     EndIsolation(AttemptId),
-    /// An attempt has lost its isolation because its task has long been blocked in a read, or that task has gone on since.
-    Dormant {
-        attempt: AttemptId,
-        is_dormant: bool,
-    },
     /// A runner has attempts to start, and must first know that they have not been given up. Answered by `Lease`.
     AskLease,
     Lease,

@@ -410,39 +410,25 @@ fn children_use_their_parents_node_after_its_submitters_connections_were_only_re
     }
 }
 
-fn blocked_through_crashes(crashes: u8) -> Script {
-    let awaited = task_on(2, [sleep(100.0 * f32::from(crashes + 1))], value(SMALL, &[]));
-    let reader = task_on(1, [get(0)], value(SMALL, &[]));
-    let steps = [sleep(3.0), submit(awaited, &[], &[]), submit(reader, &[], &[0]), get(1)];
-    let crashes = (1..=crashes).map(|count| 100.0 * f32::from(count));
-    crashes.fold(Script::new(2, steps), |it, at| it.at(at, crash(1, Manner::Plain)))
-}
-
-#[test]
-fn a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended() {
-    for crashes in [13, 22] {
-        passes(&blocked_through_crashes(crashes).0);
-    }
-}
-
-/// Waits for a child on the last node, for long enough to lose its isolation.
-fn blocked_for_long(nodes: usize) -> [Step; 2] {
-    [submit(task_on(nodes, [sleep(15.0)], value(SMALL, &[])), &[], &[]), get(0)]
-}
-
-#[test]
-fn one_that_is_blocked_for_long_before_it_brings_its_node_down_costs_no_more_nodes() {
-    for harm in HARMS.into_iter().chain([BRIEF_CRASH]) {
-        let steps =
-            [&blocked_for_long(2)[..], &[sleep(0.1), Step::BringDown { harm, after_runs: 0 }]].concat();
-        let script = Script::new(2, run_all([task_on(1, steps, value(SMALL, &[]))]));
-        script.check(|report| failed_after(report, 4..=12));
-    }
-}
-
-/// Its owner cannot tell this from a task whose other thread, or whose subprocess, brings the node down while it is blocked.
+/// Open: L8. Its isolations end because it is blocked, and the crashes that come after that still count as its own.
 #[test]
 #[should_panic(expected = "ErrorsHaveCause")]
-fn a_blocked_task_outlasts_any_number_of_crashes_of_its_only_node() {
-    passes(&blocked_through_crashes(26).0);
+fn a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended() {
+    let awaited = task_on(2, [sleep(1400.0)], value(SMALL, &[]));
+    let reader = task_on(1, [get(0)], value(SMALL, &[]));
+    let steps = [sleep(3.0), submit(awaited, &[], &[]), submit(reader, &[], &[0]), get(1)];
+    let crashes = (1..=13_u8).map(|count| 100.0 * f32::from(count));
+    passes(&crashes.fold(Script::new(2, steps), |it, at| it.at(at, crash(1, Manner::Plain))).0);
+}
+
+/// Each task is blocked for long enough to lose its isolation. Sparing it for that would let it cost more nodes: see L8.
+#[test]
+fn one_that_is_blocked_for_long_costs_no_more_than_twelve_nodes() {
+    let on = |slot, steps: &[Step]| task_on(slot, steps, value(SMALL, &[]));
+    let far = submit(on(2, &[sleep(15.0)]), &[], &[]);
+    let down = Step::BringDown { harm: BRIEF_CRASH, after_runs: 0 };
+    let child = submit(on(1, std::slice::from_ref(&down)), &[0], &[]);
+    for steps in [[far.clone(), get(0), down], [far, child, get(1)]] {
+        Script::new(2, run_all([on(1, &steps)])).check(|report| failed_after(report, 4..=12));
+    }
 }
