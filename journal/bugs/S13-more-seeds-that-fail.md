@@ -37,9 +37,11 @@ These were run later, in parts, while the fixes to K34 and S30 were made, and on
 | 36339, 75002 | **Open**, as [S31](S31-doubted-eight-times.md). |
 | 45393, 56599, 62430 | **Open**, as [S32](S32-result-waits-for-an-idle-attempt.md). |
 | 43634, 44741, 46136, 64799 | **Open**, as [L8](L8-innocent-tasks.md). In 43634 the last crash took four nodes at once, which one task cannot do. No rule uses that yet. |
-| 42359, 49150, 70505 | **Open, not traced, and with no script.** A task waited for 5, 70 and 10 s beside an idle node. |
-| 78267 | **The same.** A reader was shown a provisional `OwnerLostError`, of a paused driver, for which the oracle found no ancestor. |
-| 79711 | **The same.** One result's entry was left at the end, with no bytes. |
+| 49150 | **Open.** A rebuild had been sent out 22 times as its nodes paused, and then waited while three of them were dead with no verdict. That is how [S31](S31-doubted-eight-times.md) shows, but the owner's count was not read. S33 has changed its timing, and it passes. |
+| 78267 | **Open**, as [S40](S40-wait-for-a-silent-driver.md). |
+| 79711 | **Open**, as [S41](S41-retained-for-an-unknown-owner.md). |
+| 70505 | **Open**, as [S42](S42-forgotten-node-that-is-back.md). |
+| 42359 | **Open**, as [S43](S43-checked-as-a-head-allocates.md). |
 
 ## Why the core cannot mend 62238
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Folder, Harm, Manner, Place, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Harm, Manner, Pick, Place, Step, Task};
 
 use crate::script::*;
 
@@ -91,4 +91,70 @@ fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     };
     script(3).check(|_| {});
     script(20).check(|_| {});
+}
+
+/// The head goes before the first driver has heard of the second, whose handle it then cannot read for a while.
+#[test]
+#[should_panic(expected = "NoLeftovers")]
+fn a_stalled_task_that_is_dropped_leaves_nothing_with_an_owner_that_was_only_unknown() {
+    let script = |is_dropped| {
+        let task = submit(Task::new([], vec![value(SMALL, &[])]), &[0], &[]);
+        let last = if is_dropped { release(1) } else { sleep(0.0) };
+        let steps = [sleep(2.0), Step::Load(0), task, sleep(20.0), last, sleep(40.0)];
+        let mut script = Script::new(1, steps).driver([put(SMALL, &[]), publish(0), sleep(70.0)]);
+        script.0.nodes[2].starts_after = seconds(1);
+        let cut = Fault::Cut { from: Some(Place::Head), to: Some(Place::Node(0)), span: seconds(2) };
+        let (manner, restart_after) = (Manner::Silent, seconds(30));
+        script.at(0.8, cut).at(1.5, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+    };
+    passes(&script(false).0);
+    passes(&script(true).0);
+}
+
+/// The task is submitted and shelved between two of the head's reports that the second driver is silent.
+#[test]
+#[should_panic(expected = "is no ancestor's")]
+fn a_task_that_only_waits_for_a_silent_drivers_handle_may_show_its_loss() {
+    let script = |read: Step| {
+        let task = submit(Task::new([read], vec![value(SMALL, &[])]), &[], &[0]);
+        let steps = [sleep(1.0), Step::Load(0), sleep(2.0), task.clone(), sleep(10.2), task, get(2)];
+        let script = Script::new(1, steps).driver([put(SMALL, &[]), publish(0), sleep(60.0)]);
+        script.at(2.0, Fault::Pause(Place::Node(2), seconds(15)))
+    };
+    script(get(0)).check(|_| {});
+    script(Step::Wait { picks: vec![Pick::At(0)], enough: 1, fetch: true, timeout: None }).check(|_| {});
+}
+
+/// The driver hears the verdict on its only node, and loses its head before that node has joined again. With odd seeds the
+/// dead are forgotten by then.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_driver_with_no_head_uses_a_node_that_has_joined_again() {
+    let script = |span| {
+        let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let mut script = Script::new(1, [sleep(22.0), task, get(0)]);
+        for (from, to) in [(Place::Node(0), Place::Head), (Place::Head, Place::Node(0))] {
+            script = script.at(34.0, Fault::Cut { from: Some(from), to: Some(to), span: seconds(span) });
+        }
+        script.at(23.0, Fault::Pause(Place::Node(1), seconds(12)))
+    };
+    script(4).check(|_| {});
+    script(30).check(|_| {});
+}
+
+/// With no head the driver borrows only some of the idle nodes, and a new head listens before it allocates the rest. In some
+/// timings a task is first checked on its way to one of those.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
+    let script = |millis| {
+        let task = submit(Task::new([sleep(20.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let steps = [vec![sleep(7.0)], vec![task; 48], (0..48).map(get).collect()].concat();
+        let mut script = Script::new(24, steps);
+        script.0.pace.link = Duration::from_millis(20);
+        let (manner, restart_after) = (Manner::Silent, Duration::from_millis(millis));
+        script.at(6.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+    };
+    passes(&script(1000).0);
+    (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
 }
