@@ -819,9 +819,11 @@ Each row was read by somebody who did not write the change.
 | K34's script, for seed 4544 (26446a94) | As strict for what it shows. It has the same fault and the same check of the oracle, in 240 timings, and it failed by the bug's own rule. But it is **not the same case**: its parent runs again on the node that was mute, and the seed's ran elsewhere. The seed had stopped failing, so it showed nothing any more. |
 | The four checks that were named as too loose | All four are as [tightened](#tightened): the clock of `NodeFailedToStartWorkers` is kept by job, `PlatformGone` has `was_back_for`, the fleet asserts that a spilled copy is archived, and the forged verdict on a new id is among the audit's forgeries. |
 | `TaskAwaitsNode`, for [K35](bugs/K35-handed-back-as-a-cut-heals.md) | **A wider exemption, and undone.** For one audit after a task was sent on, a cut of the node that it had left counted too. |
+| `no_room`, for [S30](bugs/S30-views-taken-for-a-disk-fault.md) | As strict. A refusal that blames the disk must still have waited for it, and any other must still have had a full disk. |
+| L8's case of a blocked task | It is as it was, and is expected to panic. Its fix was [undone](bugs/L8-innocent-tasks.md). |
 | K35's script, for seed 7924 | As strict. It has the same cut and hand-back, and is expected to panic by the same rule of the same oracle. |
 
-These have been narrowed further.
+These have been narrowed further. Somebody else read them: each only adds a condition or shortens a time, so none passes a run that failed before.
 
 | Check | Now |
 |---|---|

@@ -25,3 +25,8 @@ Seed 4544 had stopped showing the bug before this. In that seed the parent had g
 ## Cost
 
 None is known. The other nodes that a child has inherited were already treated so.
+
+## Review
+
+Its test fails without the fix. A child that freezes its node for 8, 20 or 100 s was run under one or two ancestors, on two, three and five nodes, with and without the fix. Only freezes of 100 s on two nodes
+differed, and in both directions: 8 to 17 freezes with it, and 11 to 27 without. A child that stalls one of two nodes for 4 s and then crashes cost up to about 200 stalls either way, since its count is lost with its owner. The fix was kept.

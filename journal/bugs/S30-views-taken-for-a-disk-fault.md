@@ -22,3 +22,7 @@ The refusal says whether the disk is at fault (`StoreFull`), and the error for s
 ## Cost
 
 `StoreFull` has one more field, so the protocol has changed.
+
+## Review
+
+Each place that makes a `StoreFull` was read. The one whose meaning changed besides, a restore from disk, has its refusal dropped unread. No new program was run, and the fix was kept.

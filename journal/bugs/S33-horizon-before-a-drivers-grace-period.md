@@ -22,3 +22,7 @@ A head listens for a driver's whole grace period before it raises a horizon (`cl
 ## Cost
 
 The dead may stay in the roster for 13 s longer. A head that pauses or falls behind at least once in every 19 s forgets nobody meanwhile, where that used to take once in every 6 s. Both are reasoned.
+
+## Review
+
+Its test fails without the fix. The fix can only put a horizon off, and the cost now says for how long. It was kept.
