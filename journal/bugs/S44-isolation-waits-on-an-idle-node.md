@@ -9,8 +9,8 @@ and four excuses were narrowed. Which of those exposed it was not found.
 
 ## Cause
 
-The task was to run in isolation. Its first attempt on that node was handed back after 14 s, and each of its later ones after 2 s. That much is in the trace.
-After an isolation that could not begin, a node gives its other tasks as long to run (`runner/isolation.rs`). Probably a task that was blocked, here on this very result, counts as such work.
+The task was to run in isolation. Its first attempt on that node was handed back after 14 s, and each of its later ones after 2 s.
+After an isolation that could not begin, a node gives its other tasks as long to run (`runner/isolation.rs`). A task that is blocked counts as such work, even if it waits for this very result. The wait ends with that turn.
 
 ## What was tried
 
@@ -18,4 +18,4 @@ Nothing was built.
 
 ## Tests
 
-It has no scripted case yet. `tenure-sim replay 9311` shows it, until a change to the core changes that seed.
+`an_isolation_begins_once_the_only_other_task_is_blocked`, in the simulator's `cases`, is expected to panic. It first passes with a reader that blocks before the isolation is given up.

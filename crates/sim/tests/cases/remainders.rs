@@ -158,3 +158,18 @@ fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     passes(&script(1000).0);
     (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
 }
+
+/// The reader keeps an isolation from beginning, and so gets a turn as long. It spends that blocked on the isolated task.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn an_isolation_begins_once_the_only_other_task_is_blocked() {
+    let script = |work| {
+        let mut large = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
+        large.needs.cpu *= 2;
+        let reader = Task::new([sleep(work), get(0)], vec![value(SMALL, &[])]);
+        let script = Script::new(1, [submit(large, &[], &[]), sleep(8.0), submit(reader, &[], &[0]), get(1)]);
+        [3.0, 8.0, 9.5].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain)))
+    };
+    passes(&script(86.0).0);
+    passes(&script(92.0).0);
+}
