@@ -225,7 +225,7 @@ impl Oracle {
         limit: Duration,
         env: &Env,
     ) -> Checked {
-        let is_early = full.is_disk_at_fault() && env.now() - since < limit;
+        let is_early = full.is_disk_at_fault && env.now() - since < limit;
         let exemption = Exemption::first_of([
             (Exemption::ValueTooLarge, full.size > full.capacity),
             (Exemption::DiskFull, self.may_have_had_no_room(node, since) && !is_early),
@@ -316,7 +316,7 @@ impl Oracle {
                     )
             };
             let has_read = |worker| self.holds.ever_on(lost).iter().any(|hold| hold.process == worker);
-            call.gave_up_on.borrow().contains(&lost)
+            call.gave_up_on.borrow().iter().any(|&(it, _)| it == lost)
                 || call.inputs.contains(&lost) && is_silent_to(call.id.owner)
                 || call
                     .attempts

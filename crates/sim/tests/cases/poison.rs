@@ -420,3 +420,15 @@ fn a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended() {
     let crashes = (1..=13_u8).map(|count| 100.0 * f32::from(count));
     passes(&crashes.fold(Script::new(2, steps), |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
+
+/// Each task is blocked for long enough to lose its isolation. Sparing it for that would let it cost more nodes: see L8.
+#[test]
+fn one_that_is_blocked_for_long_costs_no_more_than_twelve_nodes() {
+    let on = |slot, steps: &[Step]| task_on(slot, steps, value(SMALL, &[]));
+    let far = submit(on(2, &[sleep(15.0)]), &[], &[]);
+    let down = Step::BringDown { harm: BRIEF_CRASH, after_runs: 0 };
+    let child = submit(on(1, std::slice::from_ref(&down)), &[0], &[]);
+    for steps in [[far.clone(), get(0), down], [far, child, get(1)]] {
+        Script::new(2, run_all([on(1, &steps)])).check(|report| failed_after(report, 4..=12));
+    }
+}
