@@ -249,6 +249,15 @@ class Reach:
                 parts = [it for it in gc.get_referents(part) if gc.is_tracked(it)]
                 waiting += kind, *parts
                 room -= len(parts)
+            else:
+                waiting += _classes_of(part)
+
+
+def _classes_of(value: Any) -> list[type]:
+    """Its own and its items'. A book of trades is too large to search, but tasks call their methods."""
+    items = gc.get_referents(value) if issubclass(type(value), dict | list | set | tuple) else []
+    kinds = list(map(type, items))
+    return [type(value), *dict(zip(map(id, kinds), kinds, strict=True)).values()]
 
 
 def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
