@@ -312,3 +312,27 @@ the standard one. 22 also ran with their node killed and their results rebuilt. 
 | Harmless in most programs | A nested class's `__qualname__` loses its outer name. An Executor lists `__subclasses__()` in another order. NumPy's own pickle drops a hard mask and the byte order of dates |
 
 Killing a node showed no wrong answer that the same program did not give without it. The search did not dry up: its last batch of 18 still found W167.
+
+## A second search, with the programs of a risk team
+
+Somebody who wrote none of the fixes wrote 98 new programs at 947ec4a4. They are small, and most have a script and modules of their own: settings from `argparse`, INI and YAML files,
+singletons, plugins, backtests, bumps and stresses, and NumPy, SciPy, pandas, Polars, Arrow, scikit-learn and Dask. The nodes could not see the driver's files.
+
+85 map a function over some items. Each ran in one process, as tasks, on an Executor, on joblib and on Dask, and once more in one of those ways with its node killed.
+The other 13 use handles, pools or Dask's collections directly, and ran with and without a node killed. If a pool differed from one process, it was compared with the standard one.
+That matters for joblib, which in most of these programs misses the script's changes to modules, just as loky does.
+
+| Programs | Result |
+|---|---|
+| 71 | Agreed in every way, all 13 of the second kind among them. In one, joblib and loky both raised `KeyError`, for different keys |
+| 6 | Met a known issue: [W5g](bugs/W5g-changes-that-are-not-seen.md) twice (a `ContextVar`, and SQLite's database in memory), [W112](bugs/W112-what-a-child-misses.md) (`warnings.filterwarnings`), [W42](bugs/W42-left-to-the-worker.md), [W170](bugs/W170-caches-and-registered-classes.md), [W171](bugs/W171-globals-are-copies.md) |
+| 2 | Differed from one process and from a forked pool, as any new process does: a module's `datetime.now()` at import, and the order of a set of strings |
+| 18 | Gave a new wrong answer: [W240](bugs/W240-large-books.md) (2, of which one is fixed), [W241](bugs/W241-state-of-a-metaclass.md) (2), [W242](bugs/W242-modules-that-only-tasks-import.md) (3), [W243](bugs/W243-variables-that-no-code-names.md) (4), [W244](bugs/W244-shared-objects-with-a-lock.md) (3), [W245](bugs/W245-curve-that-trades-share.md), [W246](bugs/W246-members-of-a-modules-enum.md), [W248](bugs/W248-factory-of-a-defaultdict.md), [W249](bugs/W249-key-deleted-beside-a-lock.md) |
+| 1 | Met a new error: [W247](bugs/W247-mocks-in-a-pool.md) |
+
+Killing a node showed no wrong answer that the same program did not give without it. **Every new bug needs state in one of the program's own modules that has changed since its import.** Programs that passed their state as arguments met none of them.
+
+The counts are no estimate of how often a real program goes wrong. The first 52 programs were written without reading the runtime's code, and five of them met a new bug. The other 46 were written after those findings and after reading it,
+and are all about state in modules: 14 met one. The search did not dry up, since its last 18 programs still found two bugs. The new bugs were not compared with earlier versions.
+
+14 more programs tried the fixes to W240 and W241, and are not counted. `tests/test_risk_programs.py` keeps five of the programs that agreed, and each new bug.

@@ -20,6 +20,25 @@ WAYS = {
         def each(function, items):
             with tenure.Executor(2) as pool: return list(pool.map(function, items))
     """,
+    "joblib": """
+        import joblib
+        tenure.init()
+        def each(function, items):
+            return joblib.Parallel(2, backend="tenure")(joblib.delayed(function)(it) for it in items)
+    """,
+    "dask": """
+        import dask, tenure.dask
+        def each(function, items):
+            return list(dask.compute(*map(dask.delayed(function), items), scheduler=tenure.dask.get))
+    """,
+    "rebuilt tasks": """
+        def each(function, items):
+            large = tenure.remote(lambda it: (function(it), bytes(200_000)))
+            handles = [large.remote(it) for it in items]
+            tenure.wait(handles, num_returns=len(handles), fetch_local=False)
+            if not seen: report("fault"), pause()
+            return [value for value, _ in tenure.get(handles, timeout=60)]
+    """,
 }
 
 BOOK = {
@@ -36,11 +55,17 @@ BOOK = {
 
 def compare(site, way: str, script: str, modules: dict[str, str]) -> None:
     for name, source in modules.items():
-        folder = site.write(f"home/job/{name}.py", source).parent
+        site.write(f"home/job/{name}.py", source)
     (node,) = site.add_nodes()
     driver = site.start(program(way, script) + "report(seen)")
     alone = program("one process", script) + "import json; print(json.dumps(seen))"
+    folder = site.root / "home/job"
     expected = json.loads(subprocess.check_output([sys.executable, "-B", "-c", alone], cwd=folder))
+    if way == "rebuilt tasks":
+        assert driver.read() == "fault", driver.output()
+        node.kill()
+        site.add_nodes()
+        driver.go_on()
     assert driver.read() == expected, driver.output()
 
 
@@ -71,3 +96,291 @@ def book_of(trades: str, trade: str) -> tuple[str, dict[str, str]]:
 )
 def test_the_trades_of_a_large_book_see_the_drivers_settings(site, trades, trade):
     compare(site, "tasks", *book_of(trades, trade))
+
+
+# Each has the ways in which it runs, its script and its modules. As with loky, joblib's workers do not get
+# the script's changes to modules.
+AGREEING = {
+    "a portfolio that is changed between runs": (
+        ["joblib", "dask", "rebuilt tasks"],
+        """
+        import dataclasses, functools, numpy as np
+        @dataclasses.dataclass
+        class Portfolio:
+            weights: np.ndarray
+            covariance: np.ndarray
+            @functools.cached_property
+            def factor(self): return np.linalg.cholesky(self.covariance)
+            def at_risk(self, seed):
+                returns = np.random.default_rng(seed).normal(size=(500, 2)) @ self.factor.T
+                return round(float(np.quantile(returns @ self.weights, 0.01)), 9)
+        portfolio = Portfolio(np.array([0.5, 0.5]), np.eye(2))
+        see(each(portfolio.at_risk, range(3)))
+        portfolio.weights[0] = 2
+        see(each(portfolio.at_risk, range(3)))
+        see(each(dataclasses.replace(portfolio, covariance=np.eye(2) * 4).at_risk, range(3)))
+        """,
+        {},
+    ),
+    "settings from the command line": (
+        ["executor", "rebuilt tasks"],
+        """
+        import argparse, logging
+        from risk import config, engine
+        logging.basicConfig(level=logging.INFO)
+        parser = argparse.ArgumentParser()
+        parser.add_argument("--level", type=float)
+        for level in ("0.975", "0.9"):
+            parser.parse_args(["--level", level], config.settings)
+            see(each(engine.at_risk, range(3)))
+        """,
+        {
+            "risk/__init__": "",
+            "risk/config": """
+                import dataclasses
+                @dataclasses.dataclass(slots=True)
+                class Settings: level: float = 0.99
+                settings = Settings()
+            """,
+            "risk/engine": """
+                import logging, numpy as np
+                from .config import settings
+                def at_risk(seed):
+                    logging.getLogger(__name__).info("seed %s", seed)
+                    return float(np.quantile(np.random.default_rng(seed).normal(size=100), settings.level))
+            """,
+        },
+    ),
+    "shocks inside shocks": (
+        ["tasks", "dask"],
+        """
+        import scenario
+        def run(size):
+            with scenario.Shock(size): return scenario.price()
+        with scenario.Shock(0.05): see(each(run, [0, 0.01]))
+        see(each(run, [0, 0.01]))
+        """,
+        {
+            "scenario": """
+                STACK = []
+                class Shock:
+                    def __init__(self, size): self.size = size
+                    def __enter__(self): STACK.append(self)
+                    def __exit__(self, *error): STACK.pop()
+                def price(): return 100 / (1.02 + sum(it.size for it in STACK))
+            """
+        },
+    ),
+    "a backtest that clears a cache each day": (
+        ["tasks", "executor"],
+        """
+        import market
+        for day in (1, 2):
+            market.roll_to(day)
+            see(each(market.discount, [1, 2, 1]))
+        """,
+        {
+            "market": """
+                CACHE, DAY = {}, 0
+                def roll_to(day):
+                    global DAY
+                    DAY = day
+                    CACHE.clear()
+                def discount(years):
+                    if years not in CACHE: CACHE[years] = (1 + 0.01 * DAY) ** -years
+                    return CACHE[years]
+            """
+        },
+    ),
+    "positions that are shocked in place": (
+        ["tasks"],
+        """
+        import data
+        def exposure(desk): return float(data.POSITIONS.query("desk == @desk").eval("size * price").sum())
+        data.POSITIONS.loc[data.POSITIONS.desk == "a", "price"] *= 0.8
+        see(each(exposure, "ab"))
+        """,
+        {
+            "data": """
+                import pandas as pd
+                POSITIONS = pd.DataFrame({"desk": list("aab"), "size": [1, 2, 3], "price": [10.0, 20, 40]})
+            """
+        },
+    ),
+}
+
+
+@pytest.mark.parametrize(("name", "way"), [(name, way) for name in AGREEING for way in AGREEING[name][0]])
+def test_a_risk_program_gives_what_it_gives_in_one_process(site, name, way):
+    compare(site, way, *AGREEING[name][1:])
+
+
+def lazy_market(part: str) -> tuple[str, dict[str, str]]:
+    module = f"""
+        import random, threading
+        class Market:
+            def __init__(self): self.rate, self.part = 0, {part}
+        MARKET = None
+        def current():
+            global MARKET
+            if MARKET is None: MARKET = Market()
+            return MARKET
+        def price(size): return size / (1 + current().rate)
+    """
+    return "import market; market.current().rate = 0.25; see(each(market.price, [5]))", {"market": module}
+
+
+def with_rates(script: str, module: str) -> tuple[str, dict[str, str]]:
+    return "import rates\n" + textwrap.dedent(script), {"rates": module}
+
+
+DIFFERING = {
+    "W240-records": (
+        "tasks",
+        *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),
+    ),
+    "W240-array": (
+        "tasks",
+        *book_of("__import__('numpy').array([Bond(it) for it in range(9)])", "book.TRADES[number]"),
+    ),
+    "W241": (
+        "tasks",
+        *with_rates(
+            "rates.Market().rate = 0.25; see(each(rates.price, [5]))",
+            """
+            class Singleton(type):
+                instances = {}
+                def __call__(cls):
+                    if cls not in cls.instances: cls.instances[cls] = super().__call__()
+                    return cls.instances[cls]
+            class Market(metaclass=Singleton):
+                def __init__(self): self.rate = 0
+            def price(size): return size / (1 + Market().rate)
+            """,
+        ),
+    ),
+    "W242": (
+        "tasks",
+        """
+        import config
+        def price(size):
+            from products import Bond
+            return Bond(size).price()
+        config.RATE = 0.25
+        see(each(price, [5]))
+        """,
+        BOOK,
+    ),
+    "W243-module": (
+        "tasks",
+        """
+        import importlib, models.merton
+        models.merton.VOLATILITY = 0.5
+        see(each(lambda name: importlib.import_module("models." + name).volatility(), ["merton"]))
+        """,
+        {"models/__init__": "", "models/merton": "VOLATILITY = 0.2\ndef volatility(): return VOLATILITY"},
+    ),
+    "W243-attribute": (
+        "tasks",
+        *with_rates(
+            """
+            class Engine:
+                def __init__(self, settings): self.settings = settings
+                def spread(self, rating): return getattr(self.settings, rating + "_SPREAD")
+            rates.AA_SPREAD = 0.25
+            see(each(Engine(rates).spread, ["AA"]))
+            """,
+            "AA_SPREAD = 0",
+        ),
+    ),
+    **{
+        f"W243-{name}": (
+            "tasks",
+            *with_rates(
+                "rates.CURVE['rate'] = 0.25; see(each(lambda key: rates.look_up(key), ['rate']))",
+                f"import functools, operator, types\nCURVE = {{'rate': 0}}\n{code}",
+            ),
+        )
+        for name, code in {
+            "closure": "look_up = (lambda curve: lambda key: curve[key])(CURVE)",
+            "partial": "look_up = functools.partial(operator.getitem, CURVE)",
+            "view": "VIEW = types.MappingProxyType(CURVE)\ndef look_up(key): return VIEW[key]",
+        }.items()
+    },
+    "W244-lock": ("tasks", *lazy_market("threading.Lock()")),
+    "W244-generator": ("tasks", *lazy_market("random.Random(0)")),
+    "W244-pool": ("executor", *lazy_market("threading.Lock()")),
+    "W245": (
+        "executor",
+        *with_rates(
+            """
+            def sensitivity(number):
+                base = rates.BOOK[number].price()
+                rates.CURVES["USD"].rate += 0.25
+                return rates.BOOK[number].price() - base
+            rates.CURVES["USD"].rate = 1
+            see(each(sensitivity, [0]))
+            """,
+            """
+            class Curve: rate = 0.5
+            class Bond:
+                def __init__(self, curve): self.curve = curve
+                def price(self): return 100 / (1 + self.curve.rate)
+            CURVES = {"USD": Curve()}
+            BOOK = [Bond(CURVES["USD"])]
+            """,
+        ),
+    ),
+    "W246": (
+        "tasks",
+        *with_rates(
+            "rates.Rating.A.loss = 0.3; see(each(lambda size: size * rates.Rating.A.loss, [5]))",
+            """
+            import enum
+            class Rating(enum.Enum):
+                A = 1, 0.01
+                def __init__(self, rank, loss): self.loss = loss
+            """,
+        ),
+    ),
+    "W247": (
+        "executor",
+        *with_rates(
+            """
+            import sys
+            from unittest import mock
+            sys.setrecursionlimit(200)  # The usual one is reached only after 20 s.
+            with mock.patch("rates.rate", return_value=0.25): see(each(rates.price, [5]))
+            """,
+            "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+        ),
+    ),
+    "W248": (
+        "tasks",
+        *with_rates(
+            """
+            rates.LOSS["senior"], rates.LOSS.default_factory = 0.3, lambda: 0.9
+            see(each(lambda key: rates.LOSS[key], ["junior"]))
+            """,
+            "import collections\nLOSS = collections.defaultdict(lambda: 0.45)",
+        ),
+    ),
+    "W249": (
+        "tasks",
+        *with_rates(
+            "del rates.STATE['shock']; see(each(lambda key: rates.STATE.get(key), ['shock']))",
+            "import threading\nSTATE = {'shock': 1, 'lock': threading.Lock()}",
+        ),
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
+        for it in DIFFERING
+    ],
+)
+def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
+    compare(site, *DIFFERING[bug])
