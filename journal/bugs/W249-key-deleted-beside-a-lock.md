@@ -1,4 +1,4 @@
-# W249: tasks still have a key that was deleted from a dict with a lock (open)
+# W249: tasks still have a key that was deleted from a dict with a lock (partly open)
 
 ## How it showed
 
@@ -10,12 +10,16 @@ Such a dict is sent entry by entry (`_Entries` in `_changes.py`), and a worker o
 
 ## Fix
 
-None has been tried. Keep the lock outside the dict.
+The caller also sends the keys whose values it leaves to the worker. The worker deletes its other keys (`_deleted_keys`), but not those of its own locks and connections, nor its process id.
+
+## Still open
+
+Nothing is deleted if the caller has added a lock or a connection that the worker lacks. The deleted key may be what tells the worker to make it, as in `STORE["connection"] = connect(STORE.pop("path"))`.
 
 ## Tests
 
-The case `W249` in `tests/test_risk_programs.py` is expected to fail.
+"keys that are deleted beside locks and connections" in `tests/test_risk_programs.py`. `W249` there is expected to fail.
 
 ## Cost
 
-None.
+None that was measured.
