@@ -313,6 +313,22 @@ AGREEING = {
             """
         },
     ),
+    "mocks in a module": (
+        ["tasks", "executor", "dask"],
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", return_value=0.25): see(each(rates.price, [5]))
+        with mock.patch("rates.rate", side_effect=lambda: 1): see(each(rates.price, [5]))
+        see(each(rates.price, [5]))
+        """,
+        {
+            "rates": """
+                def rate(): return 0
+                def price(size): return size / (1 + rate())
+            """
+        },
+    ),
     "positions that are shocked in place": (
         ["tasks"],
         """
@@ -451,18 +467,6 @@ DIFFERING = {
         *with_rates(
             "rates.Rating.A.value['loss'] = 0.3; see(each(lambda key: rates.Rating.A.value[key], ['loss']))",
             "import enum\nclass Rating(enum.Enum): A = {'loss': 0.01}",
-        ),
-    ),
-    "W247": (
-        "executor",
-        *with_rates(
-            """
-            import sys
-            from unittest import mock
-            sys.setrecursionlimit(200)  # The usual one is reached only after 20 s.
-            with mock.patch("rates.rate", return_value=0.25): see(each(rates.price, [5]))
-            """,
-            "def rate(): return 0\ndef price(size): return size / (1 + rate())",
         ),
     ),
     "W248": (

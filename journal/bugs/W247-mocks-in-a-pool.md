@@ -1,4 +1,4 @@
-# W247: a pool's call fails while a module's function is a mock (open)
+# W247: a pool's call fails while a module's function is a mock
 
 ## How it showed
 
@@ -6,15 +6,16 @@ A what-if run uses `mock.patch("pricing.get_rate", return_value=0.1)`. A call of
 
 ## Cause
 
-The pool fails to pickle the mock, and then packs its attributes one by one (`_Packer._pack` in `_inheritance.py`). That does not end, probably because the attempts make the mock grow new children.
+Three checks read `__eq__` or `__hash__` from the class of each object that is pickled. A `MagicMock` answers by making a child mock, which is then pickled and asked in turn.
+One of them, `is_key` in `_circles.py`, also made plain tasks fail, with an error that the value cannot be sent.
 
 ## Fix
 
-None has been tried. Patch with a plain function.
+`_refer_to_home` looks `__eq__` up without running a descriptor. `is_key` and `_has_identity` do not ask a mock.
 
 ## Tests
 
-The case `W247` in `tests/test_risk_programs.py` is expected to fail.
+"mocks in a module" in `tests/test_risk_programs.py`.
 
 ## Cost
 

@@ -34,7 +34,8 @@ _hashed = weakref.WeakKeyDictionary[type, set[str]]()
 
 
 def is_key(kind: type) -> bool:
-    return type(kind.__hash__) is FunctionType and _is_plain(kind)
+    is_mock = kind.__module__ == "unittest.mock"  # Asking for its `__hash__` would make another, without end.
+    return not is_mock and type(kind.__hash__) is FunctionType and _is_plain(kind)
 
 
 def _is_plain(kind: type) -> bool:

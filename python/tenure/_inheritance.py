@@ -343,7 +343,9 @@ class _Packer:
 
     def _refer_to_home(self, module: str, value: object) -> Any:
         """Only what is equal to nothing else. A value such as a path may differ between machines."""
-        is_unique = type(value).__eq__ is vars(object)["__eq__"] and not isinstance(value, type)
+        kinds = type(value).__mro__  # Asking a mock for its `__eq__` would make another mock, without end.
+        equals = next(vars(it)["__eq__"] for it in kinds if "__eq__" in vars(it))
+        is_unique = equals is vars(object)["__eq__"] and not isinstance(value, type)
         return (_read, home) if is_unique and (home := self._home_of(module, value)) else None
 
     def _home_of(self, module: str, value: object) -> Variable | None:

@@ -52,7 +52,7 @@ _WAYS_TO_ALL_GLOBALS = {
 }
 _WAYS_TO_A_MODULE = {"__import__", "import_module", "modules"}
 _WITHOUT_IDENTITY = (*_CONSTANTS, tuple, enum.Enum, logging.Logger, pickle.PickleBuffer)
-_WITH_IMMUTABLE_VALUES = sys.stdlib_module_names | {"numpy", "pandas", "tenure"}
+_WITH_IMMUTABLE_VALUES = (sys.stdlib_module_names - {"unittest"}) | {"numpy", "pandas", "tenure"}
 
 
 class _Piece:
@@ -476,8 +476,8 @@ def _has_identity(obj: object) -> bool:
     kind = type(obj)
     if issubclass(kind, _WITHOUT_IDENTITY):
         return False
-    is_hashed_by_value = kind.__hash__ not in (None, object.__hash__)
-    return not (is_hashed_by_value and str(kind.__module__).partition(".")[0] in _WITH_IMMUTABLE_VALUES)
+    may_be_immutable = str(kind.__module__).partition(".")[0] in _WITH_IMMUTABLE_VALUES
+    return not may_be_immutable or kind.__hash__ in (None, object.__hash__)  # A mock must not be asked.
 
 
 def _homes_of(value: object) -> list[tuple[str, str]]:
