@@ -237,6 +237,55 @@ def test_a_workers_import_has_the_real_files_of(site, tmp_path, what):
     assert driver.read() == 1, driver.output()
 
 
+REMOVES = "pathlib.Path(OUT).unlink(True)\n"
+CLEARS = "shutil.rmtree(OUT, ignore_errors=True)\n"
+READS = "\nFOUND = open(OUT).read()"
+READS_BACK = {
+    "a file that it did not close": "open(OUT, 'w').write('1')" + READS,
+    "what it makes if it is missing": REMOVES + "os.path.exists(OUT) or open(OUT, 'a').write('1')" + READS,
+    "what it makes after an error": REMOVES
+    + "try: open(OUT)\nexcept FileNotFoundError: pathlib.Path(OUT).write_text('1')"
+    + READS,
+    "what native code has written": REMOVES + "import _io; _io.FileIO(OUT, 'w').write(b'1')" + READS,
+    "a folder that it makes if it is missing": CLEARS
+    + "if not os.path.isdir(OUT): pathlib.Path(OUT, 'a').mkdir(parents=True); open(OUT + '/a/1', 'w')\n"
+    "FOUND = ''.join(it.name for it in pathlib.Path(OUT).glob('a/*'))",
+    "a folder that it has cleared": CLEARS
+    + "os.mkdir(OUT); FOUND = str(1 + len(os.listdir(OUT)) + len(list(os.scandir(OUT))))\n"
+    "open(OUT + '/part', 'w')",
+    "W134-size": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')" + READS,
+    "W134-overwritten": "import _io; open(OUT, 'w').close(); _io.FileIO(OUT, 'w').write(b'1')" + READS,
+    "W134-random-name": CLEARS + "os.mkdir(OUT); tempfile.mkstemp(dir=OUT)",
+    "W134-command": "from subprocess import run\nopen(OUT, 'w').close(); run(f'printf 1 >>{OUT}', shell=1)",
+}
+
+
+@pytest.mark.parametrize(
+    "what",
+    [
+        pytest.param(
+            it, marks=[pytest.mark.xfail(reason=it[:4], raises=AssertionError, strict=True)] * (it[0] == "W")
+        )
+        for it in READS_BACK
+    ],
+)
+def test_a_workers_import_reads_back(site, tmp_path, what):
+    source = f"""OUT, FOUND = '{tmp_path}/out', None\n{READS_BACK[what]}
+def read():
+    if FOUND is not None: return FOUND
+    return str(len(os.listdir(OUT))) if os.path.isdir(OUT) else open(OUT).read()"""
+    driver = start(site, source, "import cli; report([cli.read(), run(cli.read)])")
+    assert driver.read() == ["1", "1"], driver.output()
+
+
+def test_a_pools_import_finds_the_arguments_that_it_took_after_init(site):
+    program = """
+tenure.init(); import cli
+with tenure.Executor(1) as pool: report(pool.submit(cli.read).result(60))"""
+    driver = start(site, "SIZE = sys.argv.pop()\ndef read(): return SIZE", program, ["5"])
+    assert driver.read() == "5", driver.output()
+
+
 def test_an_import_writes_in_its_nodes_copy_of_the_working_dir(site):
     site.write("home/job/table.txt", "old")
     program = """

@@ -37,3 +37,15 @@ That of [W155](W155-file-that-an-argument-names.md).
 
 Their tests fail without the fix. Now that a removal is held back too, a folder that native code fills again had its rows twice: see the review of [W200](W200-file-that-an-import-opens.md).
 By reading, an import that uses `OSFile` now empties a closed file of a pool's caller again, which is a case of W91.
+
+## Second review
+
+Two dozen imports that write files were compared with one process. Four kinds of wrong answer were mended: see [W233](W233-what-an-import-reads-back.md). These are left, and had been right in tasks:
+
+- Rows are added twice by `os.open`, by `zipfile` in mode `"a"`, by a library's SQLite, and after `from subprocess import run` or `from sqlite3 import connect`.
+- A cleared folder gains a file for each worker, if the import gives that a random name.
+- `os.path.getsize` gives the size of the caller's file, so an import that writes a heading into an empty file skips it.
+- A file that the import empties, and then writes in native code, is empty when Python reads it.
+
+Giving those imports the real file would let each worker destroy what the driver has written since. `from subprocess import check_output` beside a log is far more common than a command that adds to one.
+Doing so only while the file is unchanged would not help either: the first worker's import changes it. So neither was built. The `W134` cases of `reads_back` in `tests/test_files_of_imports.py` are expected to fail.

@@ -49,3 +49,8 @@ With 50,000 arguments (1.8 MB), 500 tasks of 500 different functions took 7.7 s,
 arguments that are not UTF-8 did no harm. By reading, the arguments go only where the job's `env_vars` go.
 
 The command line of each import was read by somebody else, and its tests fail without it. No program was found that it breaks, but few were tried.
+
+## Second review
+
+A module took its arguments out of `sys.argv` after `init`. Tasks were right, but a pool's worker had the shortened command line, and so the defaults, as it had before the fix.
+The driver now offers the imports' lines whenever its own has changed (`arguments_that_it_took_after_init`). Reloads, a task's own `sys.argv` and arguments beside a move were right.

@@ -220,7 +220,8 @@ def _written_natively(
 def for_workers(at_start: list[str]) -> bytes:
     """It is empty unless an import needs more than the job's command line."""
     imports = _imports.copy()
-    if all(it.arguments[1:] == at_start[1:] and not any(it[1:]) for it in imports.values()):
+    is_unchanged = _now()[1:] == at_start[1:]  # A pool's worker has the present one.
+    if is_unchanged and all(it.arguments[1:] == at_start[1:] and not any(it[1:]) for it in imports.values()):
         return b"[[], {}]"
     lines = {id(it.arguments): it.arguments for it in imports.values()}
     numbers = {key: number for number, key in enumerate(lines)}

@@ -8,6 +8,7 @@ writes begin at the real file's end. Until then the import can read back what it
 
 import builtins
 import contextlib
+import errno
 import fcntl
 import io
 import os
@@ -17,6 +18,7 @@ import stat
 import sys
 import tempfile
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple
 
@@ -164,9 +166,8 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
     if _client is not None:
         methods |= {(os, name): opened.remove for name in ("remove", "rmdir", "unlink")}
         methods |= {(os, "mkdir"): opened.make_folder, (os, "open"): opened.open_descriptor}
-    stand_ins = {at: _StandIn(*at, method, opened) for at, method in methods.items()}
-    for (module, name), stand_in in stand_ins.items():
-        vars(module)[name] = stand_in
+    stand_ins = opened.stand_ins
+    opened.stand_in_for(methods)
     try:
         yield
     finally:
@@ -245,7 +246,16 @@ class _Opened:
         self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
         self._removed: set[str] = set()
-        self._held_back: list[tuple[Any, str]] = []
+        self._gone: dict[str, int] = {}
+        """Those that the import has removed and not made again, with the times when they were modified."""
+        self._held_back: list[tuple[weakref.ref[Any], str]] = []
+        """Weak, since `open(path, "w").write(text)` counts on the file being closed."""
+        self.stand_ins: dict[tuple[Any, str], _StandIn] = {}
+
+    def stand_in_for(self, methods: dict[tuple[Any, str], Any]) -> None:
+        for module, name in methods.keys() - self.stand_ins.keys():
+            stand_in = _StandIn(module, name, methods[module, name], self)
+            vars(module)[name] = self.stand_ins[module, name] = stand_in
 
     def open(self, real: Any, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
         is_reading = not set(mode) & set("awx")
@@ -254,6 +264,11 @@ class _Opened:
             or options.get("opener")
             or not (path := _real_path(file))
         ):
+            return real(file, mode, *args, **options)
+        if not is_reading:
+            self._note_made(path)
+        elif path in self._gone and "+" not in mode:
+            self._check_not_gone(path, file)
             return real(file, mode, *args, **options)
         self._note_if_new(path)
         if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
@@ -270,12 +285,13 @@ class _Opened:
             kept = ~os.O_EXCL if path in self._removed else -1
             options["opener"] = lambda _, flags: os.open(_path_of(scratch.fileno()), flags & kept)
         opened = real(file, mode, *args, **options)
-        self._held_back += [] if scratch is None else [(opened, path)]
+        self._held_back += [] if scratch is None else [(weakref.ref(opened), path)]
         return opened
 
     def open_descriptor(self, real: Any, path: Any, flags: int, *args: Any, **options: Any) -> Any:
         if flags & (os.O_CREAT | os.O_TRUNC):
             self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
+            self._note_made(real_path)
             if flags & os.O_TRUNC:
                 self._check_not_named(real_path)
             if flags & os.O_EXCL and real_path in self._removed:  # It is a lock that the import has broken.
@@ -291,13 +307,32 @@ class _Opened:
         else:
             if _is_a_database(real_path):  # The import would go on to add its rows to the driver's.
                 self._check_not_named(real_path)
+            elif status := _status_of(real_path):
+                self._gone[real_path] = status.st_mtime_ns
             self._removed.add(real_path)
+            self.stand_in_for({(os, "stat"): self.look, (os, "lstat"): self.look})
+            self.stand_in_for({(os, "listdir"): self.list_names, (os, "scandir"): self.list_entries})
         self._begin_scratch_file(real_path)
 
     def make_folder(self, real: Any, path: Any, *args: Any, **options: Any) -> None:
         self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
+        self._note_made(real_path)
         if real_path not in self._removed:
             real(path, *args, **options)
+
+    def look(self, real: Any, path: Any, **options: Any) -> Any:
+        self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
+        return real(path, **options)
+
+    def list_names(self, real: Any, path: Any = None) -> Any:
+        gone = self._gone_from(path)
+        return [it for it in real(path) if os.fsdecode(it) not in gone] if gone else real(path)
+
+    def list_entries(self, real: Any, path: Any = None) -> Any:
+        if not (gone := self._gone_from(path)):
+            return real(path)
+        with real(path) as entries:
+            return _Entries([it for it in entries if os.fsdecode(it.name) not in gone])
 
     def rename(self, real: Any, src: Any, dst: Any, **options: Any) -> None:
         old = _real_path(src, options.get("src_dir_fd"), follows_link=False)
@@ -321,7 +356,9 @@ class _Opened:
 
     def finish(self) -> None:
         held_back, self._held_back, self.thread, self.has_ended = self._held_back, [], None, True
-        for opened, path in held_back:
+        for reference, path in held_back:
+            if (opened := reference()) is None:
+                continue
             with contextlib.suppress(ValueError):  # It is closed.
                 opened.flush()
                 if opened.writable():
@@ -338,6 +375,26 @@ class _Opened:
             self._scratch_files.pop(path).close()
         if os.path.isfile(path):
             self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
+
+    def _note_made(self, path: str) -> None:
+        """`mkdir(parents=True)` does not go on to the folders above."""
+        while self._gone and path not in ("", "/"):
+            self._gone.pop(path, None)
+            path = os.path.dirname(path)
+
+    def _is_gone(self, path: str) -> bool:
+        """Native code may have written it again."""
+        status = _status_of(path) if path in self._gone else None
+        return status is not None and status.st_mtime_ns == self._gone[path]
+
+    def _check_not_gone(self, path: str, given: Any) -> None:
+        if self._is_gone(path):
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), os.fspath(given))
+
+    def _gone_from(self, given: Any) -> set[str]:
+        folder = _real_path(_path_of(given) if type(given) is int else given or ".")
+        inside = (it for it in self._gone if os.path.dirname(it) == folder)
+        return {os.path.basename(it) for it in inside if self._is_gone(it)}
 
     def _note_if_new(self, path: str) -> None:
         """What the import itself makes is nobody else's."""
@@ -359,6 +416,25 @@ class _Opened:
                 f"This import would empty {path}, which the driver has written. Open the file in a function, "
                 "and not at import."
             )
+
+
+class _Entries(contextlib.AbstractContextManager["_Entries"]):
+    """As `os.scandir` returns them."""
+
+    def __init__(self, entries: list[Any]) -> None:
+        self._left = iter(entries)
+
+    def __iter__(self) -> "_Entries":
+        return self
+
+    def __next__(self) -> Any:
+        return next(self._left)
+
+    def __exit__(self, *error: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._left = iter(())
 
 
 class _StandIn:

@@ -177,11 +177,11 @@ class _Lookup:
         try:
             found = self.__wrapped__(path, *args, **options)
             if _withheld and isinstance(found, os.stat_result) and options.get("dir_fd") is None:
-                return _status_for_the_job(path, sys._getframe().f_back) or found
+                return _status_for_the_job(path, _past_stand_ins(sys._getframe().f_back)) or found
             return found
         finally:
             if found is False and options.get("dir_fd") is None:
-                _note_if_missed(path, sys._getframe().f_back)
+                _note_if_missed(path, _past_stand_ins(sys._getframe().f_back))
 
     def __reduce__(self) -> str:
         return self.__name__
@@ -291,6 +291,13 @@ def _past_wrappers(frame: FrameType | None) -> FrameType | None:
     while frame is not None and (
         frame.f_code is _Scan.__call__.__code__ or frame.f_globals.get("__name__") == "tenure._open_files"
     ):
+        frame = frame.f_back
+    return frame
+
+
+def _past_stand_ins(frame: FrameType | None) -> FrameType | None:
+    """`os.stat` is wrapped in an import that has removed a file of the driver's."""
+    while frame is not None and frame.f_code.co_qualname in ("_Opened.look", "_StandIn.__call__"):
         frame = frame.f_back
     return frame
 
