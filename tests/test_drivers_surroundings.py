@@ -27,6 +27,15 @@ def rate():
     return RATE
 """
 
+IN_A_SHARED_FOLDER = """
+import tempfile
+shared = tempfile.TemporaryDirectory()
+os.chdir(shared.name)
+for rate in "012":
+    os.mkdir("down"), os.chdir("down"), open("rate", "w").write(rate)
+tenure.shutdown(), tenure.init()
+"""
+
 MODULES = {
     "set_up": SET_UP,
     "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
@@ -35,6 +44,7 @@ MODULES = {
     "sets": "import os; os.environ['SCENARIO'] = 'own'",
     "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
+    "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
 
@@ -273,6 +283,30 @@ PROGRAMS = {
         """,
         ["up"],
     ),
+    "a module that moves as it is imported": (
+        IN_A_SHARED_FOLDER + "import climbs; seen += [call(climbs.read), call(lambda: call(climbs.read))]",
+        ["1", "1"],
+    ),
+    "modules that move to their own folders, which the node lacks": (
+        """
+        tenure.init()
+        for name in ("up", "down"):
+            os.mkdir(folder := os.path.join(os.path.dirname(os.path.abspath(__file__)), name))
+            open(f"{folder}/__init__.py", "w").write("import os; os.chdir(os.path.dirname(__file__))")
+        import up, down
+        seen.append(call(lambda: up and down and os.path.basename(os.getcwd())))
+        """,
+        ["down"],
+    ),
+    "W232-pool": (
+        IN_A_SHARED_FOLDER
+        + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
+        ["1"],
+    ),
+    "a package that was imported before a move": (
+        IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
+        ["2"],
+    ),
     "W223-cache": (
         """
         import functools, pathlib, tempfile
@@ -300,10 +334,18 @@ PROGRAMS = {
         """,
         [True],
     ),
-    "W224": (
+    "a library's flag that the script has reset": (
         """
         import tables
         tables.is_loaded = False
+        seen += [tables.rate(), call(tables.rate)]
+        """,
+        [1, 1],
+    ),
+    "W224": (
+        """
+        import tables
+        tables.is_loaded = 0
         seen += [tables.rate(), call(tables.rate)]
         """,
         [1, 1],
@@ -367,9 +409,10 @@ def test_tasks_follow_the_driver(site, name):
         site.write(f"{side}/site-packages/fails.py", "raise KeyError")
         site.write(f"{side}/site-packages/library.py", SET_UP)
         site.write(f"{side}/site-packages/tables.py", TABLES)
+        site.write(f"{side}/site-packages/rated.py", "RATE = open('rate').read()")
     site.add_nodes()
     program, expected = PROGRAMS[name]
-    driver = site.start(START + textwrap.dedent(program) + "report(seen)")
+    driver = site.start(START + textwrap.dedent(program) + "\nreport(seen)")
     assert driver.read() == expected, driver.output()
 
 

@@ -74,3 +74,9 @@ We tried temporary directories in the driver and in parents, a `working_dir`, a 
 
 Two regressions stay, as [W223](W223-a-directory-for-the-driver-alone.md). A formatter is not sent again when one of its globals changes (`W169-format`).
 Forty parents that each called a child from a temporary directory took 1.8 s, against 0.4 s, on a loaded machine.
+
+## Second review
+
+Moves were tried together with files and arguments that imports read, write and remove. Two programs had been right and were silently wrong. One is [W232](W232-modules-that-move.md).
+In the other, an installed package read a relative path as it was imported, and the script moved later. Such a package is now imported where the worker started
+("a package that was imported before a move"). Its modules that are imported later, and a package that was imported between two moves, have the present directory.

@@ -1,4 +1,4 @@
-# W224: tasks get a library's flag that the script has assigned (open)
+# W224: tasks get a library's flag that the script has assigned (partly open)
 
 ## How it showed
 
@@ -11,13 +11,14 @@ The script's source says which places it assigns. What travels is the value that
 
 ## Fix
 
-None was built. Sending only the constant that the script assigns would lose `with mpmath.workdps(10)`, and any value that is computed.
+A place that the script only ever gives `False` is not sent while it is `True`, since somebody else has set it. Workers then have the library's default, as before W5g's fix.
+A reset to `0`, `None` or a computed value is still open. Sending only the constant that the script assigns would lose `with mpmath.workdps(10)`, and any value that is computed.
 W5g's fix stays. A task that ignores `mpmath.mp.dps = 50` is silent too, and far more scripts make a setting than reset a library's flag.
 
 ## Tests
 
-The case `W224` in `tests/test_drivers_surroundings.py` is expected to fail.
+"a library's flag that the script has reset" in `tests/test_drivers_surroundings.py`. The case `W224` there resets it with `0`, and is expected to fail.
 
 ## Cost
 
-None.
+If the script assigns `False`, and then has the library set that option to `True`, tasks miss that, as they did before.

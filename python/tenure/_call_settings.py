@@ -12,7 +12,7 @@ import operator
 import os
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import CodeType
 from typing import Any, NamedTuple
 
@@ -92,6 +92,9 @@ class Settings(NamedTuple):
                 kept = self._unlike(now, then, then.get("environment") if name == package else None)
                 if kept != self._unlike(now, latest, None):
                     found[name] = Context(range(0), kept)
+        for name, folder in _folders_of_imports() if self.move else ():
+            span, parts, _ = found.get(name) or found.get(f"{name}.*") or Context(range(0), {})
+            found[name] = Context(span, parts | {"folder": _surroundings.unless_at_start(folder)})
         found |= _import_context.of_the_caller
         for name, (span, parts, _) in _of_the_driver.copy().items():
             kept = self._unlike(now, parts, _base)
@@ -118,6 +121,20 @@ def _imports() -> dict[str, list[_import_context.Snapshot]]:
         for name, record in _modules.records.copy().items()
         if len(record.snapshots) != 1
     }
+
+
+def _folders_of_imports() -> Iterator[tuple[str, Any]]:
+    """Where packages began that came before a move, and modules that made one, as with `chdir("..")`."""
+    packages = {it for it in _import_context.of_packages.copy() if "." not in it} & sys.modules.keys()
+    yield from ((it, None) for it in sorted(packages - _import_context.imported_after_a_move))
+    moving = {
+        name: (start, end)
+        for name, (start, end) in _imports().items()
+        if start.parts.get("folder") != end.parts.get("folder")
+    }
+    for name, (start, end) in moving.items():
+        if not any(start.number < it.number < end.number for it, _ in moving.values()):
+            yield name, _surroundings.as_found_elsewhere(start.parts.get("folder"))
 
 
 def _imported_with(installed: str) -> dict[str, Any]:
@@ -162,6 +179,8 @@ def enter(settings: Settings, of_imports: dict[str, Context]) -> None:
         _apply(settings)
     for name, (span, parts, _) in of_imports.items():
         usable = {part: it for part, it in parts.items() if part != "numpy" or _has_numpy()}
+        if "folder" in usable and not _surroundings.is_for_an_import(usable["folder"]):
+            del usable["folder"]
         _import_context.of_the_caller[name] = Context(span, usable)
 
 

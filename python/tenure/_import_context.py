@@ -75,10 +75,13 @@ def snapshot() -> Snapshot:
 
 of_packages: dict[str, dict[str, Any]] = {}
 """What the import of each installed module began with. `package.*` has the latest of that package."""
+imported_after_a_move: set[str] = set()
 
 
 def note_installed(name: str) -> None:
     package = name.partition(".")[0]
+    if name == package and _surroundings.move() is not None:
+        imported_after_a_move.add(name)
     of_packages[name] = of_packages[f"{package}.*"] = arithmetic()
     if name == package:
         of_packages[name] = of_packages[name] | {"environment": _PARTS["environment"][0]()}

@@ -54,14 +54,17 @@ def of_this_process() -> list[Callable[[], object]]:
 def now() -> Values:
     """Every call asks, and most scripts assign nothing."""
     values: Values = {}
-    for path in _assigned_by_script(getattr(sys.modules.get("__main__"), "__file__", None)):
+    assigned = _assigned_by_script(getattr(sys.modules.get("__main__"), "__file__", None))
+    for path, is_only_reset in assigned.items():
         module, rest = place = _split(path)
         is_own = module == "__main__" or module in _modules.records
         is_left_out = is_own or module.partition(".")[0] in _LEFT_OUT
         if rest and (module == "__main__" if _CALL in rest else not is_left_out):
             with contextlib.suppress(Exception):  # That assignment has not been made.
                 # A property that is never the same would keep a call from being sent.
-                if _is_plain(value := read(place)) and repr(value) == repr(read(place)):
+                if (value := read(place)) is True and is_only_reset and _CALL not in rest:
+                    continue  # The library has set its flag again, and a worker must do that work too.
+                if _is_plain(value) and repr(value) == repr(read(place)):
                     values[place] = copy.deepcopy(value)
     return values
 
@@ -78,10 +81,10 @@ def inside(cached: object) -> list[tuple[_Path, object]]:
 
 
 @functools.lru_cache(maxsize=1)
-def _assigned_by_script(file: object) -> list[_Path]:
+def _assigned_by_script(file: object) -> dict[_Path, bool]:
     with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
         paths = _assigned_by(_inheritance._record_of_main().source())
-    return [it for it in paths if _CALL in it or it[0] not in _LEFT_OUT]
+    return {it: paths[it] for it in paths if _CALL in it or it[0] not in _LEFT_OUT}
 
 
 def _is_read_by_an_import(path: _Path) -> bool:
@@ -109,8 +112,11 @@ def _outside_functions(source: bytes, other_than: str | None = None) -> list[ast
     return nodes
 
 
-def _assigned_by(source: bytes) -> list[_Path]:
-    """A function's are left out. A worker may run it too, and a flag would tell it that its work is done."""
+def _assigned_by(source: bytes) -> dict[_Path, bool]:
+    """Each with whether it is only ever given `False`.
+
+    A function's are left out. A worker may run it too, and a flag would tell it that its work is done.
+    """
     nodes = _outside_functions(source, other_than="main")
     imported = dict(name for node in nodes for name in _names_bound_by(node))
     for node in (it for it in nodes if isinstance(it, ast.Assign)):
@@ -121,7 +127,13 @@ def _assigned_by(source: bytes) -> list[_Path]:
     targets = (
         it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store
     )
-    return list(dict.fromkeys(filter(None, (_path_of(it, imported) for it in targets))))
+    constants = (it for it in nodes if isinstance(it, ast.Assign) and isinstance(it.value, ast.Constant))
+    resets = {target for it in constants if vars(it.value)["value"] is False for target in it.targets}
+    found: dict[_Path, bool] = {}
+    for target in targets:
+        if path := _path_of(target, imported):
+            found[path] = found.get(path, True) and target in resets
+    return found
 
 
 def _names_bound_by(node: ast.AST) -> Iterator[tuple[str, _Path]]:

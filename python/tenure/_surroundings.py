@@ -160,6 +160,13 @@ def unless_at_start(folder: folders.Current | str | None) -> folders.Current | s
     return _AT_START if folder is None or folder == as_found_elsewhere(_start.folder) else folder
 
 
+def is_for_an_import(folder: folders.Current | str) -> bool:
+    """In a worker that could not follow, an import's own move must last, so it is given no folder in vain."""
+    if _followed is None or _start.folder is None or _followed[1] != _start.folder[0]:
+        return True
+    return bool(folder) if isinstance(folder, str) else folders.is_same(folder[0], folder[2])
+
+
 def follow(moved: Move) -> None:
     """If this machine lacks it, tasks go on until they read a file that the driver has there."""
     global _followed
