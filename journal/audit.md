@@ -810,6 +810,10 @@ Read by somebody who did not change them. Each fix but W173's has a test that wa
 | `inside_an_argument`, for W164 | Narrowed along with the fix, and as new as that. Its class no longer reads a list too, so it was looser. That case is now the strict expected failure `W164-beside-a-list`. |
 | `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
 
+### The case `W224`
+
+Its program now passes, as "a library's flag that the script has reset", with the same comparison. `W224` holds a new one that still fails. The author of that change wrote this note.
+
 ### The oracle's change for K11
 
 Read by somebody who did not make it. **It is only stricter.** `TaskAwaitsCalm` had three causes. A head in a minority is no longer one. The submitter's own trouble no longer includes a cut between

@@ -22,3 +22,7 @@ The `W223` cases in `tests/test_drivers_surroundings.py` are expected to fail.
 ## Cost
 
 None.
+
+## Review
+
+A module's cached function has the same fault. No small narrowing was found: the driver does not know what a cached function has read, and a task that stays behind is W169 again.

@@ -20,3 +20,7 @@ The three cases with `permuted` in `tests/test_sent_state.py` fail without the f
 ## Cost
 
 Such an array is now read like any other when the driver looks for changes.
+
+## Review
+
+Arrays of objects, of records and of durations were right, as were masked, mapped, broadcast and empty ones, a new axis, slices, and a buffer that tasks fill. Nothing was changed.
