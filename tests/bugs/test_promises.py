@@ -182,13 +182,15 @@ def old_heartbeats_arrive(seconds):
             )
 
 
-@pytest.mark.xfail(reason="K50", strict=True)
-def test_a_node_that_stalls_under_a_read_has_no_finished_task_run_again(sandboxed):
-    sandboxed(node_stalls_under_a_read, True)
+@pytest.mark.parametrize(
+    "seconds", [2.2, pytest.param(5, marks=pytest.mark.xfail(reason="K50", strict=True))]
+)
+def test_a_node_that_stalls_under_a_read_has_no_finished_task_run_again(sandboxed, seconds):
+    sandboxed(node_stalls_under_a_read, seconds)
 
 
-def node_stalls_under_a_read(is_stalled):
-    """The stall lasts until the read returns, or for 5 s, which is too short for a verdict."""
+def node_stalls_under_a_read(seconds):
+    """The stall lasts until the read returns, or for these seconds, which are too few for a verdict."""
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         home, *hosts = (network.add_host() for _ in range(4))
         for host in hosts:
@@ -207,11 +209,10 @@ def node_stalls_under_a_read(is_stalled):
         """)  # fmt: skip
         hear("finished")
         holder = cluster.nodes[int(hear("runs").split()[0].removeprefix("n"))]
-        if is_stalled:
-            holder.pause()
+        holder.pause()
         (scratch() / "read").touch()
         with contextlib.suppress(TimeoutError):
-            hear("size", 5)
+            hear("size", seconds)
         holder.resume()
         assert hear("size") == "2000000"
         runs = hear("runs").split()

@@ -32,6 +32,9 @@ pub const PING_AFTER: Duration = millis(250);
 /// ...and suspected after this much.
 pub const SUSPECT_AFTER: Duration = millis(1_200);
 
+/// Results that only a suspect has are rebuilt after this much silence, or at once if its connection has broken.
+pub const REBUILD_AFTER: Duration = millis(3_500);
+
 /// A node or a source is plainly slow when it has taken this many times as long as others do...
 pub const FAR_SLOWER: u32 = 10;
 

@@ -20,7 +20,8 @@ use super::arrears::Arrears;
 use super::isolation::Isolation;
 use super::overload::{self, Overload};
 use crate::timing::{
-    HEAD_SILENCE, HEARTBEAT, LONG_ARREARS, LONGEST_CUT, OWN_PAUSE, PING_AFTER, SUSPECT_AFTER, TICK,
+    HEAD_SILENCE, HEARTBEAT, LONG_ARREARS, LONGEST_CUT, OWN_PAUSE, PING_AFTER, REBUILD_AFTER, SUSPECT_AFTER,
+    TICK,
 };
 use crate::{Incarnation, Map, NodeId, Time};
 
@@ -68,6 +69,8 @@ struct Watch {
     excused_until: Time,
     /// False if it has only been pinged in a roll call. Nothing depends on it, so there is nothing to suspect it for.
     is_needed: bool,
+    /// Its port has refused a call since it was last heard, which that of a stalled node does not.
+    is_refused: bool,
     stage: Stage,
 }
 
@@ -151,12 +154,17 @@ impl Suspicion {
             self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
         }
         self.reassure(node);
-        let Some(Watch { silent_since, talking_until, stage: Stage::Pinged { is_suspect, .. }, .. }) =
-            self.watches.get_mut(&node)
+        let Some(Watch {
+            silent_since,
+            talking_until,
+            is_refused,
+            stage: Stage::Pinged { is_suspect, .. },
+            ..
+        }) = self.watches.get_mut(&node)
         else {
             return false;
         };
-        (*silent_since, *talking_until) = (now, now + LONG_ARREARS);
+        (*silent_since, *talking_until, *is_refused) = (now, now + LONG_ARREARS, false);
         std::mem::take(is_suspect)
     }
 
@@ -206,6 +214,7 @@ impl Suspicion {
     /// Suspects it without waiting.
     pub fn suspect(&mut self, node: NodeId, now: Time) -> Overdue {
         let watch = self.watches.entry(node).or_insert(Watch::new(now));
+        watch.is_refused = true;
         let mut overdue = Overdue::default();
         let at = match watch.stage {
             Stage::Pinged { is_suspect: true, .. } => return overdue,
@@ -222,6 +231,12 @@ impl Suspicion {
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.watches.get(&node).is_some_and(Watch::is_suspect)
+    }
+
+    /// Whether a suspect may only have stalled, so that its results are worth waiting for.
+    pub fn may_have_stalled(&self, node: NodeId, now: Time) -> bool {
+        self.watches.get(&node).is_some_and(|watch| !watch.is_refused)
+            && self.silence(node, now) < REBUILD_AFTER
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
@@ -426,6 +441,7 @@ impl Watch {
             vouched_until: since,
             excused_until: since,
             is_needed: true,
+            is_refused: false,
             stage: Stage::Waiting,
         }
     }

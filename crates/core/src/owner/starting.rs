@@ -58,8 +58,12 @@ pub(super) fn demand_in_turn(books: &mut Books, seq: Seq, services: &mut Service
     // Any copies that it still has are on suspects, which may yet speak.
     let is_stranded = entry.stored().is_some();
     let is_irreplaceable = entry.stored().is_some_and(|stored| stored.is_irreplaceable);
-    if is_stranded {
+    if let Some(stored) = entry.stored() {
+        let Context { suspicion, now, .. } = &services.cx;
         books.waiters.strand(seq);
+        if let Some(&node) = stored.copies.iter().find(|&&node| suspicion.may_have_stalled(node, *now)) {
+            return books.waiters.await_node(node);
+        }
     }
     match books.results.task_of(seq) {
         Some(task) if !is_irreplaceable && books.tasks.phase(task).is_none() => {

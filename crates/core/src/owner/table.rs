@@ -583,6 +583,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        books.waiters.review_stalled(&services.cx);
         replicas::prune_lost(books);
         pacing::tick(books, services.cx.now);
         suspension::tick(books, services);

@@ -15,6 +15,8 @@ pub(super) struct Waiters {
     by_result: Map<Seq, Waiting>,
     /// Awaited results whose only copies are on suspects, which may yet speak.
     stranded: Set<Seq>,
+    /// The suspects that are waited for before their results are rebuilt.
+    stalled: Set<NodeId>,
     /// Results that have changed since their waiters last looked.
     changed: VecDeque<Seq>,
 }
@@ -50,6 +52,17 @@ impl Waiters {
         self.stranded.insert(seq);
     }
 
+    pub fn await_node(&mut self, node: NodeId) {
+        self.stalled.insert(node);
+    }
+
+    /// Call it on every tick.
+    pub fn review_stalled(&mut self, cx: &Context) {
+        if self.stalled.iter().any(|&node| !cx.suspicion.may_have_stalled(node, cx.now)) {
+            self.wake_stranded();
+        }
+    }
+
     pub fn tasks(&self, seq: Seq) -> &[TaskSeq] {
         self.by_result.get(&seq).map_or(&[], |waiting| &waiting.tasks)
     }
@@ -65,6 +78,7 @@ impl Waiters {
     }
 
     pub fn wake_stranded(&mut self) {
+        self.stalled.clear();
         std::mem::take(&mut self.stranded).into_iter().for_each(|seq| self.wake(seq));
     }
 
