@@ -321,7 +321,6 @@ def test_a_shutdown_that_reaches_a_worker_with_a_subprocess_before_its_node_uses
     assert tenure.get(solved, timeout=60) == 0
 
 
-@pytest.mark.xfail(reason="W156", raises=AssertionError)
 def test_a_grandchild_that_refuses_backups_runs_once_if_its_grandparent_sleeps(pair, trace):
     grandchild = tenure.remote(backup=False, num_cpus=0)(lambda: trace.note("grandchild"))
     child = tenure.remote(num_cpus=0)(lambda: tenure.get(grandchild.remote()))

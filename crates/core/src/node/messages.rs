@@ -131,6 +131,7 @@ impl Node {
             Message::EndIsolation(attempt) => self.runner.end_isolation(slot(attempt)),
             Message::AskLease => services.cx.send(from, Message::Lease),
             Message::Lease => self.runner.on_lease(from, services),
+            Message::HasDescendantToRunOnce(task) => self.runner.spare_parent_of(task, &mut services.cx),
             Message::Recall { cpu } => self.runner.on_recall(from, cpu, services),
             Message::Load(load) => services.placement.policy.on_load(from, load),
             Message::LongRun { attempt, state } => self.on_long_run(from, attempt, state),

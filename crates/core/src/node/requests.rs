@@ -44,9 +44,10 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                if !self.runner.allows_submit(process, caller, template.backup, &mut services.cx) {
+                if !self.runner.allows_submit(process, caller, &mut services.cx) {
                     return;
                 }
+                self.runner.note_parent(process, call.seq, template.backup, caller, &mut services.cx);
                 let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
                 owner.submit(call, template.clone(), depth, ancestry, services);
             }

@@ -6,6 +6,7 @@
 //! Invariant: an attempt that has run at all within its limit is left alone, and one that is stopped is dead before its
 //! submitter hears of that.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::slot::SlotId;
@@ -13,9 +14,69 @@ use super::worker::{Doom, State, Worker};
 use super::{Runner, time_limits};
 use crate::context::{Context, Signal};
 use crate::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
-use crate::{BackupRule, Message, ProcessId, RunState, Time, Warning};
+use crate::{BackupRule, Caller, Message, OwnerId, ProcessId, RunState, TaskId, TaskSeq, Time, Warning};
+
+const PARENTS_REMEMBERED: usize = 1024;
+
+/// A worker's latest attempts that have submitted tasks, the oldest first. A child may outlast its parent, whose own
+/// parent then waits for it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Parents(VecDeque<Parent>);
+
+#[derive(Clone, Copy, Debug)]
+struct Parent {
+    slot: SlotId,
+    task: TaskId,
+    children: (TaskSeq, TaskSeq),
+    /// A task with `backup=False` descends from it, which another attempt would submit again.
+    is_spared: bool,
+}
+
+impl Parents {
+    fn is_spared(&self, running: SlotId) -> bool {
+        self.0.back().is_some_and(|parent| parent.slot == running && parent.is_spared)
+    }
+}
 
 impl Runner {
+    /// A process submits a task.
+    pub fn note_parent(
+        &mut self,
+        process: ProcessId,
+        child: TaskSeq,
+        rule: BackupRule,
+        caller: Caller,
+        cx: &mut Context,
+    ) {
+        let Some(worker) = self.pool.get_mut(process) else { return };
+        let Some(slot) = worker.running().filter(|_| caller != Caller::Idle) else { return };
+        let (Parents(parents), task) = (&mut worker.parents, self.slots.slot(slot).attempt.task);
+        match parents.back_mut().filter(|parent| parent.slot == slot) {
+            Some(Parent { children: (first, last), .. }) => {
+                (*first, *last) = (child.min(*first), child.max(*last))
+            }
+            None => parents.push_back(Parent { slot, task, children: (child, child), is_spared: false }),
+        }
+        if parents.len() > PARENTS_REMEMBERED {
+            parents.pop_front();
+        }
+        if rule == BackupRule::Never {
+            self.spare_parent_of(OwnerId { node: cx.me.node, process }.task(child), cx);
+        }
+    }
+
+    /// Keeps the attempt that submitted this task from being taken to hang, and its ancestors in turn.
+    pub fn spare_parent_of(&mut self, child: TaskId, cx: &mut Context) {
+        let worker = self.pool.get_mut(child.owner.process).filter(|_| child.owner.node == cx.me.node);
+        let mut parents = worker.into_iter().flat_map(|worker| worker.parents.0.iter_mut().rev());
+        if let Some(parent) = parents.find(|it| (it.children.0..=it.children.1).contains(&child.seq))
+            && !std::mem::replace(&mut parent.is_spared, true)
+            && parent.task.owner.process != ProcessId::DRIVER
+        {
+            cx.send(parent.slot.submitter, Message::HasDescendantToRunOnce(parent.task));
+        }
+    }
+
     /// The workers whose tasks would be reported if they stalled, and how long each task has run.
     pub fn may_stall(&self, now: Time) -> impl Iterator<Item = (ProcessId, Duration)> {
         let stoppable = self.pool.iter().filter(move |worker| self.stoppable(worker, now).is_some());
@@ -48,7 +109,7 @@ impl Runner {
         let is_long = worker.state == State::Busy && now - worker.since >= STALL_CHECK_EVERY / 2;
         let id = worker.running().filter(|_| is_long && worker.reads.is_empty())?;
         let slot = self.slots.get(id)?;
-        let may_restart = slot.template.backup != BackupRule::Never && !slot.has_child_to_run_once;
+        let may_restart = slot.template.backup != BackupRule::Never && !worker.parents.is_spared(id);
         (may_restart && !time_limits::is_timed(worker, &self.slots, now)).then_some(id)
     }
 }

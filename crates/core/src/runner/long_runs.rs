@@ -32,19 +32,12 @@ impl Runner {
         }
     }
 
-    /// Whether a process may submit a task of this kind. A backup attempt may not, and is killed instead, because its
+    /// Whether a process may submit a task. A backup attempt may not, and is killed instead, because its
     /// straggler may submit the same task, which has not asked to run twice.
-    pub fn allows_submit(
-        &mut self,
-        process: ProcessId,
-        caller: Caller,
-        child: BackupRule,
-        cx: &mut Context,
-    ) -> bool {
+    pub fn allows_submit(&mut self, process: ProcessId, caller: Caller, cx: &mut Context) -> bool {
         let running = self.pool.get(process).and_then(|worker| worker.running());
         let Some(id) = running.filter(|_| caller != Caller::Idle) else { return true };
         let slot = self.slots.slot(id);
-        slot.has_child_to_run_once |= child == BackupRule::Never;
         if !std::mem::replace(&mut slot.has_submitted, true) && slot.template.backup == BackupRule::IfLate {
             cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state: RunState::Submitting });
         }

@@ -44,8 +44,6 @@ pub(super) struct Slot {
     /// It has been running for a second, and its submitter has been told so.
     pub is_long: bool,
     pub has_submitted: bool,
-    /// It has submitted a task with `backup=False`, which another attempt would submit again.
-    pub has_child_to_run_once: bool,
     /// Its submitter wants it stopped if it stalls for this long.
     pub stall_limit: Option<Duration>,
     pub halt: Option<Halt>,
@@ -109,7 +107,6 @@ impl Slot {
             delay_us: Some(0),
             is_long: false,
             has_submitted: false,
-            has_child_to_run_once: false,
             stall_limit: None,
             halt: None,
             missed: None,

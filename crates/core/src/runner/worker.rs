@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::hangs::Parents;
 use super::imports::ImportClock;
 use super::lease_waits::LeaseWait;
 use super::lending::Polling;
@@ -60,6 +61,7 @@ pub(super) struct Worker {
     pub hurried_page: HurriedPage,
     /// The tasks that the running task has submitted.
     pub children: Vec<TaskSeq>,
+    pub parents: Parents,
     /// How many of its line it has finished since it was doomed.
     pub finished_late: usize,
     pub is_revoking: bool,
@@ -148,6 +150,7 @@ impl Worker {
             hurry_at: now,
             hurried_page: HurriedPage::default(),
             children: Vec::new(),
+            parents: Parents::default(),
             finished_late: 0,
             is_revoking: false,
             is_frozen: false,

@@ -94,6 +94,8 @@ pub enum Message {
     /// A runner has attempts to start, and must first know that they have not been given up. Answered by `Lease`.
     AskLease,
     Lease,
+    /// To a task's owner: a task with `backup=False` descends from it, and would run again with any of its ancestors.
+    HasDescendantToRunOnce(TaskId),
     /// Raises an attempt's rank.
     Promote {
         attempt: AttemptId,

@@ -204,6 +204,20 @@ fn one_that_waits_on_purpose_is_stopped_only_once() {
     by_default(4, &[stalling(0..9)]).check(|report| ends_within(84.0, 1..=1, report));
 }
 
+/// The tasks between the two have returned by the time that the last is submitted.
+#[test]
+fn it_is_not_stopped_if_a_task_that_refuses_backups_descends_from_it() {
+    for (backup, reruns) in [(BackupRule::Never, 0..=0), (BackupRule::IfStuck, 1..=9)] {
+        let mut child = Task { backup, ..task([]) };
+        for _ in 0..3 {
+            let steps = [sleep(0.5), submit(child, &[], &[])];
+            child = Task { backup: BackupRule::IfStuck, ..task(steps) };
+        }
+        let ancestor = task([submit(child, &[], &[]), get(0), stall(0..1, 60.0)]);
+        by_default(4, &[ancestor]).check(|report| saw(report, "task: run again", reruns.clone()));
+    }
+}
+
 #[test]
 fn it_is_not_stopped_if_there_is_no_other_node_or_such_waits_are_usual() {
     by_default(1, &[stalling(0..9)]).check(|report| ends_within(61.0, 0..=0, report));
