@@ -62,13 +62,7 @@ pub(super) fn on_returned(books: &mut Books, runner: NodeId, ended: Ended, servi
     books.repeats.held.remove(&seq);
     let task = books.tasks.get(seq).expect("it has a run");
     let others = &task.run.as_ref().expect("it has a run").attempts;
-    if others.is_empty() || task.may_race() {
-        return;
-    }
-    // A follower has begun already, and would only run twice in its turn.
-    let is_current =
-        |id| Some(books.tasks.phase(placement.task_of(runner, id)?.seq)? == Phase::Placed(runner, id));
-    if ended.follower.and_then(is_current) == Some(true) {
+    if others.is_empty() || task.is_racing() {
         return;
     }
     others.iter().for_each(|&(node, attempt)| cx.send(node, Message::Stop { attempt, how: Stop::IfQueued }));
@@ -147,7 +141,7 @@ pub(super) fn on_ended(books: &mut Books, ended: Ended, outcome: &Outcome, servi
 fn is_in_doubt(books: &mut Books, ended: Ended, cx: &Context) -> bool {
     let seq = ended.task.seq;
     let is_awaited = !matches!(books.tasks.phase(seq), None | Some(Phase::Securing { .. }));
-    if !is_awaited || books.tasks.task(seq).may_race() {
+    if !is_awaited || books.tasks.task(seq).is_racing() {
         return false;
     }
     let run = books.tasks.run(seq);
@@ -159,7 +153,7 @@ fn is_in_doubt(books: &mut Books, ended: Ended, cx: &Context) -> bool {
 /// outputs that were waiting for it.
 fn spoil_others(books: &mut Books, ended: Ended, services: &mut Services) {
     let seq = ended.task.seq;
-    let task = books.tasks.get(seq).filter(|task| !task.may_race());
+    let task = books.tasks.get(seq).filter(|task| !task.is_racing());
     let Some(run) = task.and_then(|task| task.run.as_ref()) else { return };
     let others = run.attempts.iter().map(|&(_, attempt)| attempt);
     books.repeats.spoiled.extend(others.filter(|&other| !ended.is_lost || other < ended.id));

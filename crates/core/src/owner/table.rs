@@ -342,6 +342,7 @@ impl Owner {
                 self.books.results.owner.task(task),
                 Happening::Setback(runner, Setback::NodeSilent),
             );
+            self.books.tasks.run(task).has_left_slow_node |= why != Abandon::Silent;
             starting::restart(&mut self.books, task);
         }
         cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });

@@ -122,6 +122,8 @@ pub(super) struct Run {
     pub is_shelved: bool,
     /// The latest backup attempt to have been sent.
     pub backup: Option<AttemptId>,
+    /// It has been started again to race an attempt on a shunned node.
+    pub has_left_slow_node: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -232,6 +234,11 @@ impl Task {
     /// Whether a second attempt may be started beside one that is merely late.
     pub fn may_race(&self) -> bool {
         self.template.backup == BackupRule::IfLate && !self.has_submitted
+    }
+
+    /// Whether its attempts overlap because it has asked for that, and not because a node fell silent.
+    pub fn is_racing(&self) -> bool {
+        self.may_race() && self.run.as_ref().is_some_and(|run| run.backup.is_some() || run.has_left_slow_node)
     }
 
     pub fn is_packed(&self) -> bool {
@@ -428,6 +435,7 @@ impl Tasks {
             setbacks: None,
             stall: None,
             backup: None,
+            has_left_slow_node: false,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,
