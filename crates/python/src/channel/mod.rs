@@ -175,8 +175,9 @@ impl Channel {
     ) -> PyResult<Reply> {
         let mut begun = None;
         let reply = self.ask(py, timeout, |id| {
-            self.begin_read(*begun.insert(id));
-            request(id)
+            let request = request(id);
+            self.begin_read(*begun.insert(id), timeout.filter(|_| matches!(request, Request::Get { .. })));
+            request
         });
         begun.into_iter().for_each(|id| self.end_read(id));
         reply
@@ -186,7 +187,7 @@ impl Channel {
     pub fn block(self: &Arc<Self>) -> Option<RequestId> {
         let is_worker = matches!(self.transport, Transport::Socket(_));
         let id = (is_worker && self.is_open()).then(|| self.new_request())?;
-        self.begin_read(id);
+        self.begin_read(id, None);
         self.post(Request::Block(id));
         Some(id)
     }

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
-use tenure_core::{Meanwhile, Request, RequestId};
+use tenure_core::{Caller, Meanwhile, Request, RequestId};
 
 use super::Channel;
 use crate::worker::Activity;
@@ -20,6 +20,10 @@ const LONGEST_PERIOD: Duration = Duration::from_millis(16);
 
 /// A process is quiet while its threads use less than one part in so many of a CPU.
 const QUIET_DIVISOR: u32 = 4;
+
+/// A `get` that would time out for want of its task's CPU blocks that task for the second half of its timeout. But it
+/// first waits this long, or a thread that polls would have the CPU of a working task lent at once.
+const LEAST_PATIENCE: Duration = Duration::from_millis(400);
 
 const SLEEPS: [libc::c_long; 2] = [libc::SYS_clock_nanosleep, libc::SYS_nanosleep];
 
@@ -40,7 +44,8 @@ pub(super) struct SideReads {
 
 #[derive(Default)]
 struct State {
-    open: FxHashSet<RequestId>,
+    /// Each with its task's turn, and the time from which it blocks that task, whatever that is doing.
+    open: FxHashMap<RequestId, Option<(u64, Instant)>>,
     /// Whether one has begun since the last sample.
     has_new: bool,
     is_sampled: bool,
@@ -53,8 +58,8 @@ impl Channel {
         self.side_reads.activity.get_or_init(|| Arc::clone(activity));
     }
 
-    /// Call it just before posting a read, and keep the GIL between the two.
-    pub(super) fn begin_read(self: &Arc<Self>, request: RequestId) {
+    /// Call it just before posting a read, and keep the GIL between the two. `fails_after` is the timeout of a `get`.
+    pub(super) fn begin_read(self: &Arc<Self>, request: RequestId, fails_after: Option<Duration>) {
         let Some(activity) = self.side_reads.activity.get() else { return };
         if activity.is_own_thread() || !self.is_open() {
             return;
@@ -67,7 +72,9 @@ impl Channel {
                 return; // The read then blocks the task, which cannot deadlock.
             }
         }
-        state.open.insert(request);
+        let timeout = fails_after.filter(|_| activity.caller() == Caller::Task);
+        let urgent_from = timeout.and_then(|it| Instant::now().checked_add(LEAST_PATIENCE.max(it / 2)));
+        state.open.insert(request, activity.turn().zip(urgent_from));
         (state.has_new, state.is_sampled) = (true, true);
         self.post(Request::SideRead(request));
     }
@@ -84,18 +91,26 @@ impl Channel {
         let (mut period, mut told) = (FIRST_PERIOD, None);
         loop {
             thread::sleep(period);
-            let has_new = {
+            let (has_new, urgent_turn) = {
                 let mut state = self.side_reads.state.lock();
                 if state.open.is_empty() && !state.has_new {
                     (state.is_sampled, state.last) = (false, Some(last));
                     return;
                 }
-                std::mem::take(&mut state.has_new)
+                let now = Instant::now();
+                let urgent = state.open.values().flatten().filter(|&&(_, from)| from <= now);
+                let urgent_turn = urgent.map(|&(turn, _)| turn).max();
+                (std::mem::take(&mut state.has_new), urgent_turn)
             };
             last = Sample::take(activity).after(&last);
-            if has_new || told != Some((last.turn, last.verdict)) {
-                activity.during(last.turn, || self.post(Request::Meanwhile(last.verdict)));
-                told = Some((last.turn, last.verdict));
+            let verdict = if urgent_turn.is_some() && urgent_turn == last.turn {
+                Meanwhile::Waits
+            } else {
+                last.verdict
+            };
+            if has_new || told != Some((last.turn, verdict)) {
+                activity.during(last.turn, || self.post(Request::Meanwhile(verdict)));
+                told = Some((last.turn, verdict));
             }
             period = if has_new { FIRST_PERIOD } else { LONGEST_PERIOD.min(period * 2) };
         }
