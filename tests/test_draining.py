@@ -133,11 +133,22 @@ def test_a_shutdown_leaves_a_task_alone_if_only_an_earlier_one_had_a_subprocess(
     assert (get(running), trace.count("gate")) == (7, 1)
 
 
-@pytest.mark.xfail(reason="W151", raises=AssertionError)
-def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(cluster, trace):
-    @tenure.remote
+UNSEEN = pytest.mark.xfail(reason="W151", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("start", "ending"),
+    [
+        (subprocess.getoutput, ""),
+        pytest.param(subprocess.getoutput, "; true", marks=UNSEEN),
+        pytest.param(os.system, "", marks=UNSEEN),
+    ],
+    ids=["subprocess", "status hidden by a shell", "os.system"],
+)
+def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(cluster, trace, start, ending):
+    @tenure.remote(max_retries=0)
     def solve():
-        return subprocess.getoutput(f"echo 1; sleep {600 if trace.note('solve') == 1 else 0} && echo 2")
+        return start(f"echo 1; sleep {600 if trace.note('solve') == 1 else 0} && echo 2{ending}")
 
     [node] = cluster.start(1)
     solved = solve.remote()
@@ -146,7 +157,26 @@ def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(clus
     cluster.start(1)
     node.process.terminate()
     sleep.terminate()
-    assert get(solved) == "1\n2"
+    assert get(solved) == start("echo 1; echo 2")
+
+
+def test_a_task_that_terminates_its_own_subprocess_runs_once_in_a_drain(cluster, trace):
+    @tenure.remote
+    def solve():
+        with subprocess.Popen(["sleep", "600"]) as server:
+            trace.note("solve")
+            trace.stop_at("gate")
+            server.terminate()
+        return server.returncode
+
+    [node] = cluster.start(1)
+    solved = solve.remote()
+    trace.wait_for("solve")
+    cluster.start(1)
+    node.process.terminate()
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    trace.open("gate")
+    assert (get(solved), trace.count("solve")) == (-signal.SIGTERM, 1)
 
 
 def test_drain_says_what_it_waits_for(cluster, trace, tmp_path):

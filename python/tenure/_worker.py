@@ -7,12 +7,13 @@ import functools
 import logging
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
 import traceback
 from types import FrameType
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from tenure import (
     _call_settings,
@@ -26,7 +27,7 @@ from tenure import (
     _session,
     _surroundings,
 )
-from tenure._native import Newborn, Worker
+from tenure._native import Newborn, Worker, add_audit_hook
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
 
@@ -39,6 +40,9 @@ SURVIVED_SIGNALS = (signal.SIGINT, signal.SIGTERM, INTERRUPT)
 _IMPORT_POLL_S = 0.01
 _SHUTDOWN_SPREAD_S = 1
 """A shutdown may signal a worker before its node, which blames the task for a death until it drains."""
+
+_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
+"""The return codes of a process that SIGTERM has ended, and of a shell whose command it has."""
 
 
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> list[str]:
@@ -102,6 +106,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     _call_settings.watch_variables()
     _trace_descent_of_threads()
     _die_with_subprocesses(worker)
+    _report_terminated_subprocesses(worker)
     _let_children_be_terminated()
     _fencing.install(worker.await_lease)
     # `random` reseeds itself after a fork, but NumPy does not.
@@ -130,6 +135,32 @@ def _die_with_subprocesses(worker: Worker) -> None:
                 os.kill(os.getpid(), number)
 
     signal.signal(signal.SIGTERM, on_sigterm)
+
+
+def _report_terminated_subprocesses(worker: Worker) -> None:
+    """A shutdown may reach a subprocess so much sooner than its worker that the task would have returned."""
+    note_status, pid = subprocess.Popen._handle_exitstatus, os.getpid()  # type: ignore[attr-defined]
+    has_signalled = has_waited = None  # Each is the latest turn that did.
+
+    def on_kill(event: str, args: tuple[Any, ...]) -> None:
+        nonlocal has_signalled
+        if args[1] == signal.SIGTERM:
+            has_signalled = Worker.turn_of_thread()
+
+    @functools.wraps(note_status)
+    def note_and_report(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
+        nonlocal has_waited
+        note_status(process, *args, **options)
+        if process.returncode not in _TERMINATED or os.getpid() != pid:
+            return
+        if (turn := Worker.turn_of_thread()) not in (None, has_signalled):
+            if turn != has_waited:
+                has_waited = turn
+                time.sleep(_SHUTDOWN_SPREAD_S)
+            worker.report_terminated_subprocess()
+
+    add_audit_hook(["os.kill", "os.killpg"], on_kill)
+    subprocess.Popen._handle_exitstatus = note_and_report  # type: ignore[attr-defined]
 
 
 def _has_subprocesses(worker: Worker) -> bool:

@@ -124,6 +124,7 @@ impl Node {
             Request::StrayRead => self.runner.on_stray_read(process),
             Request::SideRead(request) => self.runner.on_side_read(process, request),
             Request::Meanwhile(doing) => self.runner.on_meanwhile(process, doing, &mut services.cx),
+            Request::SubprocessTerminated => self.runner.on_subprocess_terminated(process, &mut services.cx),
             Request::AwaitLease { request, has_begun } => {
                 self.runner.on_await_lease(process, request, has_begun, &mut services.cx)
             }

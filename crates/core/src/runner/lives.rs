@@ -164,6 +164,13 @@ impl Runner {
         true
     }
 
+    /// While the node drains, that was a shutdown's doing, and what the task makes of it must not count.
+    pub fn on_subprocess_terminated(&self, process: ProcessId, cx: &mut Context) {
+        if self.is_draining() && self.pool.get(process).is_some_and(|worker| worker.running().is_some()) {
+            cx.signal(Signal::Kill(process, Doom::Stopped));
+        }
+    }
+
     /// Kills the worker that is most likely to blame, one at a time.
     pub fn on_memory_low(&self, usage: &[(ProcessId, u64)], cx: &mut Context) {
         if self.pool.iter().any(|worker| matches!(worker.state, State::Doomed(_))) {

@@ -124,6 +124,8 @@ pub enum Request {
     SideRead(RequestId),
     /// What the running task is doing while there are side reads.
     Meanwhile(Meanwhile),
+    /// A subprocess of the running task has died of a SIGTERM that the task did not send.
+    SubprocessTerminated,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

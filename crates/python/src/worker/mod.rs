@@ -129,6 +129,14 @@ impl Worker {
         self.client.get().activity.has_reaped_a_subprocess()
     }
 
+    /// If the node is draining, it kills this worker, and hands its task back.
+    fn report_terminated_subprocess(&self) {
+        let Client { session, activity, .. } = self.client.get();
+        if session.channel.is_open() {
+            activity.during(activity::TURN.get(), || session.channel.post(Request::SubprocessTerminated));
+        }
+    }
+
     /// For the signal handler: whether the node wants the task that is running now interrupted.
     fn take_interrupt(&self) -> bool {
         let Client { session, activity, .. } = self.client.get();
