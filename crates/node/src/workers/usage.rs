@@ -98,8 +98,12 @@ impl Process {
 
     /// Returns whether it was alive, and this node may kill it.
     pub fn kill(&self) -> bool {
+        self.signal(Signal::KILL)
+    }
+
+    pub fn signal(&self, signal: Signal) -> bool {
         let pidfd =
             Pid::from_raw(self.pid.cast_signed()).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
-        pidfd.is_some_and(|pidfd| self.is_alive() && pidfd_send_signal(pidfd, Signal::KILL).is_ok())
+        pidfd.is_some_and(|pidfd| self.is_alive() && pidfd_send_signal(pidfd, signal).is_ok())
     }
 }

@@ -3,8 +3,8 @@
 //! The task of a node that was declared dead has run elsewhere, and may have succeeded. If the attempt here has since
 //! emptied the task's file, nobody else will fill it again.
 //!
-//! Invariant: a worker goes on only for a file that ends where it has got to. So it never overwrites what another attempt
-//! has finished, and never adds to a file that it only appends to.
+//! Invariant: a worker goes on only for a file that ends where it, or one of its subprocesses, has got to. So it never
+//! overwrites what another attempt has finished, and never adds to a file that it only appends to.
 
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
@@ -16,6 +16,7 @@ use std::{fs, io, thread};
 use rustix::fs::OFlags;
 use rustix::process::{Signal, pidfd_send_signal};
 
+use super::usage::{self, Process};
 use crate::folder::SPILL_FILE;
 
 /// The worker is killed after this long, whatever it is writing.
@@ -33,18 +34,25 @@ type FileId = (u64, u64);
 pub fn kill_when_done(pid: u32, pidfd: OwnedFd) -> io::Result<()> {
     let watch = move || {
         let signal = |signal| pidfd_send_signal(&pidfd, signal);
-        // It is stopped for the look that decides, or it could open its next file between that and its death.
+        // They are stopped for the look that decides, or one could open its next file between that and its death.
         while signal(Signal::STOP).is_ok() {
             await_stop(pid);
-            let mut unfinished = unfinished_files(pid, &BTreeSet::new());
+            let subprocesses = usage::subprocesses(&[pid]).remove(&pid).unwrap_or_default();
+            // One that has left the group outlives the worker, and so finishes its files anyway.
+            let mut subprocesses: Vec<_> = subprocesses.into_iter().filter(|it| it.group() == pid).collect();
+            subprocesses.retain(|it| it.signal(Signal::STOP));
+            subprocesses.iter().for_each(|it| await_stop(it.pid()));
+            let family: Vec<_> = subprocesses.iter().map(Process::pid).chain([pid]).collect();
+            let mut unfinished = unfinished_files(&family, &BTreeSet::new());
+            let verdict = if unfinished.is_empty() { Signal::KILL } else { Signal::CONT };
+            let _ = signal(verdict);
+            subprocesses.retain(|it| it.signal(verdict));
             if unfinished.is_empty() {
-                let _ = signal(Signal::KILL);
                 return;
             }
-            let _ = signal(Signal::CONT);
             while !unfinished.is_empty() {
                 thread::sleep(LOOK_EVERY);
-                unfinished = unfinished_files(pid, &unfinished);
+                unfinished = unfinished_files(&family, &unfinished);
             }
         }
     };
@@ -61,7 +69,11 @@ fn await_stop(pid: u32) {
 }
 
 /// A file that was unfinished `before` stays so until it is closed, since its writer may go back to fill in a header.
-fn unfinished_files(pid: u32, before: &BTreeSet<FileId>) -> BTreeSet<FileId> {
+fn unfinished_files(family: &[u32], before: &BTreeSet<FileId>) -> BTreeSet<FileId> {
+    family.iter().flat_map(|&pid| unfinished_files_of(pid, before)).collect()
+}
+
+fn unfinished_files_of(pid: u32, before: &BTreeSet<FileId>) -> BTreeSet<FileId> {
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     let is_the_nodes =
         |entry: &fs::DirEntry| fs::read_link(entry.path()).is_ok_and(|it| it.ends_with(SPILL_FILE));
