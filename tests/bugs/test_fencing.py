@@ -23,12 +23,14 @@ def hold_on(node):
 
 
 def write_in_parts(path, way, held_on):
+    if way == "append":
+        path.write_bytes(b"")
     hold_on(held_on)
     if way == "subprocess":
         subprocess.run(["truncate", "--size=0", path], check=True)
     elif way == "remove":
         path.unlink(missing_ok=True)
-    else:
+    elif way == "open":
         path.write_bytes(b"")
     for _ in range(50):
         with open(path, "ab") as file:
@@ -75,7 +77,15 @@ def an_attempt_is_about_to_write_on_a_silent_node(fault, way):
 
 @pytest.mark.parametrize(
     ("fault", "way"),
-    [("stop", "open"), ("stop", "remove"), ("stop", "subprocess"), ("cut", "open"), ("short stop", "open")],
+    [
+        ("stop", "open"),
+        ("stop", "remove"),
+        ("stop", "subprocess"),
+        ("cut", "open"),
+        ("short stop", "open"),
+        ("stop", "append"),
+        ("short stop", "append"),
+    ],
 )
 def test_a_silent_nodes_attempt_does_not_empty_the_file_of_a_finished_task(sandboxed, fault, way):
     sandboxed(an_attempt_is_about_to_write_on_a_silent_node, fault, way)
