@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import pickle
+import subprocess
 import threading
 import time
 
@@ -276,11 +277,18 @@ def compute_and_append(path, held_on):
         time.sleep(0.1 if os.environ["ACCEPTANCE_NODE"] == held_on else 0)
 
 
-def an_attempt_appends_while_its_node_is_stopped():
+def write_in_a_subprocess(path, held_on):
+    pause = 0.1 if os.environ["ACCEPTANCE_NODE"] == held_on else 0
+    wait = f"until [ -e '{flag('go on')}' ]; do sleep 0.01; done;" if pause else ""
+    rows = f"for row in $(seq 50); do echo; sleep {pause}; done"
+    subprocess.run(f"touch '{flag('begun')}'; {wait} {rows} > '{path}'", shell=True, check=True)
+
+
+def an_attempt_writes_while_its_node_is_stopped(write):
     """Only the node's own process is stopped, so its worker runs on as it would behind a cut."""
     stage = Stage(0)
     node, path = stage.add_node(), flag("rows")
-    result = submit(compute_and_append, path, node.name)
+    result = submit(globals()[write], path, node.name)
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.process.suspend()
     stage.add_node()
@@ -292,10 +300,14 @@ def an_attempt_appends_while_its_node_is_stopped():
     wait_until(lambda: path.stat().st_size == 50, 7, "the file to be whole")
 
 
-@pytest.mark.xfail(reason="W70", strict=False)
+@pytest.mark.xfail(reason="W70", strict=True)
 def test_a_dead_nodes_attempt_whose_native_code_writes_its_file_in_parts_leaves_it_whole(sandboxed):
     """It has closed the file between two parts, so its node cannot see that it is unfinished."""
-    sandboxed(an_attempt_appends_while_its_node_is_stopped)
+    sandboxed(an_attempt_writes_while_its_node_is_stopped, "compute_and_append")
+
+
+def test_a_dead_nodes_attempt_whose_subprocess_has_reopened_its_file_leaves_it_whole(sandboxed):
+    sandboxed(an_attempt_writes_while_its_node_is_stopped, "write_in_a_subprocess")
 
 
 def write_own_name(held_on):
@@ -333,7 +345,7 @@ def write_or_die(first_node, ending):
             wait_until(flag("reopened").exists, 30, "the second attempt")
         elif not flag("reopened").exists():
             flag("reopened").touch()
-            time.sleep(60 if "node" in ending else 3)
+            time.sleep(60 if "node" in ending or ending == "hangs" else 3)
             if ending == "raises":
                 raise OSError("the second attempt")
             os._exit(1)
@@ -368,9 +380,49 @@ def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(san
     sandboxed(a_repeat_dies_with_its_file_open, ending)
 
 
-@pytest.mark.xfail(reason="W9")
-def test_a_repeat_that_was_not_waited_for_does_not_leave_the_file_short(sandboxed):
+def test_a_repeat_is_waited_for_though_its_task_allows_backups(sandboxed):
     sandboxed(a_repeat_dies_with_its_file_open, "exits", "may race")
+
+
+def write_over_the_other_attempt(first_node):
+    if os.environ["ACCEPTANCE_NODE"] == first_node:
+        flag("begun").touch()
+        wait_until(flag("written").exists, 30, "the second attempt")
+        with open(flag("rows"), "wb") as file:
+            flag("reopened").touch()
+            time.sleep(2)
+            file.write(b"\n" * 50)
+    else:
+        write_rows(flag("rows"), 50, 0)
+        flag("written").touch()
+        wait_until(flag("reopened").exists, 30, "the first attempt")
+
+
+def count_rows(_written):
+    return flag("rows").stat().st_size
+
+
+def the_next_task_of_a_chain_reads_the_file():
+    stage = Stage(0)
+    node = stage.add_node()
+    written = submit(write_over_the_other_attempt, node.name)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    node.pause()
+    stage.add_node()
+    wait_until(flag("written").exists, 30, "the second attempt")
+    counted = submit(count_rows, written)
+    time.sleep(0.2)
+    node.resume()
+    assert (rows := tenure.get(counted, timeout=60)) == 50, f"it counted {rows} rows"
+
+
+def test_a_repeat_is_waited_for_though_the_next_task_of_a_chain_has_begun(sandboxed):
+    sandboxed(the_next_task_of_a_chain_reads_the_file)
+
+
+@pytest.mark.xfail(reason="W9", strict=True)
+def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed):
+    sandboxed(a_repeat_dies_with_its_file_open, "hangs")
 
 
 def leaves_a_reader(handles):
@@ -710,13 +762,14 @@ def test_a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_a
     sandboxed(task_returns_a_silent_lenders_handle, True)
 
 
-def driver_dies_while_the_head_is_cut_off():
+def driver_dies_while_the_head_is_cut_off(is_child):
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         home, *others = (network.add_host() for _ in range(5))
         for host in others:
             cluster.add_node(cpus=1, host=host.address, prefix=host.prefix)
-        driver = start_driver(cluster, home, "driver", """
-            napping = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000))).remote()
+        driver = start_driver(cluster, home, "driver", f"""
+            nap = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000)))
+            napping = tenure.remote(lambda: tenure.get(nap.remote())).remote() if {is_child} else nap.remote()
             time.sleep(1000)
         """)  # fmt: skip
         worker = hear("worker")
@@ -729,9 +782,11 @@ def driver_dies_while_the_head_is_cut_off():
         wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
 
 
-@pytest.mark.xfail(reason="K21", strict=False)
-def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
-    sandboxed(driver_dies_while_the_head_is_cut_off)
+@pytest.mark.parametrize(
+    "is_child", [False, pytest.param(True, marks=pytest.mark.xfail(reason="K21", strict=True))]
+)
+def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed, is_child):
+    sandboxed(driver_dies_while_the_head_is_cut_off, is_child)
 
 
 def owner_is_paused_again_after_its_verdict():
@@ -966,16 +1021,24 @@ def test_a_long_read_in_a_background_thread_does_not_lend_a_computing_tasks_cpu(
     assert driver.read() is True, "two tasks ran at once on one CPU"
 
 
-@pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("wait", ["time.sleep(5)", "os.read(reader, 1)"])
-def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_cpu(site, wait):
+@pytest.mark.parametrize(
+    ("wait", "timeout"),
+    [
+        ("time.sleep(5)", 3),
+        ("os.read(reader, 1)", 3),
+        pytest.param(
+            "time.sleep(1)", 0.3, marks=pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_cpu(site, wait, timeout):
     site.add_nodes(cpus=1)
     driver = site.start(f"""
         import concurrent.futures
 
         def parent():
             ref, (reader, writer) = tenure.remote(lambda: 1).remote(), os.pipe()
-            future = concurrent.futures.ThreadPoolExecutor().submit(tenure.get, ref, timeout=3)
+            future = concurrent.futures.ThreadPoolExecutor().submit(tenure.get, ref, timeout={timeout})
             future.add_done_callback(lambda _: os.write(writer, b"x"))
             {wait}
             return future.result()
