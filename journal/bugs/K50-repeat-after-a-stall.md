@@ -1,6 +1,6 @@
-# K50: a node that stalls for over 1.2 s has finished tasks run again (open)
+# K50: a node that stalls for a few seconds has finished tasks run again (open)
 
-**Open.** It costs time, and repeats a task's side effects. No value is wrong. docs/guarantees.md has it as a limit, but it breaks B10 of
+**It is fixed for a stall of up to 3.5 s, and open for a longer one.** It costs time, and repeats a task's side effects. No value is wrong. docs/guarantees.md has it as a limit, but it breaks B10 of
 [the list of promises](../../check/PROMISES.md), since nothing was lost.
 
 ## How it showed
@@ -18,10 +18,22 @@ and then passes over its copies and runs its work elsewhere. The logs do not rec
 and under 0.3 s at the start of the next eight, under a similar load. So the first use of memory may matter as well as the lack of CPU. The store commits memory with `MADV_COLLAPSE`, and later
 samples caught its threads waiting in the kernel, but the node's own thread only once in about 8,000. The system of 69e2c57b had such a read of 1.24 s too, with no repeat.
 
-## What has been tried
+## Fix
 
-No fix. To a driver, a stalled node looks like a dead one. Waiting for the head's verdict would remove the repeat, but would add about 5 s to each recovery from a silent death.
-It has not been tried whether a node stalls less without `MADV_COLLAPSE`, or whether a node that still has a result can answer a rebuild with it.
+A result whose only copies are on suspects is rebuilt only once those have been silent for 3.5 s (`REBUILD_AFTER`), or at once if their connections have broken,
+as after a crash. The stall that showed the bug lasted about 3 s. Attempts that the node has not reported as ended still start again after 1.2 s.
+
+## Cost
+
+After a silent death, rebuilds begin 2.3 s later.
+
+## What is left
+
+A stall of between 3.5 s and the verdict still has finished tasks run again. Waiting for 6 s, as long as a verdict takes, was built first. 4,000 seeds of the simulator
+passed with it, but two of its cases missed their limits for recovery: `tasks_do_not_wait_for_a_node_that_has_failed_or_is_slow` took 9.1 s where it allows 7 s, and
+`does_not_take_its_only_nodes_death_for_a_cut` 14.0 s where it allows 13 s. Until a stalled node answers, it looks like a dead one, so those limits and B10 cannot both be kept.
+
+It has not been tried whether a node stalls less without `MADV_COLLAPSE`.
 
 ## How to avoid it
 
@@ -29,5 +41,5 @@ Leave a node's process some CPU. Make tasks safe to run twice.
 
 ## Tests
 
-`stalls_under_a_read` in `tests/bugs/test_promises.py`, which is expected to fail. It makes the stall with a pause, so it shows the repeat and not the stall's cause.
-It passes without the pause, and fails in the same way with the system of 69e2c57b.
+`stalls_under_a_read` in `tests/bugs/test_promises.py`. With a stall of 2.2 s it fails without the fix. With one of 5 s it is expected to fail.
+It makes the stall with a pause, so it shows the repeat and not the stall's cause.

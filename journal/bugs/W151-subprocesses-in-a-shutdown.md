@@ -27,8 +27,13 @@ one more system call.
 
 ## What is left
 
-If the subprocess is signalled first, and the task returns before the worker's own signal comes, its result stands. No fix has been built:
-the task has reaped the child, so the worker cannot see how it ended. Test: `reached_the_subprocess_first`.
+The subprocess may be signalled so much sooner that the task returns before the worker's own signal comes. That is fixed where `subprocess` sees a return code of -15 or 143,
+and the task has itself sent no SIGTERM. The worker then waits for a second, once in each task, and tells its node (`SubprocessTerminated`, a new request). A node that is draining
+kills the worker and hands the task back. Any other lets it go on, so such a task costs a second more.
+
+The result still stands if that return code is not seen: with `os.system`, with `asyncio`, or behind a shell that goes on to its next command. Wrapping `os.system` would change a built-in function
+for every program, and a handler for SIGCHLD would interrupt native code's sleeps, so neither was built. `reached_the_subprocess_first` shows the fix, and has two cases that are expected to fail.
+`terminates_its_own_subprocess` shows that such a task runs once.
 
 By reading: a retry is used if the node is signalled over a second after the worker. A daemon that an earlier task started, and that is
 no child of the worker, is not seen.

@@ -10,13 +10,19 @@ it only for a parent.
 
 ## Cause
 
-A node spares an attempt that has itself submitted such a task (`has_child_to_run_once` in `runner/slot.rs`). It does not know what
-that attempt's children have submitted.
+A node spared only an attempt that had itself submitted such a task. It did not know what that attempt's children had submitted.
 
 ## Fix
 
-None has been tried. A child's outcome would have to carry the mark to its submitter, which changes the protocol.
+Each worker's node remembers which attempt submitted which tasks (`Parents` in `runner/hangs.rs`). When one submits a task with `backup=False`,
+the node tells that attempt's owner (`HasDescendantToRunOnce`), which spares the attempt that submitted it, and passes the word on. That also works through
+tasks that have returned meanwhile, as long as each is among the last 1,024 of its worker that submitted anything.
 
 ## Tests
 
-`grandchild_that_refuses_backups` in `tests/bugs/test_lost_work.py` is expected to fail.
+`grandchild_that_refuses_backups` in `tests/bugs/test_lost_work.py`, which was expected to fail. The simulator's `if_a_task_that_refuses_backups_descends_from_it`
+has three tasks in between, and shows that the ancestor is still stopped if no descendant has `backup=False`.
+
+## Cost
+
+The protocol has a new message, which is sent once for each such ancestor that a worker owns. An ancestor that really hangs is now waited for.

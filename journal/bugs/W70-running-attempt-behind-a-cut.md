@@ -1,7 +1,7 @@
 # W70: an attempt that was running when its node was cut off may leave its file short (open)
 
-It is what remained of [W9](W9-repeat-cut-short.md) after K5. **It is fixed for files that the task's Python code opens, and for subprocesses that it has yet to start.
-A file that native code opens ends whole only if it is opened once and written within 30 s.**
+It is what remained of [W9](W9-repeat-cut-short.md) after K5. **It is fixed for files that the task's Python code empties or adds to, and for subprocesses that it has yet to start.
+A file that native code or a running subprocess opens ends whole only if it is opened once and written within 30 s.**
 
 ## How it showed
 
@@ -21,9 +21,12 @@ has succeeded meanwhile, or the node has had its verdict, the worker is killed t
 does not count against a time limit, so a driver that is paused within its grace period loses nothing. If the submitter has not answered for 25 s, the
 worker is killed, and the attempt is handed back.
 
+The same wait comes before Python code reopens, for writing, a file that its task has itself begun afresh. A task that wrote a header and then appended
+its rows in parts used to add the rest of them to the finished file. A file that a task only ever appends to, such as a log, is not held up.
+
 For native code there is a second defence. A dead node's worker is given up at once, as before. It is never heard again and starts no other task,
 and what it has pinned stays until it exits. But it is
-not killed while it has a file open for writing that ends where it has got to (`workers/writes.rs` in the node). It is killed when it has none left, when
+not killed while it, or a subprocess in its process group, has a file open for writing that ends where it has got to (`workers/writes.rs` in the node). It is killed when it has none left, when
 its task ends, when memory is low, or after 30 s. A file that it appends to does not count, nor does one that another attempt has written further.
 
 Three other fixes were weighed, and not built:
@@ -32,7 +35,10 @@ Three other fixes were weighed, and not built:
 - Killing a running attempt when its lease ends. Every pause of a driver for 1.2 s would cost all its running work, and every value that its workers own.
 - Stopping it with a signal until the lease is renewed. That loses no work, and would keep most attempts from reopening the file. But nothing would run
   while a driver is paused, and the runner would have to tell its own stops from frozen workers. It would also keep the attempt's file locks from its replacement, and do nothing
-  when the node's own process is what has stalled, as in the test. It is still the fix that is left to try for native code.
+  when the node's own process is what has stalled, as in the test.
+
+No fix in the runtime can be complete. A machine may pause between any check and the native call that empties the file, wake after the task has succeeded,
+make that call, and die. Only the file system could refuse the call.
 
 ## What a user still sees, and how to avoid it
 
@@ -40,15 +46,14 @@ After a cut, the other attempt may still reopen a finished task's file: in nativ
 on its own side of the cut. The file is short while it is written again. It stays short if that attempt:
 
 - closes it between parts, appends to it, or writes at chosen offsets, as HDF5 does;
-- has a subprocess open it;
 - waits in `get` or for a lease before it has closed it, or needs over 30 s more;
 - dies with its machine.
 
-It may also append to a file, as any repeat does. Have the task write under another name, and rename the file when it is whole.
+Two attempts that are both within reach may append to one file at once. Have the task write under another name, and rename the file when it is whole.
 
 ## Tests
 
-In `tests/bugs/test_checked.py`: `was_running_when_its_node_was_cut_off`, which was expected to fail, and `not_spared_for_a_log`.
+In `tests/bugs/test_checked.py`: `was_running_when_its_node_was_cut_off`, which was expected to fail, `not_spared_for_a_log`, and `whose_subprocess_has_reopened`.
 `writes_its_file_in_parts` shows what is left, and is expected to fail.
 
 In `tests/bugs/test_fencing.py`: `a_silent_nodes_attempt`, which demands that the file is never short, and `waits_for_its_paused_driver`.
@@ -61,7 +66,7 @@ Each waits for the old attempt to empty the file, which Python's `open` no longe
 A node that has rejoined may lack such a worker's CPU for up to 30 s, and the task's side effects go on for as long. Any file that it has open for
 writing has that effect, even an empty lock file or a log that was opened with `"w"`.
 
-Each wait for a lease costs an exchange with the node, and a round trip to the submitter if the lease has ended. While a driver is paused or cut off, its
+A task that writes a file in parts now waits for a lease before each part: 5,000 small appends took 1.7 s and not 0.35 s, on a busy machine. Each wait for a lease costs an exchange with the node, and a round trip to the submitter if the lease has ended. While a driver is paused or cut off, its
 tasks stop at the first such step. The hook is native, since one in Python made `copy.deepcopy` 2.6 times as slow. It adds about 30 ns to each
 audited call, such as `id`, measured on a busy machine. It uses `PySys_AddAuditHook`, which is outside the stable ABI. The protocol has a new kind of `Stop`.
 

@@ -15,7 +15,8 @@ rebuild that was begun for a silent node, if that came back.
 ## Fix
 
 - The owner holds a task's outputs back while another attempt is out on a node that is not suspected (`owner/repeats.rs`). One that
-  has not begun is handed back. This is skipped for `backup=True`, and if the next task of a chain has already begun on the outputs.
+  has not begun is handed back. This is skipped only for attempts that race because their task has `backup=True`: a backup, or one beside a slow node.
+  If the next task of a chain has already begun on the outputs, it runs again, since it may have read the short file.
 - A driver that leaves first waits for the job's rebuilds that have begun, and for attempts of tasks that have succeeded, whoever
   owns them (`node/repeats.rs`). No more rebuilds start meanwhile. Ctrl-C ends the wait.
 
@@ -31,10 +32,10 @@ A repeat that died after it had reopened the file still left it short, since its
 
 ## What is left
 
-`was_not_waited_for` in `tests/bugs/test_checked.py` shows the second of these, and is expected to fail. The others are reasoned. The file may stay short if:
+`a_repeat_that_hangs` in `tests/bugs/test_checked.py` shows the first of these, and is expected to fail. The others are reasoned. The file may stay short if:
 
-- the repeat outlasts the bound, and the job then ends;
-- the repeat was not waited for (`backup=True`, or a chain that had gone on), and dies;
+- the repeat outlasts the bound, and the job then ends. A third run would mend the file, but it may hang as the second did, and the first result would be lost for it. That was not built;
+- a backup attempt loses its race, which is why the guide says not to ask for backups of such a task;
 - the earlier attempt's node comes back, reopens the file, and is lost before the later attempt returns.
 
 An attempt that was out of reach when the result became ready is [W70](W70-running-attempt-behind-a-cut.md).
@@ -45,7 +46,11 @@ An attempt that was out of reach when the result became ready is [W70](W70-runni
 `a_repeat_that_hangs_delays_its_result_only_for_a_while`. `a_repeat_that_dies` in `tests/bugs/test_checked.py` was expected to fail. It now has
 five endings, and each was seen to fail without the fix. Its task writes the file whole on a third run, on whichever node.
 
+The two `a_repeat_is_waited_for_though…` fail without the wait for `backup=True` and for chains. In the second, the next task counted 0 rows of 50, with no error.
+
 ## Cost
+
+The next task of a chain may run twice after a short pause of a node.
 
 Reasoned, not measured: after a short pause of a node, a result is ready when the later attempt ends and not the earlier, which is up
 to one run later. `shutdown` may wait as long. With no fault it costs one exchange with the driver's own node. There are three new messages.
