@@ -1,6 +1,6 @@
 # K21: a driver that is killed while the head is cut off keeps its workers until long after the cut (open)
 
-**It is fixed for the driver's own tasks and its idle workers, and open for the tasks that those have submitted.** It costs CPUs and memory for a while.
+**Open.** It costs CPUs and memory for a while.
 
 ## How it showed
 
@@ -18,18 +18,6 @@ Only a head's verdict ends a driver's workers, and three waits add up:
 
 Those 19 s also follow [K12](K12-workers-of-a-driver-that-died-with-most.md): with the same seed, a worker in `majority` ended 19 s after most members were back.
 
-## Fix
-
-A node no longer waits for the verdict if its connection to the driver broke 25 s ago, the driver has not answered since, and a head that has been back for 6 s does not vouch for it
-(`stop_workers_of_absent_drivers` in `node/fates.rs`). It kills the job's idle workers, and those that run the driver's own tasks. Their tables are inherited and their tasks handed back,
-so a live driver loses no handle by it.
-
-A worker that runs another worker's task is left alone, since the inherited table would start that task again.
-
-## Cost
-
-A live driver that a firewall keeps from a node for 25 s loses its running work there, if the head cannot hear it either.
-
 ## An attempt that was undone
 
 Nodes with no head pinged the drivers of their running tasks, and told the head for how long each had been silent. The verdict was due once the head and a node had both missed
@@ -42,11 +30,19 @@ a live driver was cut off and then behind a firewall, for 15 s in all. It was de
 
 Counting only from when the driver's port refused the node would narrow that. It needs a new message, and a firewall on the node would still mislead it. It was not tried.
 
+## A second attempt that was undone
+
+It gave no verdict. A node killed the job's idle workers, and those that ran the driver's own tasks, once its connection to the driver had been broken for 25 s and a head that had been back for 6 s
+did not vouch for the driver. Their tables were inherited, so no handle could be lost. Both of this bug's cases passed, though the children of the driver's tasks would still have run on.
+
+But 4 of the simulator's first 4,000 seeds failed. In the three that were replayed (78, 553 and 984), a firewall refused calls, and a worker was killed with no cause (`NoFalseDeath`).
+That costs a live job its running work, which is worse than a dead job's keeping its CPUs for a while.
+
 ## What a user sees, and how to avoid it
 
-The tasks that the dead job's tasks have submitted run on until the head has been back for up to 25 s. Restarting the nodes that run them ends them.
+The dead job's tasks run on until the head has been back for up to 25 s. Restarting the nodes that run them ends them.
 
 ## Tests
 
-`killed_while_the_head` in `tests/bugs/test_checked.py`, and `killed_while_the_head_was_cut_off` in the simulator's `cases/verdicts.rs`. Both were expected to fail, and the first still is for a child task.
-The two `a_live_driver_keeps_its_grace_period…` beside it guard any later attempt. The second failed with the one that was undone.
+`killed_while_the_head` in `tests/bugs/test_checked.py`, which is expected to fail, as is `killed_while_the_head_was_cut_off` in the simulator's `cases/verdicts.rs`.
+The two `a_live_driver_keeps_its_grace_period…` beside it guard any later attempt. The second failed with this one.

@@ -762,14 +762,13 @@ def test_a_task_that_has_returned_a_silent_lenders_handle_outlasts_its_drivers_a
     sandboxed(task_returns_a_silent_lenders_handle, True)
 
 
-def driver_dies_while_the_head_is_cut_off(is_child):
+def driver_dies_while_the_head_is_cut_off():
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         home, *others = (network.add_host() for _ in range(5))
         for host in others:
             cluster.add_node(cpus=1, host=host.address, prefix=host.prefix)
-        driver = start_driver(cluster, home, "driver", f"""
-            nap = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000)))
-            napping = tenure.remote(lambda: tenure.get(nap.remote())).remote() if {is_child} else nap.remote()
+        driver = start_driver(cluster, home, "driver", """
+            napping = tenure.remote(lambda: (tell("worker", str(os.getpid())), time.sleep(1000))).remote()
             time.sleep(1000)
         """)  # fmt: skip
         worker = hear("worker")
@@ -782,11 +781,9 @@ def driver_dies_while_the_head_is_cut_off(is_child):
         wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
 
 
-@pytest.mark.parametrize(
-    "is_child", [False, pytest.param(True, marks=pytest.mark.xfail(reason="K21", strict=True))]
-)
-def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed, is_child):
-    sandboxed(driver_dies_while_the_head_is_cut_off, is_child)
+@pytest.mark.xfail(reason="K21", strict=True)
+def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
+    sandboxed(driver_dies_while_the_head_is_cut_off)
 
 
 def owner_is_paused_again_after_its_verdict():
