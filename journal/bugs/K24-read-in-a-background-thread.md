@@ -17,7 +17,7 @@ such a thread. So while there are any, a native thread asks the kernel what the 
 `asyncio`, or keeps waking and sleeping again. When it runs again, the task has its CPU back (`runner/side_reads.rs`).
 
 That made a thread's `get` time out while its task kept the only CPU, where it used to succeed. So such a `get` blocks its task once half its timeout has passed, and at least 0.4 s,
-whatever the task is doing. For the rest of that read, the task may share its CPU and its named resources with a borrower, as it did before the fix. A timeout in a sound program is worse.
+whatever the task is doing, unless it holds memory or a named resource. For the rest of that read, the task may share its CPU with a borrower, as it did before the fix. A timeout in a sound program is worse.
 
 ## What is left
 
@@ -47,7 +47,8 @@ back the answers of the others. A task now stays blocked while a borrower has it
 
 If the child needs what its parent holds, and the parent works or sleeps meanwhile, the child now has to wait. That is the purpose, and these are its costs:
 
-- A thread's `get` with a timeout of under half a second times out where it succeeded, if its task computes or is in one `sleep` for that long, and no other CPU is free.
+- A thread's `get` times out where it succeeded, if its task computes or is in one `sleep` for that long, and no other CPU is free.
+  That takes a timeout of under half a second, or a task that holds memory or a named resource.
 - Sixteen holders of one licence that each computed between short waits for a thread took 40 s and not 8 s. Three tasks that waited through a pipe took 14 s and not 1 s.
 
 Lending after 4 s still breaks the promise that no more tasks run than there are CPUs. Nothing tells a task that spins on a flag from one that works, and a hang is worse.
@@ -55,3 +56,8 @@ Lending after 4 s still breaks the promise that no more tasks run than there are
 
 A second review kept those costs. A task that waits on a pipe may be running a subprocess that uses its CPU or its licence, so lending there would bring the bug back.
 `keeps_the_only_cpu` passes with a timeout of 3 s, and is expected to fail with one of 0.3 s. Lending for so short a read would lend at once for every thread that polls. Three holders of one licence that each read four children through threads took 6.5 s, against 5.5 s at 69e2c57.
+
+A third review attacked the lending at half a timeout. A task held the only licence and ran a subprocess for 2 s, while its thread polled for a child with `get(timeout=1)`.
+The child took the licence after 0.5 s, so there were two holders, where there had been one. Now only a task that holds nothing but CPUs lends in that way.
+Test: `a_licence_that_is_in_use`. A holder's thread times out as it did before, and `keeps_the_only_cpu` has that case, which is expected to fail. A task whose thread polls
+with a timeout of over 0.4 s still shares its CPU sooner than it did.

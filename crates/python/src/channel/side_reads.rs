@@ -72,7 +72,9 @@ impl Channel {
                 return; // The read then blocks the task, which cannot deadlock.
             }
         }
-        let timeout = fails_after.filter(|_| activity.caller() == Caller::Task);
+        // A task that may be using a named resource must not lend it, so its thread's `get` is left to time out.
+        let has_only_cpus = || activity.running().is_some_and(|(_, it)| it.needs.named.is_empty());
+        let timeout = fails_after.filter(|_| activity.caller() == Caller::Task && has_only_cpus());
         let urgent_from = timeout.and_then(|it| Instant::now().checked_add(LEAST_PATIENCE.max(it / 2)));
         state.open.insert(request, activity.turn().zip(urgent_from));
         (state.has_new, state.is_sampled) = (true, true);
