@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import threading
 
 import numpy as np
 import psutil
@@ -160,17 +161,42 @@ def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(clus
     assert get(solved) == start("echo 1; echo 2")
 
 
-def test_a_task_that_terminates_its_own_subprocess_runs_once_in_a_drain(cluster, trace):
+@pytest.mark.parametrize("way", ["terminate", pytest.param("command", marks=UNSEEN)])
+def test_a_task_that_terminates_its_own_subprocess_runs_once_in_a_drain(cluster, trace, way):
     @tenure.remote
     def solve():
         with subprocess.Popen(["sleep", "600"]) as server:
             trace.note("solve")
             trace.stop_at("gate")
-            server.terminate()
+            if way == "command":
+                subprocess.run(f"kill {server.pid}", shell=True, check=True)
+            else:
+                server.terminate()
         return server.returncode
 
     [node] = cluster.start(1)
     solved = solve.remote()
+    trace.wait_for("solve")
+    cluster.start(1)
+    node.process.terminate()
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    trace.open("gate")
+    assert (get(solved), trace.count("solve")) == (-signal.SIGTERM, 1)
+
+
+def test_a_task_that_reaps_what_an_earlier_one_terminated_runs_once_in_a_drain(cluster, trace):
+    @tenure.remote
+    def solve(is_first):
+        if is_first:
+            threading.main_thread().left_behind = subprocess.Popen(["sleep", "600"])
+            return threading.main_thread().left_behind.terminate()
+        trace.note("solve")
+        trace.stop_at("gate")
+        return threading.main_thread().left_behind.wait()
+
+    [node] = cluster.start(1, cpus=1)
+    get(solve.remote(True))
+    solved = solve.remote(False)
     trace.wait_for("solve")
     cluster.start(1)
     node.process.terminate()

@@ -52,3 +52,9 @@ and a long native call. A native call beside a subprocess runs to its end before
 
 A second reviewer only read those mends. The simulator has no worker that dies of SIGTERM. The table lives in the node, and is inherited as when the node itself kills a worker in the middle of a task, so it is whole.
 No way to a wrong result was found. The task's other threads go on for the second before the worker dies, and tasks that they submit then are no longer ended with it.
+
+A third review attacked the wait for a terminated subprocess. A task that called `terminate()` and did not wait cost the worker's next task a second, since `subprocess` reaped the child there.
+In a drain, that task ran twice. The worker now remembers the last 1,024 processes that it has terminated. Test: `reaps_what_an_earlier_one_terminated`. `terminate()` from a timer, and `os.killpg`, cost nothing.
+
+One regression stays. A subprocess that is meant to die of a command's SIGTERM (`kill`, `trap 'kill 0' EXIT`, `timeout --preserve-status`) looks just like one that a shutdown has reached.
+Five such tasks took 5.1 s and not 0.2 s, and one runs twice in a drain. A wrong result is worse. `terminates_its_own_subprocess` has that case, which is expected to fail.

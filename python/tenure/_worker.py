@@ -1,6 +1,7 @@
 """A worker's life, from the fork to its exit. The loop over tasks is in Rust."""
 
 import _thread
+import collections
 import contextlib
 import faulthandler
 import functools
@@ -141,17 +142,19 @@ def _report_terminated_subprocesses(worker: Worker) -> None:
     """A shutdown may reach a subprocess so much sooner than its worker that the task would have returned."""
     note_status, pid = subprocess.Popen._handle_exitstatus, os.getpid()  # type: ignore[attr-defined]
     has_signalled = has_waited = None  # Each is the latest turn that did.
+    terminated: collections.deque[int] = collections.deque(maxlen=1024)  # A later task may reap them.
 
     def on_kill(event: str, args: tuple[Any, ...]) -> None:
         nonlocal has_signalled
         if args[1] == signal.SIGTERM:
             has_signalled = Worker.turn_of_thread()
+            terminated.append(abs(args[0]))
 
     @functools.wraps(note_status)
     def note_and_report(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
         nonlocal has_waited
         note_status(process, *args, **options)
-        if process.returncode not in _TERMINATED or os.getpid() != pid:
+        if process.returncode not in _TERMINATED or os.getpid() != pid or process.pid in terminated:
             return
         if (turn := Worker.turn_of_thread()) not in (None, has_signalled):
             if turn != has_waited:
