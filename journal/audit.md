@@ -791,6 +791,12 @@ These were read by somebody who did not make them.
 | `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
+| `stalls_under_a_read`, for K50 | As strict. The stall of 5 s is kept, and is still expected to fail. One of 2.2 s is added, and fails without the fix. |
+| `was_not_waited_for`, now `though_its_task_allows_backups`, for W9 | As strict: the same script, which must now pass. It fails without the fix. |
+| `keeps_the_only_cpu`, for K24 | As strict. Both old cases must now pass, and fail without the fix. Two cases that are still open are expected to fail. |
+| `reached_the_subprocess_first`, for W151 | Stricter: the same script and value, with no retry allowed. It fails without the fix. |
+| `a_silent_nodes_attempt`, `writes_its_file_in_parts`, for W70 | As strict. The old cases are unchanged. The added ones, and `whose_subprocess_has_reopened`, fail without the fix. |
+| `grandchild_that_refuses_backups`, for W156 | Its reviewer cut its sleep from 90 s to 40 s, and saw it still fail without the fix. Nobody else has read that. |
 
 ### The oracle's change for K11
 

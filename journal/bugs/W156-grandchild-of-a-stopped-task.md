@@ -26,3 +26,7 @@ has three tasks in between, and shows that the ancestor is still stopped if no d
 ## Cost
 
 The protocol has a new message, which is sent once for each such ancestor that a worker owns. An ancestor that really hangs is now waited for.
+
+## Review
+
+The test now sleeps for 40 s and not 90 s. A stalled task is stopped within 25 s, and the test still fails without the fix. The fix was otherwise only read, and nothing was changed.

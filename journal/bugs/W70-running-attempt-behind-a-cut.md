@@ -85,3 +85,8 @@ retry. `does_not_keep_a_lock` and `on_which_no_verdict_comes` in `tests/bugs/tes
 Nothing broke when files were rewritten from threads, signal handlers, `__del__`, forked children, `preexec_fn`, a `multiprocessing` pool, a rotating log,
 or a pool's worker as it exited. Nor did it with `cancel` or a time limit in a loop of rewrites, with no head, or when the killed worker owned values.
 Through a driver's pause of 15 s, each task ran once.
+
+The wait before an append was reviewed later, and kept. A task of 200 appends gave the right file with the head killed, with its driver paused for 15 s, and with both. It ran once, and ended 3 to 4 s later
+after a pause, since it no longer works during one. After a pause of 30 s it ran twice, as a task that empties a file does, where it used to finish meanwhile. Appends from threads, forked children and a signal handler were right.
+
+The stopping of subprocesses was only read, beyond its test. A subprocess that writes a log with `>` now keeps a dead node's attempt alive for up to 30 s, as the worker's own log does.

@@ -50,7 +50,7 @@ The two `a_repeat_is_waited_for_though…` fail without the wait for `backup=Tru
 
 ## Cost
 
-The next task of a chain may run twice after a short pause of a node.
+The next task of a chain may run twice after a short pause of a node: see [K83](K83-next-task-of-a-chain-runs-twice.md).
 
 Reasoned, not measured: after a short pause of a node, a result is ready when the later attempt ends and not the earlier, which is up
 to one run later. `shutdown` may wait as long. With no fault it costs one exchange with the driver's own node. There are three new messages.
@@ -65,3 +65,5 @@ its verdict, or for 10 s plus three times the function's longest run. See [S13](
 
 An independent attack looked for endless reruns. While two nodes were paused in turn for 1.8 s each, without end, a task of 5 s with `max_retries=0` ran
 six times, and returned after 25 s with its file whole. A task that always raises, with two attempts overlapping, failed with its own error.
+
+The waits for chains and for `backup=True` were reviewed later, and kept. Both tests fail without them. The chain's repeat was reproduced with a task that reads no file, and is now K83.

@@ -402,7 +402,13 @@ def count_rows(_written):
     return flag("rows").stat().st_size
 
 
-def the_next_task_of_a_chain_reads_the_file():
+def count_own_runs(_written):
+    with open(flag("runs"), "ab") as runs:
+        runs.write(b"\n")
+    return flag("runs").stat().st_size
+
+
+def the_next_task_of_a_chain_counts(count, expected):
     stage = Stage(0)
     node = stage.add_node()
     written = submit(write_over_the_other_attempt, node.name)
@@ -410,14 +416,19 @@ def the_next_task_of_a_chain_reads_the_file():
     node.pause()
     stage.add_node()
     wait_until(flag("written").exists, 30, "the second attempt")
-    counted = submit(count_rows, written)
+    counted = submit(globals()[count], written)
     time.sleep(0.2)
     node.resume()
-    assert (rows := tenure.get(counted, timeout=60)) == 50, f"it counted {rows} rows"
+    assert (found := tenure.get(counted, timeout=60)) == expected, f"it counted {found}"
 
 
 def test_a_repeat_is_waited_for_though_the_next_task_of_a_chain_has_begun(sandboxed):
-    sandboxed(the_next_task_of_a_chain_reads_the_file)
+    sandboxed(the_next_task_of_a_chain_counts, "count_rows", 50)
+
+
+@pytest.mark.xfail(reason="K83", strict=True)
+def test_the_next_task_of_a_chain_runs_once_if_it_reads_no_file(sandboxed):
+    sandboxed(the_next_task_of_a_chain_counts, "count_own_runs", 1)
 
 
 @pytest.mark.xfail(reason="W9", strict=True)
@@ -1000,6 +1011,24 @@ def test_a_reading_thread_does_not_go_on_beside_a_borrower_because_another_threa
     assert driver.read() is True, driver.output()
 
 
+def test_a_threads_get_that_times_out_does_not_lend_a_licence_that_is_in_use(site):
+    site.add_nodes(cpus=2, resources={"licence": 1})
+    driver = site.start("""
+        import concurrent.futures, subprocess
+
+        def parent():
+            child = tenure.remote(resources={"licence": 1})(lambda: time.monotonic()).remote()
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                pool.submit(tenure.get, child, timeout=2)
+                subprocess.run(["sleep", "2.2"])
+                ended = time.monotonic()
+            return ended < tenure.get(child)
+
+        report(run(parent, resources={"licence": 1}))
+        """)
+    assert driver.read() is True, "two tasks held one licence"
+
+
 @pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
 def test_a_long_read_in_a_background_thread_does_not_lend_a_computing_tasks_cpu(site):
     site.add_nodes(cpus=1)
@@ -1018,18 +1047,22 @@ def test_a_long_read_in_a_background_thread_does_not_lend_a_computing_tasks_cpu(
     assert driver.read() is True, "two tasks ran at once on one CPU"
 
 
+TIMES_OUT = pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
+
+
 @pytest.mark.parametrize(
-    ("wait", "timeout"),
+    ("wait", "timeout", "held"),
     [
-        ("time.sleep(5)", 3),
-        ("os.read(reader, 1)", 3),
-        pytest.param(
-            "time.sleep(1)", 0.3, marks=pytest.mark.xfail(reason="K24", raises=AssertionError, strict=True)
-        ),
+        ("time.sleep(5)", 3, {}),
+        ("os.read(reader, 1)", 3, {}),
+        pytest.param("time.sleep(1)", 0.3, {}, marks=TIMES_OUT),
+        pytest.param("time.sleep(5)", 3, {"licence": 1}, marks=TIMES_OUT),
     ],
 )
-def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_cpu(site, wait, timeout):
-    site.add_nodes(cpus=1)
+def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_cpu(
+    site, wait, timeout, held
+):
+    site.add_nodes(cpus=1, resources={"licence": 1})
     driver = site.start(f"""
         import concurrent.futures
 
@@ -1040,6 +1073,6 @@ def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_
             {wait}
             return future.result()
 
-        report(run(parent))
+        report(run(parent, resources={held}))
         """)
     assert driver.read() == 1, driver.output()

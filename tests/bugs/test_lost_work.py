@@ -329,7 +329,7 @@ def test_a_grandchild_that_refuses_backups_runs_once_if_its_grandparent_sleeps(p
     def grandparent(is_long):
         if is_long:
             tenure.get(child.remote())
-            time.sleep(90 if trace.note("grandparent") == 1 else 0)
+            time.sleep(40 if trace.note("grandparent") == 1 else 0)
 
     tenure.get([grandparent.remote(False) for _ in range(10)])
     tenure.get(grandparent.remote(True), timeout=120)
