@@ -43,3 +43,8 @@ Leave a node's process some CPU. Make tasks safe to run twice.
 
 `stalls_under_a_read` in `tests/bugs/test_promises.py`. With a stall of 2.2 s it fails without the fix. With one of 5 s it is expected to fail.
 It makes the stall with a pause, so it shows the repeat and not the stall's cause.
+
+## Review
+
+No promised time depends on when a rebuild begins. The simulator's cases and fleets kept their limits, and so did the fault scenarios with silent, paused and flapping nodes.
+A silent owner's readers still had their error after 5.7 s. Nothing was changed.
