@@ -811,6 +811,12 @@ Read by somebody who did not change them. Each fix but W173's has a test that wa
 | `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
 | `a_third_drivers_handle_outlasts`, for K20's expected failure | Stricter: the same faults must now pass, with more kinds of silence. It fails without the fix, as do the new tests for K40 and K60. The new expected failure is a case that is still open. The oracle did not change. |
 | The marks of H52 and T6 | Stricter: they are now strict. |
+| `stalls_under_a_read`, for K50 | As strict. The stall of 5 s is kept, and is still expected to fail. One of 2.2 s is added, and fails without the fix. |
+| `was_not_waited_for`, now `though_its_task_allows_backups`, for W9 | As strict: the same script, which must now pass. It fails without the fix. |
+| `keeps_the_only_cpu`, for K24 | As strict. Both old cases must now pass, and fail without the fix. Two cases that are still open are expected to fail. |
+| `reached_the_subprocess_first`, for W151 | Stricter: the same script and value, with no retry allowed. It fails without the fix. |
+| `a_silent_nodes_attempt`, `writes_its_file_in_parts`, for W70 | As strict. The old cases are unchanged. The added ones, and `whose_subprocess_has_reopened`, fail without the fix. |
+| `grandchild_that_refuses_backups`, for W156 | Unchanged but for its mark. A reviewer had cut its sleep from 90 s to 40 s, and that was undone. |
 
 ### The oracle's change for K11
 

@@ -30,6 +30,14 @@ a live driver was cut off and then behind a firewall, for 15 s in all. It was de
 
 Counting only from when the driver's port refused the node would narrow that. It needs a new message, and a firewall on the node would still mislead it. It was not tried.
 
+## A second attempt that was undone
+
+It gave no verdict. A node killed the job's idle workers, and those that ran the driver's own tasks, once its connection to the driver had been broken for 25 s and a head that had been back for 6 s
+did not vouch for the driver. Their tables were inherited, so no handle could be lost. Both of this bug's cases passed, though the children of the driver's tasks would still have run on.
+
+But 4 of the simulator's first 4,000 seeds failed. In the three that were replayed (78, 553 and 984), a firewall refused calls, and a worker was killed with no cause (`NoFalseDeath`).
+That costs a live job its running work, which is worse than a dead job's keeping its CPUs for a while.
+
 ## What a user sees, and how to avoid it
 
 The dead job's tasks run on until the head has been back for up to 25 s. Restarting the nodes that run them ends them.
