@@ -807,6 +807,7 @@ Read by somebody who did not change them. Each fix but W173's has a test that wa
 | Test | Verdict |
 |---|---|
 | The expected failures for W121, W132, W168, W171, W172, W174 to W177, W181, W39 and `W164-inside` | As strict. Each old program is kept, with the same comparison, and must now pass. `W39`, `W39-name`, `W164-inside`, `W168` and `W181` hold new programs that still fail. |
+| `W176-keyword`, `W176-counter` | Both passed once W170's fix was merged, and must now pass, word for word. The expected failures of those names register with `copyreg` instead. |
 | `inside_an_argument`, for W164 | Narrowed along with the fix, and as new as that. Its class no longer reads a list too, so it was looser. That case is now the strict expected failure `W164-beside-a-list`. |
 | `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
 | `a_third_drivers_handle_outlasts`, for K20's expected failure | Stricter: the same faults must now pass, with more kinds of silence. It fails without the fix, as do the new tests for K40 and K60. The new expected failure is a case that is still open. The oracle did not change. |

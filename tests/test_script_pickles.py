@@ -123,7 +123,7 @@ HOOKS = {
         class Bond(Product): pass
         check(lambda: Product and len(KINDS["all"]))
         """,
-    "W176-keyword": """
+    "an abstract class, in a hook with a keyword": """
         import numbers
         KINDS = [numbers.Number]
         class Product:
@@ -132,7 +132,7 @@ HOOKS = {
         class Bond(Product, weight=2): pass
         check(lambda it: isinstance(it, numbers.Number), Bond())
         """,
-    "W176-counter": """
+    "an abstract class, in a hook with a counter": """
         import itertools, numbers
         KINDS, IDS = [numbers.Number], itertools.count()
         class Product:
@@ -141,6 +141,25 @@ HOOKS = {
                 cls.number = next(IDS)
         class Bond(Product): pass
         check(lambda it: isinstance(it, numbers.Number), Bond())
+        """,
+    "W176-keyword": """
+        import copyreg
+        KINDS = [copyreg]
+        class Product:
+            def __init_subclass__(cls, weight):
+                for kind in KINDS: kind.pickle(cls, lambda it: (int, ()))
+        class Bond(Product, weight=2): pass
+        check(lambda: Bond in copyreg.dispatch_table)
+        """,
+    "W176-counter": """
+        import copyreg, itertools
+        KINDS, IDS = [copyreg], itertools.count()
+        class Product:
+            def __init_subclass__(cls):
+                for kind in KINDS: kind.pickle(cls, lambda it: (int, ()))
+                cls.number = next(IDS)
+        class Bond(Product): pass
+        check(lambda: Bond in copyreg.dispatch_table)
         """,
 }
 
