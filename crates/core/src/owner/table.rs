@@ -342,6 +342,7 @@ impl Owner {
                 self.books.results.owner.task(task),
                 Happening::Setback(runner, Setback::NodeSilent),
             );
+            self.books.tasks.run(task).has_left_slow_node |= why != Abandon::Silent;
             starting::restart(&mut self.books, task);
         }
         cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
@@ -412,9 +413,8 @@ impl Owner {
                 securing::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
             }
             Keeping::Cut { size } => lineage::on_fetched(books, copy, size, step.is_ok(), services),
-            Keeping::Repair if step == Err(Unavailable::NoSource) => {
-                copies::repair(books, copy.result.seq, services)
-            }
+            // A store refuses only after it has waited for room, so this does not spin.
+            Keeping::Repair if step.is_err() => copies::repair(books, copy.result.seq, services),
             Keeping::Repair => {}
         }
     }
@@ -583,6 +583,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        books.waiters.review_stalled(&services.cx);
         replicas::prune_lost(books);
         pacing::tick(books, services.cx.now);
         suspension::tick(books, services);

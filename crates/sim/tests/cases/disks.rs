@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Part, Pick, Step};
+use tenure_sim::plan::{Fault, Manner, Part, Pick, Step};
 
 use crate::script::*;
 
@@ -40,6 +40,16 @@ fn a_task_whose_input_is_damaged_on_its_own_node_runs_on_a_rebuilt_one() {
         saw(report, "process: found a value unreadable", 1..=1);
         saw(report, "error", ..1);
     });
+}
+
+/// The store has no copy left, and so no holder to name. The oracle fails a run in which a disk at fault is not waited for.
+#[test]
+fn a_disk_is_not_blamed_for_a_store_that_is_full_of_views_of_freed_values() {
+    let mut script = Script::new(1, [put(LARGE, &[]), get(0), release(0), sleep(2.0), put(LARGE, &[])]);
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (3 * LARGE / 2, LARGE / 2);
+    // A disk has its limit only until the last fault.
+    let script = script.at(20.0, Fault::Reconnect(1));
+    script.check(|report| assert!(report.exemptions.contains_key(&tenure_sim::Exemption::DiskFull)));
 }
 
 #[test]
@@ -137,4 +147,34 @@ fn a_read_does_not_wait_for_ever_for_a_disk_that_stays_at_fault() {
     with_small_store(0, steps)
         .at(0.0, Fault::FailDisk(0, Duration::from_secs(500)))
         .check(|report| saw(report, "error: store full", 1..));
+}
+
+/// The node has read two values, which are then damaged on the driver's disk. That is full for longer than a repair waits,
+/// and memory can be overdrawn for only one. The node dies once the driver has had room again for a while.
+#[test]
+fn a_repair_that_found_no_room_is_tried_again() {
+    let read = submit(task_on(1, [], value(SMALL, &[])), &[0, 1], &[]);
+    let steps =
+        [put(LARGE, &[]), put(LARGE, &[]), read, finish(2)].into_iter().chain(vec![put(LARGE, &[]); 4]);
+    let steps = steps.chain([sleep(4.0), get(0), get(1), sleep(100.0), get(1)]).chain((0..7).map(release));
+    damage_all(with_small_store(0, steps.collect()), 0, 2.0)
+        .at(2.0, Fault::FillDisk(0, Duration::from_secs(350)))
+        .at(380.0, crash(1, Manner::Plain))
+        .check(|report| saw(report, "error: corrupt", ..1));
+}
+
+/// The same, but the node makes other values while the repair waits, and needs the room.
+#[test]
+fn the_copy_that_a_repair_waits_for_is_not_evicted() {
+    let read = submit(task_on(1, [], value(SMALL, &[])), &[0, 1], &[]);
+    let steps =
+        [put(LARGE, &[]), put(LARGE, &[]), read, finish(2)].into_iter().chain(vec![put(LARGE, &[]); 4]);
+    let others = (7..11).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    let steps = steps.chain([fork(&[0, 1], [sleep(4.0), get(0), get(1)]), sleep(10.0)]).chain(others);
+    let mut script =
+        with_small_store(0, steps.chain([sleep(30.0)]).chain((2..11).map(release)).chain([get(1)]).collect());
+    script.0.nodes[1].store_bytes = 5 * LARGE / 2;
+    damage_all(script, 0, 2.0)
+        .at(2.0, Fault::FillDisk(0, Duration::from_secs(350)))
+        .check(|report| saw(report, "error: corrupt", ..1));
 }
