@@ -821,7 +821,7 @@ Read by somebody who did not change them. Each fix but W173's has a test that wa
 
 ### The case `W224`
 
-Its program now passes, as "a library's flag that the script has reset", with the same comparison. `W224` holds a new one that still fails. The author of that change wrote this note.
+Its program now passes, as "a library's flag that the script has reset", with the same comparison. `W224` holds a new one that still fails. A second reader found both as strict.
 
 ### The oracle's change for K11
 

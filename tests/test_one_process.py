@@ -1804,6 +1804,23 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
 
 
+@pytest.mark.xfail(reason="W141", strict=True, raises=AssertionError)
+def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site):
+    for machine in ("driver", "node"):
+        site.write(f"{machine}/site-packages/wide/__init__.py", "")
+        site.write(f"{machine}/site-packages/wide/table.py", "import decimal\nTHIRD = decimal.Decimal(1) / 3")
+    site.add_nodes()
+    driver = site.start("""
+        import decimal, wide
+        decimal.getcontext().prec = 4
+        def third():
+            import wide.table
+            return str(wide.table.THIRD)
+        report(run(third))
+        """)
+    assert driver.read() == "0.3333", driver.output()
+
+
 WITH_A_SETTING = "import decimal, os; SEEN = [decimal.getcontext().prec, os.getenv('MODE')]"
 
 

@@ -45,3 +45,6 @@ pandas, SciPy and scikit-learn gave what one process gives. Each import of an in
 
 Children that import the job's modules, pandas and SciPy inside their code, under a parent's precision, error modes, variable and directory, agreed with one process.
 With pandas, SciPy, scikit-learn and Dask imported, pickling a function with a setting took 11 ms, against 3 ms before the fix. It takes 9 ms now that modules like the rest of their package are passed over sooner.
+
+A later review found one more case, which is open. An installed package's inner module that only a task imports gets the settings that the package's import had,
+and not the caller's present ones. No fix was tried. `inner_module_that_only` in `tests/test_one_process.py` is expected to fail.
