@@ -27,8 +27,13 @@ one more system call.
 
 ## What is left
 
-If the subprocess is signalled first, and the task returns before the worker's own signal comes, its result stands. No fix has been built:
-the task has reaped the child, so the worker cannot see how it ended. Test: `reached_the_subprocess_first`.
+The subprocess may be signalled so much sooner that the task returns before the worker's own signal comes. That is fixed where `subprocess` sees a return code of -15 or 143,
+and the task has itself sent no SIGTERM. The worker then waits for a second, once in each task, and tells its node (`SubprocessTerminated`, a new request). A node that is draining
+kills the worker and hands the task back. Any other lets it go on, so such a task costs a second more.
+
+The result still stands if that return code is not seen: with `os.system`, with `asyncio`, or behind a shell that goes on to its next command. Wrapping `os.system` would change a built-in function
+for every program, and a handler for SIGCHLD would interrupt native code's sleeps, so neither was built. `reached_the_subprocess_first` shows the fix, and has two cases that are expected to fail.
+`terminates_its_own_subprocess` shows that such a task runs once.
 
 By reading: a retry is used if the node is signalled over a second after the worker. A daemon that an earlier task started, and that is
 no child of the worker, is not seen.
@@ -47,3 +52,9 @@ and a long native call. A native call beside a subprocess runs to its end before
 
 A second reviewer only read those mends. The simulator has no worker that dies of SIGTERM. The table lives in the node, and is inherited as when the node itself kills a worker in the middle of a task, so it is whole.
 No way to a wrong result was found. The task's other threads go on for the second before the worker dies, and tasks that they submit then are no longer ended with it.
+
+A third review attacked the wait for a terminated subprocess. A task that called `terminate()` and did not wait cost the worker's next task a second, since `subprocess` reaped the child there.
+In a drain, that task ran twice. The worker now remembers the last 1,024 processes that it has terminated. Test: `reaps_what_an_earlier_one_terminated`. `terminate()` from a timer, and `os.killpg`, cost nothing.
+
+One regression stays. A subprocess that is meant to die of a command's SIGTERM (`kill`, `trap 'kill 0' EXIT`, `timeout --preserve-status`) looks just like one that a shutdown has reached.
+Five such tasks took 5.1 s and not 0.2 s, and one runs twice in a drain. A wrong result is worse. `terminates_its_own_subprocess` has that case, which is expected to fail.

@@ -342,6 +342,7 @@ impl Owner {
                 self.books.results.owner.task(task),
                 Happening::Setback(runner, Setback::NodeSilent),
             );
+            self.books.tasks.run(task).has_left_slow_node |= why != Abandon::Silent;
             starting::restart(&mut self.books, task);
         }
         cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
@@ -582,6 +583,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        books.waiters.review_stalled(&services.cx);
         replicas::prune_lost(books);
         pacing::tick(books, services.cx.now);
         suspension::tick(books, services);
