@@ -270,28 +270,6 @@ AGREEING = {
             """
         },
     ),
-    "keys that are deleted beside locks and connections": (
-        ["tasks"],
-        """
-        import rates
-        rates.connect()
-        for key in ("shock", (1, 2)):
-            del rates.STATE["desk"][key]
-            see(each(rates.keys, ["desk"]))
-        """,
-        {
-            "rates": """
-                import os, sqlite3, threading
-                STATE = {"desk": {"shock": 1, (1, 2): 2, "lock": threading.Lock()}, os.getpid(): 0}
-                STORE = {"path": ":memory:", "lock": threading.Lock()}
-                def connect():
-                    if "connection" not in STORE: STORE["connection"] = sqlite3.connect(STORE.pop("path"))
-                def keys(name):
-                    connect()
-                    return [str(it) for it in STATE[name]] + [STATE[os.getpid()]]
-            """
-        },
-    ),
     "a backtest that clears a cache each day": (
         ["tasks", "executor"],
         """
@@ -481,12 +459,8 @@ DIFFERING = {
     "W249": (
         "tasks",
         *with_rates(
-            """
-            rates.STATE["lock"] = rates.threading.Lock()
-            del rates.STATE["shock"]
-            see(each(lambda key: rates.STATE.get(key), ["shock"]))
-            """,
-            "import threading\nSTATE = {'shock': 1}",
+            "del rates.STATE['shock']; see(each(lambda key: rates.STATE.get(key), ['shock']))",
+            "import threading\nSTATE = {'shock': 1, 'lock': threading.Lock()}",
         ),
     ),
 }

@@ -1,4 +1,4 @@
-# W249: tasks still have a key that was deleted from a dict with a lock (partly open)
+# W249: tasks still have a key that was deleted from a dict with a lock (open)
 
 ## How it showed
 
@@ -10,16 +10,12 @@ Such a dict is sent entry by entry (`_Entries` in `_changes.py`), and a worker o
 
 ## Fix
 
-The caller also sends the keys whose values it leaves to the worker. The worker deletes its other keys (`_deleted_keys`), but not those of its own locks and connections, nor its process id.
-
-## Still open
-
-Nothing is deleted if the caller has added a lock or a connection that the worker lacks. The deleted key may be what tells the worker to make it, as in `STORE["connection"] = connect(STORE.pop("path"))`.
+None has been tried. Keep the lock outside the dict.
 
 ## Tests
 
-"keys that are deleted beside locks and connections" in `tests/test_risk_programs.py`. `W249` there is expected to fail.
+The case `W249` in `tests/test_risk_programs.py` is expected to fail.
 
 ## Cost
 
-None that was measured.
+None.

@@ -14,7 +14,6 @@ import functools
 import importlib
 import inspect
 import math
-import os
 import sys
 import threading
 import warnings
@@ -87,8 +86,6 @@ class _Entries(NamedTuple):
     """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
     length: int | None = None
     """If it stands for a list, a set or a deque."""
-    kept: tuple[Any, ...] | None = None
-    """If it stands for a dict, the caller's other keys. Their values are left to the worker."""
 
 
 class _Keys(NamedTuple):
@@ -490,10 +487,7 @@ class _Packer:
         packed = {key: it for key, it in each.items() if it is not None and key not in flags}
         values, checksums = ({key: it[field] for key, it in packed.items()} for field in (0, 2))
         is_needed = not is_cache and _is_jobs_data(value)
-        kept = tuple(key for key in keys if key not in packed) if entries is value else None
-        return _Packed(
-            _Entries(values, is_needed, kept=kept), sum(it.size for it in packed.values()), checksums
-        )
+        return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
 
 
 def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
@@ -703,14 +697,6 @@ def _refill_slots(own: object, value: object) -> bool:
     return bool(names)
 
 
-def _deleted_keys(own: dict[Any, Any], sent: _Entries) -> list[Any]:
-    """None if the worker has yet to make a connection, since a key may be what tells it to."""
-    if sent.kept is None or any(key not in own or own[key] is None for key in sent.kept):
-        return []
-    others = own.keys() - sent.entries.keys() - {*sent.kept, os.getpid(), threading.get_ident()}
-    return [key for key in others if _is_plain_key(key) and _pack_value(own[key]) is not None]
-
-
 def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
     """Returns what is to take the place of `own`, if that lacks objects which the caller has added."""
     is_incomplete = type(own) in _COLLECTIONS and sent.length not in (None, len(own))
@@ -718,8 +704,6 @@ def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
         kind = _Incomplete if is_incomplete else _inheritance._Unusable
         return kind(name, "it has a part such as a lock or a random generator", "the task")
     if own is not _Deleted and (entries := _inheritance._entries_of(own)) is not None:
-        for key in _deleted_keys(entries, sent) if entries is own else ():
-            del entries[key]
         for key, value in sent.entries.items():
             if type(value) is not _Entries:
                 entries[key] = value
