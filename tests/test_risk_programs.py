@@ -224,32 +224,6 @@ AGREEING = {
             """,
         },
     ),
-    "factories of dicts that change between runs": (
-        ["tasks", "executor"],
-        """
-        import rates
-        def look_up(key):
-            rates.set_floor(key)
-            return [rates.LOSS[key], rates.FLOORS[key], rates.MADE[key]]
-        rates.LOSS[0] = rates.FLOORS[0] = 0.3
-        see(each(look_up, [1]))
-        rates.LOSS.default_factory = lambda: 0.9
-        see(each(look_up, [2]))
-        rates.MADE.default_factory = rates.constant(2)
-        see(each(look_up, [3]))
-        """,
-        {
-            "rates": """
-                from collections import defaultdict
-                def constant(value): return lambda: value
-                FLOOR, LOSS, MADE = 0, defaultdict(lambda: 0.45), defaultdict(constant(1))
-                FLOORS = defaultdict(lambda: FLOOR)
-                def set_floor(value):
-                    global FLOOR
-                    FLOOR = value
-            """
-        },
-    ),
     "shocks inside shocks": (
         ["tasks", "dask"],
         """
@@ -450,10 +424,11 @@ DIFFERING = {
     "W248": (
         "tasks",
         *with_rates(
-            "rates.RATING.default_factory = rates.constant('B')\n"
-            "see(each(lambda key: rates.RATING[key], [0]))",
-            "import collections\ndef constant(value): return lambda: value\n"
-            "RATING = collections.defaultdict(constant('A'))",
+            """
+            rates.LOSS["senior"], rates.LOSS.default_factory = 0.3, lambda: 0.9
+            see(each(lambda key: rates.LOSS[key], ["junior"]))
+            """,
+            "import collections\nLOSS = collections.defaultdict(lambda: 0.45)",
         ),
     ),
     "W249": (

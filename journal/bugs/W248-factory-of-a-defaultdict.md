@@ -1,4 +1,4 @@
-# W248: workers miss a new `default_factory` (partly open)
+# W248: workers miss a new `default_factory` (open)
 
 ## How it showed
 
@@ -10,16 +10,12 @@ A worker fills its own dict with the caller's entries and `__dict__` (`_refill` 
 
 ## Fix
 
-The worker takes the caller's factory if that has other code, another name, or other numbers in its closure or its arguments (`_outline_of`). Otherwise it keeps its own, since a copy would not read the module's live globals. A call also notices a change of the factory alone.
-
-## Still open
-
-Two factories that differ only in a string or an object count as one. Those may be a path or a generator of the worker's own. A subclass of `defaultdict` keeps its factory too.
+None has been tried. Always taking the caller's factory would replace the module's own function by a copy, in programs that are right today. Assign a new `defaultdict` to the variable.
 
 ## Tests
 
-"factories of dicts that change between runs" in `tests/test_risk_programs.py`. `W248` there is expected to fail.
+The case `W248` in `tests/test_risk_programs.py` is expected to fail.
 
 ## Cost
 
-None that was measured.
+None.

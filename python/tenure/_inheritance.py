@@ -12,7 +12,7 @@ import gc
 import importlib
 import re
 import sys
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Iterator
 from itertools import groupby
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
@@ -444,8 +444,6 @@ def _save_contents(own: Any, packed: object) -> Iterator[Callable[[], object]]:
         yield functools.partial(_replace_parts, own, list(own))
     elif not isinstance(own, type | ModuleType | _Unusable) and (entries := _entries_of(own)) is not None:
         yield functools.partial(_replace_parts, entries, dict(entries.items()))
-        if type(own) is defaultdict:
-            yield functools.partial(setattr, own, "default_factory", own.default_factory)
         for key, it in (packed.entries or {}).items() if isinstance(packed, _Unsent) else ():
             if isinstance(it, _Unsent):
                 yield from _save_contents(entries.get(key), it)
@@ -522,10 +520,6 @@ def _refill(own: Any, value: Any) -> bool:
         return own is value
     if isinstance(own, dict | set | list | deque):
         _replace_parts(own, value)
-        if type(own) is defaultdict and _outline_of(value.default_factory) != _outline_of(
-            own.default_factory
-        ):
-            own.default_factory = value.default_factory
         getattr(own, "__dict__", {}).update(getattr(value, "__dict__", {}))
     elif kind.__name__ == "ndarray" and (own.shape, own.dtype) == (value.shape, value.dtype):
         if not own.flags.writeable:  # A view shows what its base has been given.
@@ -548,18 +542,6 @@ def _refill(own: Any, value: Any) -> bool:
     else:
         return False
     return True
-
-
-def _outline_of(factory: Any) -> object:
-    """The same for a copy. The worker keeps its own factory then, which reads the module's live globals."""
-    if type(factory) is FunctionType:
-        cells = gc.get_referents(*factory.__closure__ or ())
-        numbers = [it for it in (*cells, *_reach._defaults(factory)) if type(it) in (bool, float, int)]
-        return factory.__code__, numbers
-    if type(factory) is functools.partial:
-        parts = factory.func, *factory.args, *factory.keywords.values()
-        return [it if type(it) in (bool, float, int) else _outline_of(it) for it in parts]
-    return type(factory).__name__, getattr(factory, "__qualname__", None)
 
 
 def _replace_parts(own: Any, parts: Any) -> None:

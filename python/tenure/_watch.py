@@ -14,7 +14,7 @@ import threading
 import time
 import warnings
 import weakref
-from collections import OrderedDict, defaultdict, deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sized
 from itertools import chain, repeat
 from operator import is_not
@@ -160,9 +160,6 @@ class Watch:
         if not _is_taken_apart(value):
             self.rest.append(value)
         slots, views = slots_of(value), _views_of(value)
-        if type(value) is defaultdict:
-            self._objects.append(value)
-            self._attributes.append("default_factory")
         self._objects += [value] * len(slots)
         self._attributes += slots
         self._views += [view for view in views if type(view) is not tuple]
