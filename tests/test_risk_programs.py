@@ -164,37 +164,6 @@ AGREEING = {
         """,
         {},
     ),
-    "members of an enum that change between runs": (
-        ["tasks"],
-        """
-        import rates
-        see(each(rates.loss, "AB"))
-        rates.Rating.A.loss, rates.Rating.B.spreads["1y"], rates.ZERO["rate"] = 0.3, 2, 1
-        see(each(rates.loss, "AB"))
-        rates.Rating.A.loss = 0.01
-        see([~rates.Side.BUY is rates.Side.SELL, rates.Rating.A.label])
-        see(each(rates.loss, "AB"))
-        """,
-        {
-            "rates": """
-                import enum, functools, threading
-                ZERO = {"rate": 0}
-                Side = enum.IntFlag("Side", "BUY SELL")
-                class Rating(enum.Enum):
-                    A = BEST = 1, 0.01
-                    B = 2, 0.1
-                    def __init__(self, rank, loss):
-                        self.loss, self.spreads = loss, {"1y": 1}
-                        self.curve, self.lock = ZERO, threading.Lock()
-                    @functools.cached_property
-                    def label(self): return self.name.lower()
-                def loss(name):
-                    with (it := Rating[name]).lock:
-                        own = [it.loss, dict(it.spreads), it.curve is ZERO, it.label]
-                    return [*own, int(~Side.BUY), Rating.BEST.loss]
-            """
-        },
-    ),
     "settings from the command line": (
         ["executor", "rebuilt tasks"],
         """
@@ -417,8 +386,13 @@ DIFFERING = {
     "W246": (
         "tasks",
         *with_rates(
-            "rates.Rating.A.value['loss'] = 0.3; see(each(lambda key: rates.Rating.A.value[key], ['loss']))",
-            "import enum\nclass Rating(enum.Enum): A = {'loss': 0.01}",
+            "rates.Rating.A.loss = 0.3; see(each(lambda size: size * rates.Rating.A.loss, [5]))",
+            """
+            import enum
+            class Rating(enum.Enum):
+                A = 1, 0.01
+                def __init__(self, rank, loss): self.loss = loss
+            """,
         ),
     ),
     "W248": (

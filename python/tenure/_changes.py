@@ -9,7 +9,6 @@ base run would be there in the stressed one.
 
 import contextlib
 import copy
-import enum
 import functools
 import importlib
 import inspect
@@ -92,12 +91,6 @@ class _Keys(NamedTuple):
     """Of a dict that tasks only add to, as `COUNTS[key] += 1` does. That needs the key, but not its value."""
 
     entries: dict[Any, object]
-
-
-class _Member(NamedTuple):
-    """The attributes of a member of an enum, which is itself pickled by its name."""
-
-    attributes: dict[str, object]
 
 
 class _Incomplete(_inheritance._Unusable):
@@ -441,22 +434,12 @@ class _Packer:
         value = variable.read()
         if not _is_original(variable):
             return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
-        if issubclass(type(value), enum.Enum):
-            return self._pack_member(value)
         if registry := registry_of(value):
             default: Any = registry[object]
             if inspect.unwrap(default) is inspect.unwrap(value) or _pack_value(default) is None:
                 del registry[object]  # The worker keeps its own.
             return _pack_value(_inheritance._Registry(registry))
         return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
-
-    def _pack_member(self, member: enum.Enum) -> _Packed | None:
-        own = {key: it for key, it in vars(member).copy().items() if not key[:1] == key[-1:] == "_"}
-        # A flag that says "connected" must stay behind with the connection.
-        if any(_pack_value(it) is None for it in own.values()):
-            own = {key: it for key, it in own.items() if type(it) is not bool and _pack_value(it) is not None}
-        attributes = {key: it for key, it in own.items() if key not in self._caches}
-        return _pack_value(_Member(attributes)) if attributes else None
 
     def _pack_new(self, name: str, value: object) -> _Packed | None:
         """With a copy of a module's generator all workers would draw the same numbers.
@@ -634,8 +617,7 @@ def _can_import(module: str) -> bool:
 
 
 def _assign_all(steps: Iterable[_Assignment], note: Callable[[Variable], None] = lambda _: None) -> None:
-    """Members come last, since an attribute that is also a variable's value may by then be right."""
-    for step in sorted(steps, key=lambda it: type(it.value) is _Member):
+    for step in steps:
         if _can_import(step.variable.module):
             note(step.variable)
             _assign(step)
@@ -655,11 +637,6 @@ def _assign(step: _Assignment) -> None:
     elif type(value) is _inheritance._Registry:
         for kind, implementation in value.items():
             own.register(kind, implementation)
-    elif type(value) is _Member:
-        for name, sent in value.attributes.items() if isinstance(own, enum.Enum) else ():
-            it = _globals.moved(sent, step.callers_file, variable.module)
-            if name not in vars(own) or not _globals.are_equal(it, vars(own)[name]):
-                vars(own)[name] = it
     elif type(value) is _Keys:
         _add_keys(own, value.entries)
     elif type(value) is _Entries:

@@ -140,9 +140,7 @@ class Reach:
             watch.add_variables(vars(variable.holder()), variable.path)
             if type(value) is FunctionType:
                 watch.add_registry(value)
-            elif issubclass(type(value), enum.EnumType):
-                self._add_members(variable, watch)
-            else:
+            elif not issubclass(type(value), enum.EnumType):
                 self._add_attributes(variable, watch)
         for part in visited.values():  # A variable may hold the script's code, which travels by value.
             if type(part) is FunctionType and part.__globals__.get("__name__") == "__main__":
@@ -163,17 +161,6 @@ class Reach:
         marks = _modules.records[variable.module].marks or {}
         deleted = (path for path in marks if path[:-1] == variable.path)
         self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}
-
-    def _add_members(self, variable: Variable, watch: Watch) -> None:
-        cls = variable.read()
-        for path, it in (
-            _modules._attributes_of(cls, variable.path) if cls.__module__ == variable.module else ()
-        ):
-            if type(it) is cls and len(path) == 2:
-                watch.add_length(vars(it))
-                if any(not key[:1] == key[-1:] == "_" for key in list(vars(it))):
-                    self.variables[Variable(variable.module, path)] = None
-                    watch.add_value(it)
 
     def is_reached(self, module: str) -> bool:
         """A key may merely share its name. A worker that imported it for that could empty a report."""
