@@ -101,48 +101,6 @@ def test_the_trades_of_a_large_book_see_the_drivers_settings(site, trades, trade
 # Each has the ways in which it runs, its script and its modules. As with loky, joblib's workers do not get
 # the script's changes to modules.
 AGREEING = {
-    "curves that trades share": (
-        ["executor", "dask"],
-        """
-        import rates
-        def sensitivity(key):
-            base = rates.BOOK[-1].price(), rates.BY_KEY[1, 2].price()
-            rates.CURVES[key].rate += 0.25
-            bumped = rates.BOOK[-1].price(), rates.BY_KEY[1, 2].price()
-            rates.CURVES[key].rate -= 0.25
-            return [*base, *bumped, rates.SAME is rates.BOOK, rates.first() is rates.BOOK[0]]
-        rates.CURVES["USD"].rate = 1
-        see(each(sensitivity, ["USD"] * 3))
-        """,
-        {
-            "rates": """
-                class Curve: rate = 0.5
-                class Bond:
-                    def __init__(self, curve): self.curve = curve
-                    def price(self): return 100 / (1 + self.curve.rate)
-                CURVES = {"USD": Curve()}
-                SAME = BOOK = [Bond(CURVES["USD"]) for _ in range(12_000)]
-                BY_KEY = {(1, 2): BOOK[0]}
-                def first(book=BOOK): return book[0]
-            """
-        },
-    ),
-    "a log that has a shared curve and cannot be loaded": (
-        ["executor"],
-        """
-        import rates
-        rates.CURVES["USD"]["rate"] = 1
-        rates.ERRORS.append((rates.CURVES["USD"], rates.Failure(1, 2)))
-        see(each(lambda key: rates.CURVES[key], ["USD"]))
-        """,
-        {
-            "rates": """
-                class Failure(Exception):
-                    def __init__(self, code, day): super().__init__(code)
-                CURVES, ERRORS = {"USD": {"rate": 0}}, []
-            """
-        },
-    ),
     "a portfolio that is changed between runs": (
         ["joblib", "dask", "rebuilt tasks"],
         """
@@ -370,18 +328,24 @@ DIFFERING = {
     "W244-pool": ("executor", *lazy_market("threading.Lock()")),
     "W245": (
         "executor",
-        """
-        import book, market
-        def bump(key):
-            market.CURVES[key]["rate"] += 1
-            return book.TRADES[0]["curve"]["rate"]
-        market.CURVES["USD"]["rate"] = 1
-        see(each(bump, ["USD"]))
-        """,
-        {
-            "market": "CURVES = {'USD': {'rate': 0}}",
-            "book": "import market\nTRADES = [{'curve': market.CURVES['USD']}]",
-        },
+        *with_rates(
+            """
+            def sensitivity(number):
+                base = rates.BOOK[number].price()
+                rates.CURVES["USD"].rate += 0.25
+                return rates.BOOK[number].price() - base
+            rates.CURVES["USD"].rate = 1
+            see(each(sensitivity, [0]))
+            """,
+            """
+            class Curve: rate = 0.5
+            class Bond:
+                def __init__(self, curve): self.curve = curve
+                def price(self): return 100 / (1 + self.curve.rate)
+            CURVES = {"USD": Curve()}
+            BOOK = [Bond(CURVES["USD"])]
+            """,
+        ),
     ),
     "W246": (
         "tasks",

@@ -1,4 +1,4 @@
-# W245: in a pool, a changed curve is parted from the trades that share it (partly open)
+# W245: in a pool, a changed curve is parted from the trades that share it (open)
 
 ## How it showed
 
@@ -11,17 +11,12 @@ Both variables have changed, and a pool pickles each on its own (`_Packer` in `_
 
 ## Fix
 
-The changed variables of one module that have a part in common are now sent in one pickle (`_Packer.join`). If a worker cannot load that, it loads each from its own pickle, as before.
-A part that is itself a variable's value is left to the links of W181.
-
-## Still open
-
-Collections of different modules are still parted. A worker changes a module as it imports it, and a common pickle would import the second module in the middle of that. That was not built.
+None has been tried. Have the trades look their curve up by its key.
 
 ## Tests
 
-"curves that trades share" and "a log that has a shared curve and cannot be loaded" in `tests/test_risk_programs.py`. `W245` there is expected to fail.
+The case `W245` in `tests/test_risk_programs.py` is expected to fail.
 
 ## Cost
 
-By reasoning: a pool's start walks a module's changed variables if it has two or more, and those that share a part are sent twice.
+None.

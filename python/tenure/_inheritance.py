@@ -14,7 +14,6 @@ import re
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
-from itertools import groupby
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
@@ -57,19 +56,10 @@ class _Unsent(NamedTuple):
     """Those of a dict or an object, each packed by itself."""
 
 
-class _Together(NamedTuple):
-    """One of the values of a module that share a part, and so are in one pickle."""
-
-    packed: Any
-    position: int
-    alone: Any
-    """For when another of them cannot be loaded."""
-
-
 class _Assignment(NamedTuple):
     variable: Variable
     value: Any
-    """What a `Pack` returns, `_Deleted`, `_Together` or `_Unsent`."""
+    """What a `Pack` returns, `_Deleted` or `_Unsent`."""
     is_in_place: bool
     is_by_imports: bool = False
     is_correction: bool = False
@@ -141,7 +131,6 @@ def steps_to_repeat(pack: Pack, *, is_fork: bool = True) -> list[Step]:
     ]
     # A late import would take it back, and with it the connection that the initializer has made in its place.
     last = [it for it in last if not (made.get(it.variable) and _is_left_to_the_worker(it.value))]
-    last = packer.join(last)
     last += packer.corrections(_made_of_lost_values(records))
     steps.append(_Subclasses([pack(it, None) for it in subclasses if it.__module__ == "__main__"]))
     return steps + sorted(last, key=lambda step: not step.is_in_place) + packer.links(last)
@@ -270,26 +259,6 @@ class _Packer:
         if id(value) not in self.packed:
             self.packed[id(value)] = self._pack(value, variable[0], ())
         return self.packed[id(value)]
-
-    def join(self, assignments: list[_Assignment]) -> list[_Assignment]:
-        """Only within a module. Loading another's value might import that one too early."""
-        ends = {name: number for number, name in enumerate(sys.modules.copy())}
-        firsts: dict[int, _Assignment] = {}
-        for it in sorted(assignments, key=lambda it: ends.get(it.variable[0], 0)):
-            is_whole = it.value is self.packed.get(id(self._values.get(it.variable, _MISSING)))
-            if is_whole and not isinstance(it.value, _Unsent):
-                firsts.setdefault(id(it.value), it)
-        joined, named = dict[int, object](), set(map(id, self._values.values()))
-        for module, steps in groupby(firsts.values(), lambda it: it.variable[0]):
-            sent = [it for it in steps if not it.is_by_imports]
-            with contextlib.suppress(Exception):  # Another thread is changing one.
-                sharing = [
-                    sent[at] for at in _links.sharing([self._values[it.variable] for it in sent], named)
-                ]
-                values = [self._values[it.variable] for it in sharing]
-                packed = values and self._pack_whole(values, functools.partial(self._refer_to_home, module))
-                joined |= {id(it.value): _Together(packed, at, it.value) for at, it in enumerate(sharing)}
-        return [it._replace(value=joined.get(id(it.value), it.value)) for it in assignments]
 
     def corrections(self, modules: dict[str, set[str]]) -> Iterator[_Assignment]:
         """The plain data that these modules' own imports have made under these names."""
@@ -488,9 +457,6 @@ def _are_equal(own: object, value: object) -> bool:
 
 def _load(packed: Any, loaded: dict[int, object]) -> object:
     """Variables that have one object get one."""
-    if id(packed) not in loaded and isinstance(packed, _Together):
-        values = _load(packed.packed, loaded)
-        loaded[id(packed)] = values[packed.position] if type(values) is list else _load(packed.alone, loaded)
     if id(packed) not in loaded:
         try:
             loaded[id(packed)] = packed if isinstance(packed, _Unsent) else packed()

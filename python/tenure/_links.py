@@ -9,10 +9,10 @@ import contextlib
 import functools
 import gc
 import sys
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Container, Iterator
 from enum import Enum
-from types import CellType, FunctionType, MethodType, SimpleNamespace
+from types import CellType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from tenure import _globals, _modules, _reach
@@ -90,36 +90,6 @@ def find(
                 target = next((it for it in targets if is_sent or it in replaced), None)
                 if target and (not is_sent or _is_only_at(len(found), values[target], references)):
                     yield Link(variable, found, target, is_sent)
-
-
-def sharing(values: list[object], named: Container[int]) -> list[int]:
-    """The positions of those that have a part in common which can change, and is no variable's value."""
-    holders, found = dict[int, int](), set[int]()
-    for position, value in enumerate(values if len(values) > 1 else ()):
-        level = [value]
-        while level:
-            parts = gc.get_referents(*(it for it in level if _is_opened(type(it))))
-            level = []
-            for part in (it for it in parts if type(it) not in _ATOMS and id(it) not in named):
-                if (
-                    _globals.is_code(part)
-                    or issubclass(type(part), Enum)
-                    or (type(part) is tuple and not part)
-                ):
-                    continue
-                if id(part) not in holders:
-                    holders[id(part)] = position
-                    level.append(part)
-                elif holders[id(part)] != position and (
-                    _is_opened(type(part)) or not _globals._is_constant(part)
-                ):
-                    found |= {holders[id(part)], position}
-    return sorted(found)
-
-
-def _is_opened(kind: type) -> bool:
-    is_container = issubclass(kind, dict | list | set | tuple | deque | SimpleNamespace)
-    return is_container or kind.__module__ == "__main__" or kind.__module__ in _modules.records
 
 
 def _is_only_at(routes: int, part: object, references: Counter[int] | None) -> bool:
