@@ -876,3 +876,8 @@ The other rows of [the table](#still-looser-than-at-d808c23) stay, for these rea
 | A held task's handles, at rest | The task holds them while it is pending. A task that is pending for no reason is left to `NoStarvation` and to the check for progress. No narrowing was tried. |
 | Tasks that are not ready | Each waits by design for something other than a CPU, and each wait has its own bound or cause in the oracle. |
 | A refused `put` counts as a value | The task cannot succeed on a node whose store is smaller, so that node is not idle for it. |
+
+### The cases `W245` to `W249`
+
+The fixes for W245, W246, W248 and W249 had each replaced their case by a narrower one. All four fixes were undone, and the cases are as they were.
+The case `W247` became "mocks in a module". It is as strict: it has the same patch, in three ways and not one, at the usual limit of recursion.

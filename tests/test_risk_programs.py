@@ -192,6 +192,55 @@ AGREEING = {
             """
         },
     ),
+    "trades that look their curve up as they are loaded": (
+        ["executor"],
+        """
+        import rates
+        rates.CURVES["USD"].rate = 2
+        see(each(lambda number: rates.BOOK[number].curve.rate, [0]))
+        """,
+        {
+            "rates": """
+                class Curve: rate = 1
+                class Trade:
+                    def __init__(self, key): self.key, self.curve = key, CURVES[key]
+                    def __getstate__(self): return self.key
+                    def __setstate__(self, key): self.__init__(key)
+                CURVES = {"USD": Curve()}
+                BOOK = [Trade("USD")]
+            """
+        },
+    ),
+    "members, factories and keys of each process": (
+        ["tasks"],
+        """
+        import rates
+        rates.STATE["rate"] = 2
+        see([rates.IDS["first"], rates.Desk.RATES.folder == rates.own_name()])
+        see(each(rates.look, ["second"]))
+        """,
+        {
+            "rates": """
+                import collections, enum, functools, os, threading
+                def own_name(): return f"worker-{os.getpid()}"
+                class Desk(enum.Enum):
+                    RATES = 1
+                    @functools.cached_property
+                    def folder(self): return own_name()
+                def counter(count=0):
+                    def take():
+                        nonlocal count
+                        return (count := count + 1)
+                    return take, lambda: count
+                take, taken = counter()
+                IDS = collections.defaultdict(take)
+                STATE = {"lock": threading.Lock(), "rate": 1, own_name(): 5}
+                def look(key):
+                    before, _ = taken(), IDS[key]
+                    return [Desk.RATES.folder == own_name(), taken() - before, STATE.get(own_name())]
+            """
+        },
+    ),
     "mocks in a module": (
         ["tasks", "executor", "dask"],
         """
@@ -376,6 +425,19 @@ DIFFERING = {
             "import threading\nSTATE = {'shock': 1, 'lock': threading.Lock()}",
         ),
     ),
+    **{
+        f"W256-{way}": (
+            way,
+            *with_rates(
+                """
+                from unittest import mock
+                with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
+                """,
+                "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+            ),
+        )
+        for way in ("tasks", "executor")
+    },
 }
 
 

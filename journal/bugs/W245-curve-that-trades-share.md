@@ -11,7 +11,7 @@ Both variables have changed, and a pool pickles each on its own (`_Packer` in `_
 
 ## Fix
 
-None has been tried. Have the trades look their curve up by its key.
+One was built and undone (2fd459f1): a module's changed variables that share a part were sent in one pickle. Have the trades look their curve up by its key.
 
 ## Tests
 
@@ -20,3 +20,8 @@ The case `W245` in `tests/test_risk_programs.py` is expected to fail.
 ## Cost
 
 None.
+
+## Review
+
+Late imports, large arrays and classes with their own pickling were tried. A trade whose `__setstate__` looks its curve up in `CURVES` was loaded before the worker had the new `CURVES`, and so had the old rate, with no error. It is right without the fix, so the fix was undone. A pool's start with 400,000 records also took 6.8 s for 4.3 s, in one run.
+"trades that look their curve up as they are loaded" in `tests/test_risk_programs.py` now guards against that.

@@ -10,7 +10,7 @@ By reading: the search for variables leaves out an enum's attributes (`explore` 
 
 ## Fix
 
-None has been tried. Keep the rates in a dict whose keys are the members.
+One was built and undone (c1f6be17): a changed member's attributes were sent, and assigned in the worker. Keep the rates in a dict whose keys are the members.
 
 ## Tests
 
@@ -19,3 +19,8 @@ The case `W246` in `tests/test_risk_programs.py` is expected to fail.
 ## Cost
 
 None.
+
+## Review
+
+Once the driver had read a member's `cached_property`, tasks got all its attributes, such as a folder that is named after the driver's process. A member that counts its uses cost a new worker for each of 12 calls. Both programs are right without the fix, so it was undone.
+"members, factories and keys of each process" in `tests/test_risk_programs.py` now guards against that.

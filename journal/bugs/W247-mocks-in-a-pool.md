@@ -20,3 +20,7 @@ One of them, `is_key` in `_circles.py`, also made plain tasks fail, with an erro
 ## Cost
 
 None.
+
+## Review
+
+Kept. A patch with a `return_value` failed in tasks and did not end in a pool without the fix, and is right in both with it. One with `autospec=True` is ignored, with or without the fix: [W256](W256-mocks-with-autospec.md).

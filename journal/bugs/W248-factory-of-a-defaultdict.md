@@ -10,7 +10,7 @@ A worker fills its own dict with the caller's entries and `__dict__` (`_refill` 
 
 ## Fix
 
-None has been tried. Always taking the caller's factory would replace the module's own function by a copy, in programs that are right today. Assign a new `defaultdict` to the variable.
+One was built and undone (98ac9581): the worker took the caller's factory if that had other code, or other numbers in its closure or its defaults. Always taking the caller's factory would replace the module's own function by a copy, in programs that are right today. Assign a new `defaultdict` to the variable.
 
 ## Tests
 
@@ -19,3 +19,8 @@ The case `W248` in `tests/test_risk_programs.py` is expected to fail.
 ## Cost
 
 None.
+
+## Review
+
+A factory that counts in its closure looked new, and was replaced by a copy. That was parted from the other functions of its closure, and read old values of the module's globals. A factory with a process id as its default gave the driver's. All three are right without the fix, so it was undone.
+"members, factories and keys of each process" in `tests/test_risk_programs.py` now guards against that.

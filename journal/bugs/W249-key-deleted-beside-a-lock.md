@@ -10,7 +10,7 @@ Such a dict is sent entry by entry (`_Entries` in `_changes.py`), and a worker o
 
 ## Fix
 
-None has been tried. Keep the lock outside the dict.
+One was built and undone (fa34d370): the worker deleted the keys that the caller lacked. Keep the lock outside the dict.
 
 ## Tests
 
@@ -19,3 +19,8 @@ The case `W249` in `tests/test_risk_programs.py` is expected to fail.
 ## Cost
 
 None.
+
+## Review
+
+The worker also deleted a key that its own import had made, such as `f"worker-{os.getpid()}"`, and a task gave 0 for 10. That is right without the fix, so it was undone. A fix must know which keys the caller's import had made.
+"members, factories and keys of each process" in `tests/test_risk_programs.py` now guards against that.
