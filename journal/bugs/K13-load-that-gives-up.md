@@ -21,15 +21,21 @@ A load must still give up on a silent owner if the loader hears others, since th
 when the owner has had no head for 4 s is retained on disk, and a hold for it is granted once a load has said that it gave up. That lasts until 6 s after the owner has a head again, and 5 minutes at most.
 It covers an owner that is paused or cut off, and any cut with no head or with a head in a minority.
 
+It also keeps them while the head's `Ack` lists a silent driver, which may be running behind a cut with a few nodes. That report begins 6 s into the cut, and no load
+gives up before 8 s. It lasts until 6 s after the driver is heard again, and ends at once with its verdict, at 19 s. A result whose last hold was a silent driver's is not kept for its name,
+since it is already retained as that driver's loan (`owner/holders.rs`).
+
 A first version kept everything that a silent driver let go, and needed no message. It did not cover a cut with no head, and sent results with no name to disk.
 
 ## What is left
 
-- The loader is a driver that is cut off together with a few nodes, and the owner is with the head and most members. The owner sees nothing amiss. It could keep named results while
-  the head reports any driver as silent, but that report ends at the verdict, and a cut may last 5 minutes. That was built and undone: see below. The simulator's
-  `a_load_on_the_small_side_of_a_cut_keeps_its_value` shows it, and is expected to panic.
-- By reading: a value with other owners' handles inside is not kept, since those owners would free them. Nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives,
-  or one that has not reached a disk after 9 s, since promise 3 wants its memory. Nor are values with no recipe beyond an eighth of the store's size, nor anything on a draining node.
+The first three are expected to panic, in the simulator's `remainders::a_load…`.
+
+- The loader is a driver that is cut off together with a few nodes, and the cut outlasts its verdict. That comes after 19 s, or after 6 s if the driver also runs tasks.
+- A value with other owners' handles inside is not kept, since those owners would free them.
+- Nor are values with no recipe beyond an eighth of the store's size.
+- By reading: nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives, or one that has not reached a disk after 9 s, since promise 3 wants its memory.
+  Nor is anything on a draining node.
 
 ## A wider fix that was undone
 
@@ -42,7 +48,7 @@ A reviewer found two faults:
   overflowed by 64 MiB (`what_it_borrowed_is_freed` in `tests/test_silent_drivers.py`).
 - A second cut between two owners let the reader's hold on an inner value overtake the word that it was claimed. The outer value was then read with a dead handle inside.
 
-Left to try: keep names only while the head reports a silence, and not when the hold that ends is the silent driver's own. The wait after a verdict cannot stay as it was.
+The rule for silent drivers, under "Fix", is the part of it that has neither fault.
 
 ## Tests
 
@@ -56,10 +62,15 @@ For the owner's part: `loaded_during_a_silence_outlasts` and `behind_a_long_cut_
 `a_name_that_is_freed_before_its_silent_driver_hears_of_it…` required this very loss. Its owner now lets go before the silence, and its old script is
 `one_that_its_driver_lets_go_just_after_the_silence…`, which requires the value.
 
+For a silent driver: `a_load_on_the_small_side_of_a_cut_keeps_its_value`, which was the expected failure. It has more timings, and a task's output too.
+`a_dead_drivers_loan_is_not_kept_for_its_name…` fails if loans are kept. `…reaches_its_owner_while_a_driver_is_silent` checks C11.
+
 ## Cost
 
 Protocol: the request `Name` and the message `Named`, one for each `pickle.dumps` of a handle. While a result is kept, its worker is not retired. A load that gives up cannot be told from one that began after the release,
 so it gets the value either way, and so do later loads of that name while it is kept. A hold that is refused after its load gave up costs a second round trip.
+
+While any driver is reported as silent, every owner's released names go to disk. For one silence that lasts up to 19 s. It needed no new message.
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
 
@@ -81,3 +92,11 @@ All three are in the simulator's `cases/covers.rs`. Kept values leave shared mem
 A second reviewer read those mends, and ran 68 scripts in which the owner lets go after a load has given up behind a cut. The loader read, returned the handle or passed it on, at times around the end of the cut.
 No read found the value freed, and no load hung. A read can reach the owner between the two holds, but its refusal is not believed while the hold is unanswered (`locator.rs`).
 `a_kept_name_is_listed_before_what_its_loader_sent…` keeps some of those scripts. No real processes were run.
+
+## Is a fix left to try?
+
+Yes, for a part of what is left. This has not been built: after a driver's verdict, an owner could treat a released, named output of a task as that driver's loan: drop the value and keep the recipe.
+That takes no room in a store, and a late hold would rebuild the value. It would cover cuts that outlast the verdict.
+
+For a `put` we know of none. The owner cannot tell a cut from a loss of power, so it must either free a value that a live loader holds, or keep bytes for a dead one beyond promise 3's 30 s.
+For other owners' handles inside, the one attempt raced and was undone. Nothing shows that the race cannot be mended.

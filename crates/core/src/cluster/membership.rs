@@ -42,6 +42,8 @@ pub(crate) struct Membership {
     /// After a time with no head, peers have until then to reach this node again.
     reconnecting_until: Time,
     silent_drivers: Vec<Incarnation>,
+    /// The drivers that a head has lately called silent, and by when each would have reached this node again.
+    awaited_drivers: BTreeMap<Incarnation, Time>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
 }
@@ -76,6 +78,7 @@ impl Membership {
             verdicts_expected_until: Time::default(),
             reconnecting_until: Time::default(),
             silent_drivers: Vec::new(),
+            awaited_drivers: BTreeMap::new(),
             quiet: Default::default(),
         }
     }
@@ -95,8 +98,12 @@ impl Membership {
     }
 
     /// Whether some peer may have given up on this node, and have yet to reach it again.
-    pub fn may_seem_dead(&self, now: Time) -> bool {
-        self.has_missed_head(now) || now < self.reconnecting_until
+    ///
+    /// A silent driver may be running behind a cut. It counts only until its verdict, since it is then probably dead.
+    pub fn may_seem_dead(&self, now: Time, cx: &Context) -> bool {
+        self.has_missed_head(now)
+            || now < self.reconnecting_until
+            || self.awaited_drivers.iter().any(|(&driver, &until)| now < until && cx.roster.is_alive(driver))
     }
 
     /// No peer gives up on a node within a shorter silence.
@@ -176,6 +183,9 @@ impl Membership {
                 }
                 self.quiet = (quiet.clone(), cx.now);
                 self.silent_drivers.clone_from(silent_drivers);
+                self.awaited_drivers.retain(|_, until| cx.now < *until);
+                self.awaited_drivers
+                    .extend(silent_drivers.iter().map(|&driver| (driver, cx.now + VERDICT_AFTER)));
                 for &node in vouched {
                     if !self.is_behind_loopback(node, cx) {
                         cx.suspicion.on_vouched(node, cx.now);

@@ -411,7 +411,8 @@ impl Node {
 
     /// A draining node must not wait for them, or it would run out of time.
     fn await_late_holds(&mut self, now: Time) {
-        self.owners.await_late_holds(self.membership.may_seem_dead(now) && !self.runner.is_draining());
+        let may_seem_dead = self.membership.may_seem_dead(now, &self.services.cx);
+        self.owners.await_late_holds(may_seem_dead && !self.runner.is_draining());
     }
 
     /// Returns when there will next be work to do.

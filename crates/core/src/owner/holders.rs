@@ -52,9 +52,11 @@ struct Dormant {
 
 impl Holders {
     pub fn can_list(&self, seq: Seq, results: &Results) -> bool {
-        results.is_held(seq)
-            || self.dormant.values().any(|dormant| dormant.results.contains(seq))
-            || results.awaits_late_hold(seq)
+        results.is_held(seq) || self.is_dormant(seq) || results.awaits_late_hold(seq)
+    }
+
+    fn is_dormant(&self, seq: Seq) -> bool {
+        self.dormant.values().any(|dormant| dormant.results.contains(seq))
     }
 
     /// Returns whether the node is now listed.
@@ -127,7 +129,13 @@ impl Holders {
 
     pub fn tick(&mut self, results: &mut Results, now: Time) {
         while let Some(held) = self.lingering.pop_due(now) {
-            held.iter().for_each(|seq| results.release(seq));
+            for seq in held.iter() {
+                results.release(seq);
+                // A silent driver's loan can be held again as it is. Keeping it for its name too would take up room.
+                if !results.is_held(seq) && self.is_dormant(seq) {
+                    results.forget_name(seq);
+                }
+            }
         }
         for (_, dormant) in
             self.dormant.extract_if(|_, dormant| dormant.until <= now || dormant.results.is_empty())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::Manner::Plain;
+use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Pick, Place, Step};
 
 use crate::script::*;
@@ -360,4 +360,54 @@ fn a_kept_name_is_listed_before_what_its_loader_sent_during_the_cut() {
                 .check(|report| saw(report, "error: freed", ..1));
         }
     }
+}
+
+/// From 2 s on, the driver in slot 0 and node 1 are cut off from the head, from three nodes and from the second driver.
+pub fn on_the_small_side(mut script: Script, seconds: u64) -> Script {
+    for near in [0, 1].map(Place::Node) {
+        for far in (2..=5).map(Place::Node).chain([Place::Head]) {
+            for (from, to) in [(Some(near), Some(far)), (Some(far), Some(near))] {
+                script = script.at(2.0, Fault::Cut { from, to, span: Duration::from_secs(seconds) });
+            }
+        }
+    }
+    script
+}
+
+/// The owner has a head throughout, and the cut ends within the loader's grace period.
+#[test]
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value() {
+    for make in [put(LARGE, &[]), submit(leaf(3), &[], &[])] {
+        for (released_at, span) in [(12.0, 11), (13.0, 14), (15.9, 14), (13.0, 17), (18.5, 17)] {
+            let owner = [make.clone(), publish(0), sleep(released_at), release(0), sleep(60.0)];
+            let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)]).driver(owner);
+            on_the_small_side(script, span).check(|report| {
+                saw(report, "hold: name's owner lost", 1..);
+                saw(report, "get: values", 1..);
+                saw(report, "task: run again", ..1);
+                saw(report, "error", ..1);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_while_a_driver_is_silent() {
+    let owner =
+        [put(LARGE, &[]), publish(0), sleep(11.0), release(0), sleep(2.0), Step::Load(0), sleep(60.0)];
+    on_the_small_side(Script::new(4, [sleep(25.0), Step::Load(0)]).driver(owner), 14)
+        .check(|report| saw(report, "hold: name refused", 2..=2));
+}
+
+/// The first driver loses power with a loan, and its hold ends at 26 s. The head is then reporting the third as silent.
+#[test]
+fn a_dead_drivers_loan_is_not_kept_for_its_name_while_another_driver_is_silent() {
+    let owner = [submit(leaf(1), &[], &[]), publish(0), sleep(2.0), release(0), sleep(60.0)];
+    let restart_after = Duration::from_secs(90);
+    Script::new(4, [sleep(1.0), Step::Load(0), sleep(60.0)])
+        .driver(owner)
+        .driver([sleep(60.0)])
+        .at(3.0, Fault::CrashNode { slot: 0, manner: Silent, restart_after })
+        .at(16.0, Fault::Pause(Place::Node(6), Duration::from_secs(17)))
+        .check(|report| saw(report, "disk: spilled", ..1));
 }

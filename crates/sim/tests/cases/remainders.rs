@@ -4,37 +4,47 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Harm, Manner, Place, Step, Task};
+use tenure_sim::plan::{Harm, Manner, Step, Task};
 
+use crate::covers::on_the_small_side;
 use crate::script::*;
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// The loader is cut off together with node 1. Its owner is in touch with the head, and sees nothing amiss.
+/// The loader is cut off together with node 1. Its owner makes a value, names it, and lets go of it at about 13 s.
+fn is_freed_behind_a_cut(make: &[Step], place: usize, span: u64) -> bool {
+    let owner = [make, &[publish(place), sleep(13.0), release(place), sleep(60.0)]].concat();
+    let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(50.0), get(0)]).driver(owner);
+    passes(&on_the_small_side(script, span).0).coverage.total("error: freed") > 0
+}
+
 #[test]
 #[should_panic(expected = "K13: the load")]
-fn a_load_on_the_small_side_of_a_cut_keeps_its_value() {
-    let is_freed = |span| {
-        let mut script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)]).driver([
-            put(LARGE, &[]),
-            publish(0),
-            sleep(13.0),
-            release(0),
-            sleep(60.0),
-        ]);
-        for near in [0, 1].map(Place::Node) {
-            for far in [2, 3, 4, 5].map(Place::Node).into_iter().chain([Place::Head]) {
-                for (from, to) in [(Some(near), Some(far)), (Some(far), Some(near))] {
-                    script = script.at(2.0, Fault::Cut { from, to, span: seconds(span) });
-                }
-            }
-        }
-        passes(&script.0).coverage.total("error: freed") > 0
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value_after_its_drivers_verdict() {
+    let is_freed = |span| is_freed_behind_a_cut(&[put(LARGE, &[])], 0, span);
+    assert!(!is_freed(14));
+    assert!(!is_freed(40), "K13: the load returned, and the value was freed afterwards");
+}
+
+#[test]
+#[should_panic(expected = "K13: the load")]
+fn a_load_that_gave_up_keeps_a_put_of_half_the_store() {
+    let is_freed = |bytes| is_freed_behind_a_cut(&[put(bytes, &[])], 0, 14);
+    assert!(!is_freed(LARGE));
+    assert!(!is_freed(1 << 29), "K13: the load returned, and the value was freed afterwards");
+}
+
+#[test]
+#[should_panic(expected = "K13: the load")]
+fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside() {
+    let is_freed = |inner: &[_]| {
+        let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+        is_freed_behind_a_cut(&[make, get(0), put(SMALL, inner), release(0), release(1)], 2, 14)
     };
-    assert!(!is_freed(5));
-    assert!(!is_freed(14), "K13: the load returned, and the value was freed afterwards");
+    assert!(!is_freed(&[]));
+    assert!(!is_freed(&[1]), "K13: the load returned, and the value was freed afterwards");
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Promise 2 for a name that is loaded while its owner is out of reach.
 //!
 //! Such a load gives up on the owner, and returns a handle whose hold is still on its way. The program may then rightly
-//! let go of the original. No load gives up while a head vouches for the owner. So a named result that loses its last
-//! hold when no head does is retained, on disk, until those holds have had time to arrive.
+//! let go of the original. A load gives up only if it has no head that vouches for the owner. So a named result that loses
+//! its last hold while the owner has no head, or the head reports a silent driver, is retained, on disk, until those
+//! holds have had time to arrive.
 //!
 //! A name still keeps nothing alive for a load that reaches the owner. A hold is granted only once some load has given up.
 
@@ -36,6 +37,10 @@ impl Results {
         if self.is_held(seq) {
             self.names.named.insert(seq);
         }
+    }
+
+    pub fn forget_name(&mut self, seq: Seq) {
+        self.names.named.remove(seq);
     }
 
     /// A load of the name has returned without waiting to be listed.
