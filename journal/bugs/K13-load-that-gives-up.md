@@ -29,9 +29,10 @@ A first version kept everything that a silent driver let go, and needed no messa
 
 ## What is left
 
-The first three are expected to panic, in the simulator's `remainders::a_load…`.
+The first three items have cases that are expected to panic, in the simulator's `remainders::a_load…`.
 
-- The loader is a driver that is cut off together with a few nodes, and the cut outlasts its verdict. That comes after 19 s, or after 6 s if the driver also runs tasks.
+- The loader is a driver that is cut off together with a few nodes, and the cut outlasts its verdict. That comes after 19 s of silence, or after 6 s if the driver also runs tasks.
+  In a sweep of 48 timings each, cuts of 9, 12, 16, 17 and 18 s lost nothing, and one of 19 s lost the value.
 - A value with other owners' handles inside is not kept, since those owners would free them.
 - Nor are values with no recipe beyond an eighth of the store's size.
 - By reading: nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives, or one that has not reached a disk after 9 s, since promise 3 wants its memory.

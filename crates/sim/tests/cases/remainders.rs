@@ -28,6 +28,17 @@ fn a_load_on_the_small_side_of_a_cut_keeps_its_value_after_its_drivers_verdict()
     assert!(!is_freed(40), "K13: the load returned, and the value was freed afterwards");
 }
 
+/// Such a driver has no grace period, so the head never reports it as silent.
+#[test]
+#[should_panic(expected = "K13: the load")]
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value_if_its_driver_runs_tasks() {
+    let owner = [put(LARGE, &[]), publish(0), sleep(13.0), release(0), sleep(60.0)];
+    let script = || Script::new(4, [sleep(3.0), Step::Load(0), sleep(50.0), get(0)]).driver(owner.clone());
+    let is_freed = |script| passes(&on_the_small_side(script, 14).0).coverage.total("error: freed") > 0;
+    assert!(!is_freed(script()));
+    assert!(!is_freed(script().without_grace_period(0)), "K13: the load returned, and the value was freed");
+}
+
 #[test]
 #[should_panic(expected = "K13: the load")]
 fn a_load_that_gave_up_keeps_a_put_of_half_the_store() {
