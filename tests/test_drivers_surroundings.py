@@ -19,6 +19,23 @@ def kind():
 def trace(number): os.environ["TRACE"] = str(number)
 """
 
+TABLES = """
+is_loaded, RATE = False, 0
+def rate():
+    global is_loaded, RATE
+    if not is_loaded: is_loaded, RATE = True, 1
+    return RATE
+"""
+
+IN_A_SHARED_FOLDER = """
+import tempfile
+shared = tempfile.TemporaryDirectory()
+os.chdir(shared.name)
+for rate in "012":
+    os.mkdir("down"), os.chdir("down"), open("rate", "w").write(rate)
+tenure.shutdown(), tenure.init()
+"""
+
 MODULES = {
     "set_up": SET_UP,
     "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
@@ -27,6 +44,7 @@ MODULES = {
     "sets": "import os; os.environ['SCENARIO'] = 'own'",
     "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
+    "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
 
@@ -197,6 +215,14 @@ PROGRAMS = {
         """,
         [True],
     ),
+    "W182-secret": (
+        """
+        from tenure import _sending
+        os.environ["PASSWORD"] = "only for the driver"
+        seen.append(b"only for the driver" in _sending.dump_function(_sending.Sending(read))[0])
+        """,
+        [False],
+    ),
     "W182-workers": (
         """
         seen.append(len({os.environ.update(STEP=step) or call(os.getpid) for step in "123"}))
@@ -212,7 +238,118 @@ PROGRAMS = {
         """,
         ["a/b"],
     ),
-    "W182-argument": (SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n", ["a/b", "a/b"]),
+    "W182-argument": (
+        SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n",
+        ["a/b", "a/b"],
+    ),
+    "W112-parent": (
+        """
+        import library
+        seen += call(lambda: [library.kind(), call(lambda: library.kind())])
+        """,
+        ["a/b", "a/b"],
+    ),
+    "a node that lacks the driver's new directory runs what reads nothing there": (
+        """
+        import pathlib, tempfile, time
+        def outcome(function):
+            try: return call(function)
+            except RuntimeError as error: return "error" if "not sent" in str(error) else str(error)
+        with tempfile.TemporaryDirectory() as shared:
+            os.chdir(shared), pathlib.Path("rate").write_text("1"), time.sleep(0.1)
+            tenure.shutdown(), tenure.init()
+            os.mkdir(up := pathlib.Path(__file__).parent / "up"), os.chdir(up)
+            pathlib.Path("rate").write_text("2"), pathlib.Path("shock").touch()
+            seen += map(outcome, (read, lambda: open("rate").read(), lambda: os.path.exists("shock")))
+            os.chdir(shared)
+            seen.append(call(lambda: open("rate").read()))
+        """,
+        ["base", "error", "error", "1"],
+    ),
+    "a working_dir stays the tasks' directory": (
+        """
+        open("rate", "w").close()
+        tenure.shutdown(), tenure.init(runtime_env={"working_dir": "."})
+        os.chdir("/")
+        seen.append(call(lambda: os.path.exists("rate")))
+        """,
+        [True],
+    ),
+    "W169-directory": (
+        """
+        tenure.init()
+        os.mkdir("up"), os.chdir("up")
+        seen.append(call(lambda: os.path.basename(os.getcwd())))
+        """,
+        ["up"],
+    ),
+    "a module that moves as it is imported": (
+        IN_A_SHARED_FOLDER + "import climbs; seen += [call(climbs.read), call(lambda: call(climbs.read))]",
+        ["1", "1"],
+    ),
+    "modules that move to their own folders, which the node lacks": (
+        """
+        tenure.init()
+        for name in ("up", "down"):
+            os.mkdir(folder := os.path.join(os.path.dirname(os.path.abspath(__file__)), name))
+            open(f"{folder}/__init__.py", "w").write("import os; os.chdir(os.path.dirname(__file__))")
+        import up, down
+        seen.append(call(lambda: up and down and os.path.basename(os.getcwd())))
+        """,
+        ["down"],
+    ),
+    "W232-pool": (
+        IN_A_SHARED_FOLDER
+        + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
+        ["1"],
+    ),
+    "a package that was imported before a move": (
+        IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
+        ["2"],
+    ),
+    "W223-cache": (
+        """
+        import functools, pathlib, tempfile
+        load = functools.cache(lambda: pathlib.Path("rate").read_text())
+        with tempfile.TemporaryDirectory() as shared:
+            os.chdir(shared), os.mkdir("up"), pathlib.Path("rate").write_text("1"), load()
+            tenure.shutdown(), tenure.init()
+            os.chdir("up"), pathlib.Path("rate").write_text("2")
+            seen.append(call(lambda: load()))
+        """,
+        ["1"],
+    ),
+    "W223-removed": (
+        """
+        import contextlib, tempfile, time
+        def wait(path):
+            open(f"{path}/started", "w").close()
+            while os.path.exists(path): time.sleep(0.01)
+            with contextlib.suppress(OSError): return bool(os.path.abspath("result"))
+        tenure.init()
+        with tempfile.TemporaryDirectory() as shared, contextlib.chdir(shared):
+            handle = tenure.remote(wait).remote(shared)
+            while not os.path.exists("started"): time.sleep(0.01)
+        seen.append(tenure.get(handle, timeout=60))
+        """,
+        [True],
+    ),
+    "a library's flag that the script has reset": (
+        """
+        import tables
+        tables.is_loaded = False
+        seen += [tables.rate(), call(tables.rate)]
+        """,
+        [1, 1],
+    ),
+    "W224": (
+        """
+        import tables
+        tables.is_loaded = 0
+        seen += [tables.rate(), call(tables.rate)]
+        """,
+        [1, 1],
+    ),
     "W169-helper": (
         """
         import helper
@@ -259,7 +396,11 @@ PROGRAMS = {
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4])] * (it[0] == "W")) for it in PROGRAMS]
+    "name",
+    [
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it[0] == "W"))
+        for it in PROGRAMS
+    ],
 )
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():
@@ -267,9 +408,11 @@ def test_tasks_follow_the_driver(site, name):
     for side in ("driver", "node"):
         site.write(f"{side}/site-packages/fails.py", "raise KeyError")
         site.write(f"{side}/site-packages/library.py", SET_UP)
+        site.write(f"{side}/site-packages/tables.py", TABLES)
+        site.write(f"{side}/site-packages/rated.py", "RATE = open('rate').read()")
     site.add_nodes()
     program, expected = PROGRAMS[name]
-    driver = site.start(START + textwrap.dedent(program) + "report(seen)")
+    driver = site.start(START + textwrap.dedent(program) + "\nreport(seen)")
     assert driver.read() == expected, driver.output()
 
 

@@ -120,6 +120,14 @@ PROGRAMS = {
             print(Pool().submit(read).result(), Pool(initializer=set_up).submit(read).result())
             print(dask.delayed(read)().compute(scheduler=SCHEDULER))
         """,
+    "the script's registrations with abstract classes hold in the workers": """
+        import decimal, numbers
+        class Money: pass
+        numbers.Real.register(Money), numbers.Real.register(decimal.Decimal)
+        def read(): return [isinstance(it(), numbers.Real) for it in (Money, decimal.Decimal, list)]
+        start()
+        print(Pool().submit(read).result())
+        """,
     "the script's settings of libraries hold in the workers": """
         import decimal, sklearn
         decimal.getcontext().prec = 4
@@ -1008,7 +1016,11 @@ STILL_DIFFERENT = {
 
 
 @pytest.mark.parametrize(
-    "bug", [pytest.param(it, marks=pytest.mark.xfail(reason=it)) for it in STILL_DIFFERENT]
+    "bug",
+    [
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it.startswith(("W5g", "W91"))))
+        for it in STILL_DIFFERENT
+    ],
 )
 def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
     assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()

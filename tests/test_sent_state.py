@@ -311,7 +311,7 @@ def test_threads_may_append_to_a_file_that_git_ignores_at_once(site):
     assert driver.read() == ["x" * 8], driver.output()
 
 
-@pytest.mark.xfail(reason="W108")
+@pytest.mark.xfail(reason="W108", raises=AssertionError, strict=True)
 def test_native_code_may_write_a_file_that_git_ignores(site):
     source = """
         import os, sqlite3
@@ -348,7 +348,6 @@ def test_a_task_may_pack_its_package_beside_a_file_that_git_ignores(site):
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="W15")
 def test_a_listing_does_not_give_a_wrong_size_for_a_file_that_git_ignores(site):
     source = """
         import os
@@ -357,6 +356,30 @@ def test_a_listing_does_not_give_a_wrong_size_for_a_file_that_git_ignores(site):
         """
     site.write("home/job/package/prices.out", "1,2,3")
     assert with_ignored_files(site, source, []).read() in ("error", [5])
+
+
+def test_a_task_may_walk_and_list_a_package_with_a_file_that_git_ignores(site):
+    source = """
+        import glob, os, pathlib
+        def write():
+            with os.scandir(here := os.path.dirname(__file__)) as entries:
+                files = {os.path.basename(it): isinstance(it, os.DirEntry) and it.is_file() for it in entries}
+            walked = [name for _, _, names in os.walk(here) for name in names]
+            found = [*glob.glob(here + "/*.out"), *pathlib.Path(here).rglob("*.out")]
+            return [files["scratch.out"], "scratch.out" in walked, len(found)]
+        """
+    driver = with_ignored_files(site, source, ["scratch"])
+    assert driver.read() == [True, True, 2], driver.output()
+
+
+@pytest.mark.xfail(reason="W15", raises=AssertionError, strict=True)
+def test_native_code_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
+    source = """
+        import os
+        def write(): return int(os.popen(f"stat -Lc %s {os.path.dirname(__file__)}/prices.out").read())
+        """
+    site.write("home/job/package/prices.out", "1,2,3")
+    assert with_ignored_files(site, source, []).read() in ("error", 5)
 
 
 def test_a_task_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
@@ -436,21 +459,14 @@ STILL_DIFFERENT = {
         "import case; case.check()" + IN_A_POOL,
     ),
     "W181": (
-        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
-        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
-        "import case; case.CURVE[0] = 1" + IN_A_POOL,
+        "CURVE = {'rate': 0}\nBOOK = {(1, 2): CURVE}\ndef check(): return BOOK[1, 2] is CURVE",
+        "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
     ),
     "W131": (
         "import random\nNUMBERS = [random.random() for _ in range(9)]",
         "import random; random.seed(3); import case, data\n"
         "def draw(): data.AT = getattr(data, 'AT', -1) + 1; return [case.NUMBERS[data.AT], data.PRICES]\n"
         "first = run(draw); data.PRICES = 1; report(run(draw)[0] != first[0])",
-    ),
-    "W132": (
-        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
-        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
-        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
-        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
     ),
     "W133-harmless": (
         "",
@@ -460,16 +476,31 @@ STILL_DIFFERENT = {
         "    prices = [outcome(pool.submit(price).result) for STATE['verbosity'] in range(4)]\n"
         "report(prices == [1] * 4)",
     ),
-    "W134-append": (
-        WITH_A_FILE + "import pyarrow\nopen(PATH, 'w').close()\n"
-        "with pyarrow.OSFile(PATH, 'ab') as file: file.write(b'row')\n"
-        "def check(): return open(PATH).read() == 'row'",
-        A_FILE + "import case" + IN_A_POOL,
+    "W133": (
+        "",
+        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
+        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
+        "report(RUN.values == [1] * 4)",
     ),
-    "W134-map": (
-        WITH_A_FILE + "import numpy\nwith open(PATH, 'wb') as file: file.write(b'0')\n"
-        "SEEN = numpy.memmap(PATH, 'S1', 'r')\n"
-        "def check(): numpy.memmap(PATH, 'S1', 'r+')[0] = b'1'; return SEEN[0] == b'1'",
+    "W107-key": (
+        "",
+        "STATE = dict(rate=0, cache={})\n"
+        "def price(): return STATE['cache'].setdefault(0, 1) * STATE['RATE'.lower()]\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    report([outcome(pool.submit(price).result) for STATE['rate'] in range(4)] == [0, 1, 2, 3])",
+    ),
+    "W107": (
+        "",
+        "STATE = [1, 0]\ndef price(): STATE[1] += 1; return STATE[0]\n"
+        "with tenure.Executor(2) as pool:\n"
+        "    report([outcome(pool.submit(price).result) for STATE[0] in range(4)] == [0, 1, 2, 3])",
+    ),
+    "W134-append": (
+        WITH_A_FILE + "import ctypes\nopen(PATH, 'w').close(); libc = ctypes.CDLL(None)\n"
+        "libc.write(libc.open(PATH.encode(), os.O_WRONLY | os.O_APPEND), b'row', 3)\n"
+        "def check(): return open(PATH).read() == 'row'",
         A_FILE + "import case" + IN_A_POOL,
     ),
     "W134-own": (
@@ -477,14 +508,8 @@ STILL_DIFFERENT = {
         "def check(): return open(PATH).read() == OWNER",
         A_FILE + "import case" + IN_A_POOL,
     ),
-    "W134-moved": (
-        WITH_A_FILE + "with open(PATH, 'w') as file: file.write('old')\nos.replace(PATH, PATH + '.1')\n"
-        "with open(PATH, 'w') as file: file.write('new')\n"
-        "def check(): return open(PATH + '.1').read() == 'old'",
-        A_FILE + "import case" + IN_A_POOL,
-    ),
     "W135": (
-        "import data\nassert data.PRICES != 0",
+        "import data\nIS_SET = data.PRICES != 0",
         "import concurrent.futures as cf, case, data; from logging.config import _resolve; data.PRICES = 1\n"
         "def read():\n"
         "    with cf.ThreadPoolExecutor() as threads: threads.submit(_resolve, 'CASE'.lower()).result()\n"
@@ -501,14 +526,6 @@ STILL_DIFFERENT = {
         "import data, os\ndef name(): return data.PRICES and os.getpid()\nRUN = name()\n"
         "def read(): return RUN",
         "import data; data.PRICES = 1; import case; data.PRICES = 2; report(run(case.read) == case.RUN)",
-    ),
-    "W133": (
-        "",
-        "import types; RUN = types.SimpleNamespace(curve=None, values=[])\n"
-        "def price(): RUN.curve = RUN.curve or types.SimpleNamespace(values=1); return RUN.curve.values\n"
-        "with tenure.Executor(2) as pool:\n"
-        "    for _ in range(4): RUN.values.append(outcome(pool.submit(price).result))\n"
-        "report(RUN.values == [1] * 4)",
     ),
 }
 
@@ -527,6 +544,14 @@ def test_a_known_difference_in_what_travels_is_gone(site, bug):
 
 
 ONCE_DIFFERENT = {
+    "a variable that it only checks, beside a thread": (
+        "import data\nassert data.PRICES != 0",
+        "import concurrent.futures as cf, case, data; from logging.config import _resolve; data.PRICES = 1\n"
+        "def read():\n"
+        "    with cf.ThreadPoolExecutor() as threads: threads.submit(_resolve, 'CASE'.lower()).result()\n"
+        "    return data.PRICES == 1\n"
+        "report(run(read))",
+    ),
     "a set-up of the decimal context": (
         """
         import decimal
@@ -543,6 +568,73 @@ ONCE_DIFFERENT = {
         "import random; random.seed(3); import case, data; first = run(lambda: [case.draw(), data.PRICES])\n"
         "data.PRICES = 1; report(run(lambda: [case.draw(), data.PRICES])[0] != first[0])",
     ),
+    "an array that is also inside a dict": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nCURVE = numpy.zeros(3).view(Curve)\n"
+        "BOOK = {'curve': CURVE}\ndef check(): return BOOK['curve'] is CURVE",
+        "import case; case.CURVE[0] = 1" + IN_A_POOL,
+    ),
+    "an object that a partial has too": (
+        "import data, functools, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
+        "check = functools.partial(lambda book: book is BOOK, BOOK)\ndef read(): return check()",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1\n"
+        "with tenure.Executor(2) as pool: report(pool.submit(case.read).result())",
+    ),
+    "an object that closures and methods have too": (
+        """
+        import data, time
+        BOOK = dict(size=float(data.PRICES.sum()), made=time.time())
+        same = (lambda book: lambda: book)(BOOK)
+        class Desk:
+            def __init__(self, book=BOOK): self.book = book
+            @staticmethod
+            def find(*, book=BOOK): return book
+        def check(): return same() is Desk().book is Desk.find() is BOOK and BOOK["size"] == 100_000
+        """,
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "an entry that it picks from a table by a large value": (
+        "import data\nTABLE = {1: {'fee': 1}, 2: {'fee': 2}}\nFEES = TABLE[int(data.PRICES[0])]\n"
+        "def check(): return FEES == {'fee': 1} and TABLE == {1: {'fee': 1}, 2: {'fee': 2}}",
+        "import data, numpy; data.PRICES = numpy.ones(100_000); import case; data.PRICES += 1" + IN_A_POOL,
+    ),
+    "dicts and arrays that other variables hold": (
+        """
+        import data, numpy
+        class Book: pass
+        BOOK, CURVE, FEES = Book(), numpy.zeros(3), {}
+        BOOK.parts, data.PRICES = (CURVE, [FEES]), [1]
+        ALL = {"prices": data.PRICES}
+        def check():
+            is_shared = BOOK.parts[0] is CURVE and BOOK.parts[1][0] is FEES and ALL["prices"] is data.PRICES
+            return is_shared and [CURVE[0], FEES, data.PRICES] == [1, {"swap": 2}, [1, 2]]
+        """,
+        "import case, data; case.CURVE[0], case.FEES['swap'] = 1, 2; data.PRICES.append(2)" + IN_A_POOL,
+    ),
+    "a curve that thousands of trades have": (
+        "CURVE = {'rate': 0}\nTRADES = [{'size': 1, 'curve': CURVE} for _ in range(4000)]\n"
+        "def check(): return len({id(it['curve']) for it in TRADES}) == 1",
+        "import case; case.CURVE['rate'] = 1" + IN_A_POOL,
+    ),
+    "a curve and a piece of it in one dict": (
+        "CURVE = {'points': []}\nBOOK = {'curve': CURVE, 'points': CURVE['points']}\n"
+        "def check(): return BOOK['curve']['points'] is BOOK['points']",
+        "import case; case.CURVE['points'].append(1)" + IN_A_POOL,
+    ),
+    "a variable that the script has parted from its holder": (
+        "FEES = {}\nBOOK = {'fees': FEES}\ndef check(): return BOOK == {'fees': {1: 1}} and FEES == {2: 2}",
+        "import case; case.FEES[1] = 1; case.FEES = {2: 2}" + IN_A_POOL,
+    ),
+    "a column of the job's class of array": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nGRID = numpy.zeros((3, 2)).view(Curve)\n"
+        "FIRST = GRID[:, 0]\ndef check():\n GRID[1] = 2\n return FIRST.tolist() == [1, 2, 0]",
+        "import case; case.FIRST[0] = 1" + IN_A_POOL,
+    ),
+    "a window on such an array": (
+        "import numpy\nclass Curve(numpy.ndarray): pass\nGRID = numpy.zeros(3).view(Curve)\n"
+        "ALL = numpy.broadcast_to(GRID, (2, 3), subok=True)\ndef check():\n GRID[1] = 2\n"
+        " return ALL[1].tolist() == [1, 2, 0]",
+        "import case; case.GRID[0] = 1" + IN_A_POOL,
+    ),
     "an object that is also a default": (
         "import data, time\nBOOK = dict(size=len(data.PRICES), made=time.time())\n"
         "def check(book=BOOK): return book is BOOK",
@@ -557,6 +649,24 @@ ONCE_DIFFERENT = {
     "a file that it removes and writes again": (
         WITH_A_FILE + "open(PATH, 'w').close(), os.remove(PATH)\n"
         "with open(PATH, 'w') as file: file.write('head')\ndef check(): return os.path.exists(PATH)",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that Arrow adds to": (
+        WITH_A_FILE + "import pyarrow\nopen(PATH, 'w').close()\n"
+        "with pyarrow.OSFile(PATH, 'ab') as file: file.write(b'row')\n"
+        "def check(): return open(PATH).read() == 'row'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that it maps": (
+        WITH_A_FILE + "import numpy\nwith open(PATH, 'wb') as file: file.write(b'0')\n"
+        "SEEN = numpy.memmap(PATH, 'S1', 'r')\n"
+        "def check(): numpy.memmap(PATH, 'S1', 'r+')[0] = b'1'; return SEEN[0] == b'1'",
+        A_FILE + "import case" + IN_A_POOL,
+    ),
+    "a file that it renames": (
+        WITH_A_FILE + "with open(PATH, 'w') as file: file.write('old')\nos.replace(PATH, PATH + '.1')\n"
+        "with open(PATH, 'w') as file: file.write('new')\n"
+        "def check(): return open(PATH + '.1').read() == 'old'",
         A_FILE + "import case" + IN_A_POOL,
     ),
     "a file that it goes on reading": (
@@ -588,9 +698,22 @@ def test_a_workers_import_makes_what_the_callers_did_of(site, what):
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.parametrize(
-    "key", ['"paths"', pytest.param('"PATHS".lower()', marks=pytest.mark.xfail(reason="W107"))]
-)
+def test_a_pools_worker_does_not_drop_its_results_when_the_script_changes_a_setting(site):
+    program = """
+        import os
+        STATE = dict(rate=1, results={})
+        def price(day):
+            STATE["results"][day] = STATE["rate"]
+            return os.getpid(), len(STATE["results"])
+        with tenure.Executor(2) as pool:
+            seen = [outcome(pool.submit(price, STATE["rate"]).result) for STATE["rate"] in range(4)]
+        report(all(it == "error" or seen.count(it) == 1 for it in seen))
+        """
+    driver = start(site, program)
+    assert driver.read() is True, driver.output()
+
+
+@pytest.mark.parametrize("key", ['"paths"', '"PATHS".lower()'])
 def test_a_pools_workers_agree_on_a_setting_beside_a_count(site, key):
     program = f"""
         SETTINGS = {{"paths": 1, "calls": 0}}
@@ -648,7 +771,31 @@ CURVE = numpy.zeros(3).view(Curve)
 CURVE.unit = 1
 """
 
+LARGE_CURVE = """
+    import os
+    CURVE = None
+    def curve():
+        global CURVE
+        if CURVE is None: CURVE = [0, bytes(17 << 20), os.getpid()]
+        return CURVE
+    def copy(): return list(curve())
+    def read(): return curve()[0]
+    def is_own(): return int(curve()[2] == os.getpid())
+"""
 AS_IN_ONE_PROCESS = {
+    "a large table that is changed through its loader": (
+        LARGE_CURVE,
+        "import case; from case import read; case.curve()[0] = 1",
+    ),
+    "or under the script's own name": (
+        LARGE_CURVE,
+        "from case import curve, read; mine = curve(); mine[0] = 1",
+    ),
+    "but not one that it only reads, or changes a copy of": (
+        LARGE_CURVE,
+        "from case import copy, curve, is_own as read\n"
+        "mine, other = curve(), copy(); other[0] = mine[0]; copy()[0] = 1; curve().copy().append(1)",
+    ),
     "a library's import": (
         "from dask.utils import import_required",
         CHANGED + "def read(): return case.import_required('package.config', '').RATE",
@@ -802,9 +949,37 @@ AS_IN_ONE_PROCESS = {
         CURVE_CLASS + "def read(): return len(CURVE) * CURVE.unit // 10",
         "import case; from case import read; case.CURVE = case.Curve(5); case.CURVE.unit = 2",
     ),
-    "W121": (
+    "a column of a plain array, seen as the job's class": (
+        CURVE_CLASS + "GRID = numpy.zeros((3, 2))\nFIRST = GRID[:, 0].view(Curve)\n"
+        "def read():\n FIRST[1] = 7\n return int(FIRST[0] * (GRID[1, 0] == 7))",
+        "from case import FIRST, read; FIRST[0] = 1",
+    ),
+    "such a column that is changed only through its array": (
+        CURVE_CLASS + "GRID = Curve((3, 2))\nFIRST = GRID[:, 0]\ndef read(): return int(FIRST[0])",
+        "import case; from case import read; case.GRID[:] = 1",
+    ),
+    "such a slice that cannot be written to": (
+        CURVE_CLASS
+        + "ALL = numpy.broadcast_to(CURVE, (2, 3), subok=True)\ndef read(): return int(ALL[1, 0])",
+        "from case import CURVE, read; CURVE[:] = 1",
+    ),
+    "such an array that has gaps": (
         CURVE_CLASS + "EVERY = CURVE.copy()[::2]\ndef read(): return int(EVERY[0])",
         "from case import EVERY, read; EVERY[:] = 1",
+    ),
+    "an array with permuted axes": (
+        "import numpy\nCUBE = numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2\ndef read(): return CUBE.sum()",
+        "import case; run(lambda: int(case.read())); case.CUBE[0, 0, 0] = 1\n"
+        "def read(): return int(case.read())",
+    ),
+    "a slice of one with permuted axes": (
+        "import numpy\nROW = (numpy.zeros((2, 3, 4)).transpose(1, 0, 2) * 2)[2]\n"
+        "def read(): return int(ROW.sum())",
+        "from case import ROW, read; ROW[1, 3] = 1",
+    ),
+    "one of the job's class with permuted axes": (
+        CURVE_CLASS + "CUBE = Curve((2, 3, 4)).transpose(1, 0, 2) * 0\ndef read(): return int(CUBE[2, 1, 3])",
+        "from case import CUBE, read; CUBE[2, 1, 3] = 1",
     ),
     "W109-index": (
         "TOTALS = []\ndef read():\n TOTALS[0] += 1\n return 1",
@@ -838,7 +1013,54 @@ AS_IN_ONE_PROCESS = {
         """,
         "import case; case.ROWS.append(case.Row(1)); import later; n = len(case.MADE)\nread = lambda: n",
     ),
-    "W120": (
+    "a copy that was kept before a change": (
+        "import numpy\nCURVE = numpy.ones(3)\nBOOK = {'base': CURVE}\n"
+        "def read(): return int(CURVE[0] - BOOK['base'][0])",
+        "from case import BOOK, CURVE, read; run(read); BOOK['base'] = CURVE.copy(); CURVE += 1",
+    ),
+    "a variable that is replaced by an equal copy": (
+        "BASE = NOW = [1]\ndef read():\n NOW[0] = 2\n return BASE[0]",
+        "import case; from case import read; case.NOW = list(case.BASE)",
+    ),
+    "such a variable, which another module has imported": (
+        "import package.config\nfrom package.config import TABLE\n"
+        "def read():\n package.config.TABLE.insert(0, 1)\n return len(TABLE) + 1",
+        "import package.config as config; from case import read; config.TABLE = []",
+    ),
+    "such a copy in an instance, beside a part that is still shared": (
+        "import types\nONE, OTHER = [1], [1]\nBOOK = types.SimpleNamespace(one=ONE, other=OTHER)\n"
+        "def read():\n ONE[0] = OTHER[0] = 2\n return BOOK.other[0] - BOOK.one[0]",
+        "from case import BOOK, ONE, read; BOOK.one = ONE.copy()",
+    ),
+    "a shared variable that is replaced and put back": (
+        "BASE = NOW = [0]\ndef read():\n NOW[0] = 1\n return BASE[0]",
+        "import case; from case import read; case.NOW = [5]; import later; case.NOW = case.BASE",
+    ),
+    "a shared part beside a lock, replaced by a copy": (
+        "import threading\nLOG = [1]\nBOOK = {'rows': LOG, 'lock': threading.Lock()}\n"
+        "def read():\n with BOOK['lock']: LOG.insert(0, 2)\n return len(BOOK['rows'])",
+        "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
+    ),
+    "a copy that an import has made, which another import then takes": (
+        "import package.copier, package.config as config\nfrom package.config import TABLE\n"
+        "def read():\n TABLE.insert(0, 1)\n return len(config.TABLE)",
+        "from case import read",
+    ),
+    "W120-sibling": (
+        "import os\nROWS = [1]\nBOOK = {'rows': ROWS, 'pid': os.getpid()}\n"
+        "def read(): return int(BOOK['pid'] == os.getpid())",
+        "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy()",
+    ),
+    "W120-import": (
+        "import package.config as config  # The script imports the copier.\n"
+        "def read():\n config.FIRST.insert(0, 1)\n return len(config.TABLE) + 1",
+        "from case import read; import package.copier",
+    ),
+    "W120-other": (
+        "BASE = NOW = [0]\nOTHER = [0]\ndef read():\n OTHER[0] = 1\n return NOW[0]",
+        "import case; from case import read; case.NOW = case.OTHER",
+    ),
+    "a part that is replaced by an equal copy": (
         "LOG = [1]\nBOOK = {'rows': LOG}\ndef read():\n LOG.append(2)\n return len(BOOK['rows'])",
         "from case import BOOK, LOG, read; BOOK['rows'] = LOG.copy()",
     ),
@@ -906,7 +1128,7 @@ AS_IN_ONE_PROCESS = {
 @pytest.mark.parametrize(
     "what",
     [
-        pytest.param(it, marks=[pytest.mark.xfail(reason=it.partition("-")[0])] * (it[0] == "W"))
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it.partition("-")[0], strict=True)] * (it[0] == "W"))
         for it in AS_IN_ONE_PROCESS
     ],
 )
@@ -917,6 +1139,9 @@ def test_a_task_agrees_with_one_process_about(site, what):
         modules["package/config"] = "LARGE = [0] * 100_000\nclass Book: first = property(lambda _: LARGE[0])"
         modules["package/config"] += "\nBOOK = Book()"
     modules["package/early"] = "from .config import RATE"
+    if "copier" in case:
+        modules["package/config"] = "TABLE = FIRST = []"
+        modules["package/copier"] = "from . import config\nconfig.TABLE = []"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
 
@@ -931,6 +1156,54 @@ def test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class(site):
     case = CURVE_CLASS + "BOOK = {'curve': CURVE}\ndef check(): return int(CURVE[0]) * BOOK['curve'].unit"
     driver = start(site, "import case; case.CURVE[:] = 2" + IN_A_POOL, case=case)
     assert driver.read() == 2, driver.output()
+
+
+def test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to(script, tmp_path):
+    (tmp_path / "results.py").write_text(
+        "import numpy\nFILE = None\ndef file():\n global FILE\n"
+        " if FILE is None: FILE = numpy.memmap(__file__ + '.bin', mode='r+')\n return FILE\n"
+        "def write(): file()[1] = 2"
+    )
+    (tmp_path / "results.py.bin").write_bytes(bytes(17 << 20))
+    driver = script("""
+        import results, tenure
+        tenure.init(num_cpus=1)
+        mine = results.file()
+        mine[0] = results.file()[2] = 1
+        tenure.get(tenure.remote(results.write).remote())
+        assert mine[:3].tolist() == [1, 2, 1]
+        """)
+    driver.succeed()
+
+
+@pytest.mark.xfail(reason="W220", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    "change", ["mine = data.table()\nif False: mine[0] = 1", "data.BOOK['base'] = data.BASE.copy()"]
+)
+def test_a_large_table_that_only_seems_changed_need_not_fit_the_store(script, tmp_path, change):
+    (tmp_path / "data.py").write_text(
+        "import numpy\nTABLE, BASE = None, numpy.zeros(10 << 20)\nBOOK = {'base': BASE}\n"
+        "def table():\n global TABLE\n if TABLE is None: TABLE = BASE + 1\n return TABLE\n"
+        "def read(): return table()[0] + BOOK['base'][0]"
+    )
+    start = "import tenure, data\ntenure.init(num_cpus=1, object_store_memory=64 << 20)\n"
+    script(f"{start}{change}\nassert tenure.get(tenure.remote(data.read).remote()) == 1").succeed()
+
+
+def test_a_librarys_import_beside_a_thread_may_have_a_long_expression(site):
+    case = "import package.config\nONE = 1\nSUM = " + " + ".join(["ONE"] * 400)
+    program = CHANGED + BY_A_LIBRARY + BESIDE_A_THREAD
+    program += "report(run(lambda: package.config.RATE and beside(lambda: load('case').SUM)))"
+    driver = start(site, program, case=case, **{"package/__init__": "", "package/config": "RATE = 0"})
+    assert driver.read() == 400, driver.output()
+
+
+def test_a_librarys_import_beside_a_thread_may_not_keep_what_it_has_checked(site):
+    case = "import package.config as config\nassert config.RATE >= 0\nassert (SEEN := config.RATE) >= 0"
+    program = CHANGED + BY_A_LIBRARY + BESIDE_A_THREAD
+    program += "report(run(lambda: package.config.RATE and beside(lambda: load('case').SEEN)))"
+    driver = start(site, program, case=case, **{"package/__init__": "", "package/config": "RATE = 0"})
+    assert driver.read() in (0, "error"), driver.output()
 
 
 def test_a_librarys_import_beside_a_thread_does_not_take_a_later_value(site):

@@ -35,7 +35,19 @@ the cluster has five nodes or fewer, and otherwise up to eight. The user gets `N
 `check.py --theme singles` showed it with the seeds 27015 and 27041, when a later kill was the fifth under the task, on six nodes.
 
 One more case is open, and may have a fix. A task that stays blocked loses its isolation after 10 s, but its owner is not told, and counts a later crash as an isolated one (seed 29606).
-`a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` is expected to panic. No fix was tried.
+`a_blocked_task_is_not_blamed_for_crashes_after_its_isolation_has_ended` is expected to panic.
+
+A fix was built and undone. The runner told the owner when the task had lost its isolation by blocking, and again when it went on, and up to twelve crashes in between did not fail it.
+The sound task then failed at about the 24th crash of its only node. But its reviewer found that poison tasks cost more nodes, in the simulator, with three timings each:
+
+| The task waits 15 s for another, and then | Nodes | Crashes before | With the fix |
+|---|---|---|---|
+| its child brings down the node that they share | 2 | 12 | 23 |
+| brings its node down at once, so that the second message is lost | 4 | 5 to 7 | 6 to 15 |
+| the same | 16 | 8 | 9 to 13 |
+
+That breaks the limit of twelve ([H9](H9-endless-poison.md)) for an ordinary task that gathers its inputs and then exhausts its machine. The old bug needs a dozen crashes under one blocked task while no other node fails,
+and gives an error. It is neither worse nor likelier. `one_that_is_blocked_for_long_costs_no_more_than_twelve_nodes` has both tasks on two nodes.
 
 ## Tests
 

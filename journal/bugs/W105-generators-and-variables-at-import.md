@@ -53,3 +53,9 @@ The change to environment variables held. With or without it, a late import undo
 A second attack found six more seeded programs whose workers repeated each other. A module now also draws afresh if it has `global` or `nonlocal`, counts in an attribute,
 writes to a global table, or draws in a class's body. So it does if it draws into a dict or an instance that has an integer or a string, or if any file pops from what it drew.
 A table of scenarios in such a module ignores the seed, as before the fix. The fix stays: a plain table is the common case, and one process never gave the old numbers.
+
+## Review of an attempt that was undone
+
+With the analysis that [W131](W131-draws-that-calls-use-up.md) describes, a module kept the driver's draws if its generator, count or `global` seemed to have nothing to do with them.
+Of 22 programs that use draws up, and whose workers had each drawn their own, four now gave every worker the same numbers: a pool that is a default argument, a buffer that a helper fills in place,
+an order that is shuffled in place, and a generator with a constant seed that picks from a drawn pool. The analysis also took tables for streams, so all of it was removed.

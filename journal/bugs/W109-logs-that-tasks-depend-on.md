@@ -37,3 +37,12 @@ leads to ([W101](W101-modules-named-by-chance.md)) finds an empty list under a n
 
 A second review found that an array or a frame under a new key could still hold the job's objects, and a worker again emptied a module's file. Frames, series and arrays of objects no longer
 travel, so such a key raises `KeyError` as it did at first (`array_in_a_modules_log`). Shared parts were right. The worker for each call is [W178](W178-a-worker-for-each-key.md).
+
+## Review of a later attempt, which was undone
+
+It sent the lists that tasks index as far as their indices reach, members of enumerations as keys, and a stand-in for a frame. The test's program was then right, but programs that had been right were not:
+
+- With `TOTALS[at] += 1` and a driver that appends, eight calls took eight workers and not one. So they did with such a list inside a dict.
+- Five calls beside a list of two million numbers took 2 s before, and had not ended after 90 s.
+
+The stand-in still raised for `SUMS["all"].loc[0, "pv"] += 1`. The old bug is an error at the first call, with an easy way round, so it stays. The same commit had the attempt on [W178](W178-a-worker-for-each-key.md).

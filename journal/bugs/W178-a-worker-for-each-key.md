@@ -11,7 +11,7 @@ The keys of a dict that tasks add to are sent, since a task may need any of them
 
 ## Fix
 
-None has been tried. Without the keys, `COUNTS[key] += 1` raises `KeyError` in a sound program. Keep the driver's notes in a dict of their own.
+The one attempt was undone (see below). Without the keys, `COUNTS[key] += 1` raises `KeyError` in a sound program. Keep the driver's notes in a dict of their own.
 
 ## Tests
 
@@ -20,3 +20,8 @@ None has been tried. Without the keys, `COUNTS[key] += 1` raises `KeyError` in a
 ## Cost
 
 None.
+
+## Review of an attempt, which was undone
+
+It sent only the keys that the tasks' code can name, which with `STATS["calls"] += 1` is one. But the driver does not see all that code. A task imported a module that the driver had not,
+which counted under another key that the driver had added. That had been right, and raised `KeyError`. An error in a sound program is worse than a slow start, and with `COUNTS[key] += 1` the bug stayed anyway.

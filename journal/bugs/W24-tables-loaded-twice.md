@@ -36,3 +36,9 @@ An independent review broke it with a program that was right at d808c23: two dec
 loader added to an array, which doubled. A constant of the driver's no longer makes a function keep what it assigns. A table that
 the driver has loaded now travels with its flag (W17), whatever their kinds. The two rules remain for a parent's values, and for
 mutable values that differ at each import. The test is "a module's object is changed in place".
+
+## Review of a third rule, which was undone
+
+It went by the loader's code. A flag or a count stayed in the module if its loader took no arguments, wrote to a global table or array, and could reach no value of the caller's.
+That mended the test's program. But a loader that also assigns a variable, as in `PARAMS["rate"] = 2; SCALE = 1.5; IS_READY = True`, left the flag behind without `SCALE`.
+The next function skipped the loader and got `None`, where it had been right. Such a loader is no rarer than one that adds to an array, and with an argument the bug stayed anyway.

@@ -2,12 +2,15 @@
 
 A task's function and its arguments are separate pickles, each with a copy of the globals that it mentions. In
 one process they have one namespace. So the functions of the call's own arguments, and of what the driver has
-`put`, get that of the task's function. Another task's result keeps the globals that that task had.
+`put`, get that of the task's function. Another task's result keeps the globals that that task had,
+apart from objects that equal the task's own, and that the task may change.
 """
 
 import builtins
 import dis
+import enum
 import functools
+import gc
 import itertools
 import math
 import sys
@@ -19,8 +22,10 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _put_globals, _quoted
+from tenure import _classes, _globals, _put_globals, _put_members, _quoted
 from tenure._reach import _start_of, has_identity, uses_in
+
+_MOST_PARTS = 10_000
 
 
 class Script:
@@ -33,6 +38,8 @@ class Script:
         self.is_loading_arguments = False
         self._as_sent: dict[str, object] = {}
         """Fingerprints, which are taken only if they are needed."""
+        self._before_changes: dict[str, object] = {}
+        """Likewise, of the globals that the function's code changes."""
         self._has_run = False
         self._time = 0
         self._covered: _globals.Namespace = {}
@@ -41,6 +48,8 @@ class Script:
         """For the other names, the time of the value that the running task has been given."""
         self._users = Counter[str]()
         """How many functions mention each of those. Without any, its handles and views must be let go."""
+        self.members: list[_put_members.Members] = []
+        """Those of the values that the running task has loaded."""
 
     @classmethod
     def of(cls, functions: list[FunctionType]) -> "Script | None":
@@ -58,8 +67,22 @@ class Script:
         current, self._time, self.is_loading_arguments = self, time, True
         self._times.clear()
 
+    def start(self) -> None:
+        """The task's inputs have been loaded."""
+        by_name: _put_members.Members = {}
+        for members in self.members:
+            for name, objects in members.items():
+                by_name.setdefault(name, {}).update(objects)
+        own = self.namespace.get(_put_members.OF_THE_FUNCTION, {}).keys() & self.namespace.keys()
+        if not own or not _is_only_in(self.namespace, _put_members.OF_THE_FUNCTION, *own):
+            return  # Another global that has one of the entries would no longer find it there.
+        for name in by_name.keys() - self._covered.keys():
+            if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
+                self._covered[name], self.namespace[name] = self.namespace[name], table
+
     def leave(self) -> None:
         global current
+        self.members.clear()
         current, self._has_run = None, True
         while self._covered:
             name, value = self._covered.popitem()
@@ -67,14 +90,7 @@ class Script:
 
     def confirm(self, classes: Iterable[type], own_code: set[CodeType]) -> None:
         """Raises if the task may have called a result's method, which did not see what it set."""
-        methods = [
-            (name, it)
-            for cls in classes
-            for name, it in _methods_of(cls)
-            if it.__globals__ is not self.namespace and _globals.is_of_the_script(it)
-        ]
-        # The task's function may have been sent with the same methods.
-        callers = own_code - {it.__code__ for _, it in methods} if methods else ()
+        methods, callers = self._methods_and_callers(classes, own_code)
         if not (changed := set[str]().union(*map(globals_changed_by, callers))):
             return
         called = _with_helpers(methods, {"__call__"}.union(*map(self._attributes_in, callers)))
@@ -90,6 +106,32 @@ class Script:
                         "another task's result, and has that task's value. Pass it as an argument, or put it "
                         "in a module with the class."
                     )
+
+    def share(self, classes: Iterable[type], own_code: set[CodeType]) -> None:
+        """Gives results' methods the objects that the task may change, in place of their equal copies."""
+        methods, callers = self._methods_and_callers(classes, own_code)
+        changed = self.namespace.keys() & set[str]().union(*map(globals_changed_by, callers))
+        for namespace in {id(it.__globals__): it.__globals__ for _, it in methods}.values():
+            for name in changed & namespace.keys():
+                is_data = has_identity(namespace[name]) and not _globals.is_code(namespace[name])
+                if is_data and _is_only_in(namespace, name):
+                    theirs = _globals.fingerprint_of(namespace[name])
+                    own = _globals.fingerprint_of(self.namespace[name])
+                    as_sent = self._before_changes.setdefault(name, None if self._has_run else own)
+                    if theirs is not None and theirs in (own, as_sent):
+                        namespace[name] = self.namespace[name]
+
+    def _methods_and_callers(
+        self, classes: Iterable[type], own_code: set[CodeType]
+    ) -> tuple[list[tuple[str, FunctionType]], set[CodeType]]:
+        methods = [
+            (name, it)
+            for cls in classes
+            for name, it in _methods_of(cls)
+            if it.__globals__ is not self.namespace and _globals.is_of_the_script(it)
+        ]
+        # The task's function may have been sent with the same methods.
+        return methods, own_code - {it.__code__ for _, it in methods} if methods else set()
 
     def _attributes_in(self, code: CodeType) -> set[str]:
         """Not those of modules, since `statistics.mean` calls no result's `mean`."""
@@ -175,6 +217,30 @@ def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
     return tuple(keys)
 
 
+def _is_only_in(namespace: _globals.Namespace, *names: str) -> bool:
+    """Whether nothing else refers to those values or to their parts, as an attribute of the result may."""
+    parts, references = [namespace[it] for it in names], Counter(id(namespace[it]) for it in names)
+    for at in range(_MOST_PARTS):
+        if at == len(parts):
+            # The list and the call's argument are the other two.
+            return all(sys.getrefcount(parts[it]) == references[id(parts[it])] + 2 for it in range(at))
+        parts += _new_parts_of(parts[at], references)
+    return False
+
+
+def _new_parts_of(value: object, references: Counter[int]) -> Iterator[object]:
+    for part in gc.get_referents(value):
+        is_constant = type(part).__hash__ not in (None, vars(object)["__hash__"]) and not gc.is_tracked(part)
+        if (
+            part is not None
+            and not is_constant
+            and not _globals.is_code(part)
+            and not isinstance(part, enum.Enum)
+        ):
+            references[id(part)] += 1
+            yield from [part] if references[id(part)] == 1 else ()
+
+
 def _parts(value: object, keys: tuple[object, ...] | None) -> object:
     table = value if type(value) is dict else getattr(value, "__dict__", {})
     return (
@@ -220,9 +286,9 @@ def is_callers(function: FunctionType) -> bool:
 def reduce(reduced: Any) -> Any:
     """Takes what cloudpickle makes of one of the script's functions."""
     _, arguments, state, *_ = reduced
-    _put_globals.note(state[1]["__globals__"])
+    members = _put_globals.note(arguments[0], state[1]["__globals__"])
     is_drivers = _classes.running is None
-    return make_function, (is_drivers, *arguments), (state, _classes.now()), None, None, set_state
+    return make_function, (is_drivers, *arguments), (state, _classes.now(), members), None, None, set_state
 
 
 def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: Any) -> Any:
@@ -230,9 +296,13 @@ def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: 
     return cloudpickle._make_function(code, current.namespace if current and is_shared else copy, *rest)
 
 
-def set_state(function: FunctionType, dated: tuple[Any, int]) -> None:
-    state, time = dated
+def set_state(function: FunctionType, dated: tuple[Any, int, _put_members.Members]) -> None:
+    state, time, members = dated
+    if (task := _classes.running) is not None:
+        task.functions.setdefault(state[1]["__qualname__"], function)
     if current is not None and function.__globals__ is current.namespace:
         current.admit(function, state[1]["__globals__"], time)
+        if members and task is not None and not task.has_started:
+            current.members.append(members)
         state[1]["__globals__"] = {}
     cloudpickle._function_setstate(function, state)

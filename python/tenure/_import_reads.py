@@ -12,6 +12,7 @@ from types import CodeType, FunctionType
 from tenure import _modules, _reach
 
 _MOST_DECORATORS = 8
+_CHECKING = {"abs", "all", "any", "isinstance", "len", "max", "min", "sum"}
 _HARMLESS = {
     *("Counter", "OrderedDict", "defaultdict", "deque", "dict", "float", "frozenset", "int", "list", "set"),
     *("TypeVar", "auto", "dataclass", "field", "getLogger", "getenv", "lru_cache", "namedtuple", "object"),
@@ -27,6 +28,17 @@ def names_read_by(module: str, start: set[str] | None = None) -> set[str]:
             _reach._names_loaded_at_once(code) if start is None else start, _links_of(module, code)
         )
     return set()
+
+
+def source_run_by(module: str) -> bytes:
+    """Its source without comments, and without the functions that its import does not name."""
+    with contextlib.suppress(SyntaxError, ValueError, RecursionError):
+        tree, names = ast.parse(_modules.records[module].source()), names_read_by(module)
+        for node in ast.walk(tree):
+            if type(node) is ast.FunctionDef and node.name not in names and node.name[:2] != "__":
+                node.body = [ast.Pass()]
+        return ast.unparse(tree).encode()
+    return b""
 
 
 def statements_of(module: str) -> Iterator[tuple[set[str], set[str]]]:
@@ -57,6 +69,23 @@ def only_defines(record: _modules.Record) -> bool:
             return False
         called = (it.func for it in nodes if type(it) is ast.Call)
         return all((getattr(it, "attr", None) or getattr(it, "id", "")) in _HARMLESS for it in called)
+    return False
+
+
+def without_checks(source: bytes) -> bytes:
+    """An `assert`, or an `if` that only raises, leaves nothing behind once it has passed."""
+    with contextlib.suppress(RecursionError, SyntaxError, ValueError):
+        tree = ast.parse(source)
+        tree.body = [it for it in tree.body if not _is_a_check(it)]
+        return ast.unparse(tree).encode()
+    return source
+
+
+def _is_a_check(statement: ast.stmt) -> bool:
+    match statement:
+        case ast.Assert(test) | ast.If(test, [ast.Raise()], []):
+            calls = {ast.unparse(it.func) for it in ast.walk(test) if type(it) is ast.Call}
+            return calls <= _CHECKING and not any(type(it) is ast.NamedExpr for it in ast.walk(test))
     return False
 
 

@@ -13,13 +13,14 @@ import os
 import re
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _copies, _import_context, _open_files
+from tenure import _command_line, _copies, _import_context, _open_files
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
@@ -75,6 +76,8 @@ class Record:
         self.changes: dict[Path, Change] = {}
         self.changes_found: dict[Variable, Mark | None] = {}
         """The changed variables of the modules that it uses, as its import found them."""
+        self.shared: dict[Path, dict[tuple[Any, ...], int]] = {}
+        """By variable and keys, the ids of the objects that an import left in more than one place."""
         self.is_program = False
         """Whether its import used a pool, in which case no worker may repeat it."""
         self.predates_tenure = False
@@ -88,6 +91,10 @@ class Record:
         """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
+        self.start_time: float | None = None
+        self.end_time = 0.0
+        self.assigned: dict[Any, object] = {}
+        """What the script had assigned in libraries as its import began."""
 
     def source(self) -> bytes:
         with contextlib.suppress(OSError), open(self._origin, "rb") as file:
@@ -164,13 +171,12 @@ class _Watcher(Finder):
         if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
             vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
         elif isinstance(spec.loader, SourceFileLoader):
-            package = spec.name.partition(".")[0]
-            if package in _import_context.of_the_caller:
+            if _import_context.of_installed(spec.name):
                 vars(spec.loader).setdefault(
                     "exec_module", functools.partial(_execute_installed, spec.loader)
                 )
-            elif package not in _ALWAYS_IMPORTED_ALIKE:
-                _import_context.of_packages[package] = _import_context.arithmetic()
+            elif spec.name.partition(".")[0] not in _ALWAYS_IMPORTED_ALIKE:
+                _import_context.note_installed(spec.name)
 
 
 _watcher = _Watcher()
@@ -185,6 +191,7 @@ def watch() -> None:
         spec = local.spec_of(name) if type(module) is ModuleType and name not in records else None
         if spec is not None and spec.name == name and _is_users(spec):
             record = _add_record(spec)
+            _command_line.note_earlier_import(name, record.source)
             if type(spec) is ModuleSpec and getattr(spec, "_initializing", False):
                 spec.__class__ = _UnfinishedSpec
             else:
@@ -214,7 +221,8 @@ def _is_users(spec: ModuleSpec) -> bool:
 def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
     """An inner import goes on with what the outer one has, since that may have changed it."""
     vars(loader).pop("exec_module", None)
-    context = _import_context.of_the_caller[loader.name.partition(".")[0]]
+    context = _import_context.of_installed(loader.name)
+    assert context is not None
     with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
         loader.exec_module(module)
 
@@ -227,19 +235,22 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     if is_outermost:
         _importing.outermost, _importing.used, _importing.spent_bytes = name, set(), 0
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
-        if _open_files.of_driver:
-            _importing.stack.enter_context(_open_files.protecting(_open_files.of_driver))
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
     context = _import_context.of_the_caller.get(name) if old is None else None
     try:
-        with _import_context.within(context) if context else contextlib.nullcontext():
+        with (
+            _import_context.within(context) if context else contextlib.nullcontext(),
+            _command_line.around_import(name, functools.partial(_sources_of, name), is_first=old is None),
+            _open_files.protecting_the_drivers(name) if old is None else contextlib.nullcontext(),
+        ):
             with contextlib.suppress(Exception):
                 _note_start(name)
             loader.exec_module(module)
             with contextlib.suppress(Exception):
                 _note_end(name, old)
                 records[name].snapshots.append(_import_context.snapshot())
+                records[name].end_time = time.time()
                 if _open_files.written_by_imports != files_before and _may_write_natively(name):
                     _open_files.written_by_imports &= files_before
     finally:
@@ -254,6 +265,13 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
 _execute.__code__ = _execute.__code__.replace(co_filename=HIDDEN_FILE)
+
+
+def _sources_of(name: str) -> Iterator[bytes]:
+    from tenure._import_reads import source_run_by  # That module needs this one.
+
+    yield source_run_by(name) if name in records else b""
+    yield from (records[it].source() for it in _all_used_by(name) if it in records)
 
 
 def _may_write_natively(name: str) -> bool:
@@ -276,6 +294,10 @@ def _note_start(name: str) -> None:
                 del versions[variable]
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
+        records[name].start_time = _command_line.file_time()
+        from tenure import _library_values  # That module needs this one.
+
+        records[name].assigned = _library_values.now()
     # The outermost import looks at each module once before, and once after.
     used, direct = _importing.used, uses_of(name)
     homes = used & {home for home, _ in _large.copy().values()}
@@ -335,6 +357,10 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         marks[path] = _mark(name, value, known)
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
+    with contextlib.suppress(Exception):  # Another thread is changing a value.
+        from tenure._parts import note_shared  # That module needs this one.
+
+        note_shared(name)
     record.follows_a_change = any(
         it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))

@@ -8,17 +8,22 @@ So does a changed one if a copy of it would be of no use (`_put_trial`).
 
 import contextvars
 import functools
+import gc
 import itertools
 import sys
 from collections.abc import Callable, Iterable
+from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _contents, _globals
+from tenure import _classes, _contents, _globals, _put_members
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._watch import Watch, let_go_soon
 
 _FIRST_ENTRIES = 100
+_DEEPEST = 3
+_TABLES = {dict, list, set, tuple}
+_CONSTANTS = {bool, float, int, str}
 
 
 class Mention(NamedTuple):
@@ -38,26 +43,30 @@ _shared: dict[Mentions, Mentions] = {}
 _watches: dict[str, tuple[int, Watch]] = {}
 """By name, the version that the latest `put` had, until the script is seen to have changed it."""
 _versions = itertools.count()
+_value = contextvars.ContextVar[object]("value")
 _mentioned = contextvars.ContextVar[set[tuple[str, bool]] | None]("mentioned", default=None)
 
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
     found: set[tuple[str, bool]] = set()
-    token = _mentioned.set(found)
+    token, value_token = _mentioned.set(found), _value.set(value)
     try:
         handle = store(value)
     finally:
         _mentioned.reset(token)
+        _value.reset(value_token)
     if found and _classes.running is None:
         mentions = Mentions(Mention(*it, _watch(it[0])) for it in found)
         by_handle[hash(handle)] = _shared.setdefault(mentions, mentions)
     return handle
 
 
-def note(values: _globals.Namespace) -> None:
+def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     """One of the script's functions is being pickled with these globals."""
-    if (found := _mentioned.get()) is not None:
-        found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
+    if (found := _mentioned.get()) is None:
+        return {}
+    found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
+    return _put_members.of_a_put(code, values, _value.get()) if _classes.running is None else {}
 
 
 def _is_for_handles(value: object) -> bool:
@@ -91,6 +100,29 @@ def _version_of(name: str) -> int | None:
 
 def among(values: Iterable[object]) -> Mentions:
     return Mentions().union(*(by_handle.get(hash(it), ()) for it in values if type(it) is ObjectRef))
+
+
+def inside(values: Iterable[object]) -> Mentions:
+    """Of the handles in lists, tuples and dicts, if their values mention only constants.
+
+    A table could share objects with the value. And a flag that says it is loaded must not travel without it.
+    """
+    found = set[Mentions]()
+    for _ in range(_DEEPEST):
+        tables = [it for it in values if type(it) in _TABLES]
+        if not (values := gc.get_referents(*tables)) or (kinds := set(map(type, values))) <= _CONSTANTS:
+            break
+        if ObjectRef in kinds:
+            found.update(by_handle.get(hash(it), Mentions()) for it in values if type(it) is ObjectRef)
+    script = vars(sys.modules["__main__"])
+    return Mentions().union(
+        *(each for each in found if all(_is_constant(script.get(it.name)) for it in each))
+    )
+
+
+def _is_constant(value: object) -> bool:
+    is_known = str(type(value).__module__).partition(".")[0] in ("datetime", "decimal", "fractions", "numpy")
+    return type(value) in _CONSTANTS or (is_known and type(value).__hash__ not in (None, object.__hash__))
 
 
 def changed(mentions: Mentions, known: Names) -> Names:

@@ -111,13 +111,13 @@ class Comparison:
         """The worker has left these alone."""
         self._compare(own, callers, base, ())
 
-    def settings(self, names: Callable[[], Names]) -> Iterator[Part]:
-        """Those that only the caller has changed."""
+    def settings(self, names: Callable[[], Names], *, are_named: bool = True) -> Iterator[Part]:
+        """Those that only the caller has changed. Unless `are_named`, also those that seem unread."""
         for part in self._of_the_caller:
             it, key = names(), part.key
             is_empty = any(part.own.get(key) is empty for empty in (None, False))
             is_of_the_calls = key in it.kept_up or key in it.counted or (is_empty and key in it.filled)
-            if (key in it.read or self._variable in it.unpacked) and not is_of_the_calls:
+            if (not are_named or key in it.read or self._variable in it.unpacked) and not is_of_the_calls:
                 yield part
 
     def has_only_counted(self, names: Names) -> bool:

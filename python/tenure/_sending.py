@@ -13,7 +13,9 @@ from cloudpickle import cloudpickle
 
 from tenure import (
     _arguments,
+    _assigned,
     _attributes,
+    _caches,
     _call_settings,
     _changes,
     _classes,
@@ -22,7 +24,10 @@ from tenure import (
     _globals,
     _library_options,
     _loaded,
+    _originals,
     _put_globals,
+    _put_members,
+    _registrations,
     _wrappers,
 )
 from tenure._code import sender
@@ -38,7 +43,7 @@ _LARGE_BYTES = 32 << 10
 class _TaskPickler(FunctionPickler):
     """For the function of a task, which shares the globals of the worker's modules."""
 
-    watches_torch = True
+    skips_new = watches_torch = True
 
     def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -47,11 +52,18 @@ class _TaskPickler(FunctionPickler):
         self.script_modules: set[str] = set()
         """The names by which that code refers to modules."""
         self._homes: dict[int, str | None] = {}
+        self.script_values: list[object] = []
+        self.slices: set[int] = set()
+        """By their ids, those that are to stay views of their arrays."""
 
     def reducer_override(self, obj: object) -> Any:
+        if id(obj) in self.slices:
+            return _originals.reduce_slice(obj)
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
             self._watch.add_class(obj)
+        if type(obj) is _wrappers.Cached:
+            _caches.watch(obj)
         if type(obj) is FunctionType and reduced is not NotImplemented:
             self._watch.add_registry(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
@@ -67,27 +79,41 @@ class _TaskPickler(FunctionPickler):
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
+            self.script_values += map(obj.__globals__.get, names)
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return reduced
 
 
 class _Surroundings:
-    """The driver's environment variables, and this thread's options of libraries."""
+    """What the driver has done to its environment, libraries and caches, and this thread's options."""
 
     def __init__(self) -> None:
         self.history, self._libraries = _environment.history(), _library_options.copy_of_state()
         self.options = _library_options.of_this_thread()
+        self._version, self.registered = _registrations.version, _registrations.of_this_process()
+        self.clearings = _caches.clearings.copy()
+        self._values = _assigned.now()
+        self.assigned = _assigned.to_send(self._values)
         self.group, self.sent = 0, self.history
 
     def choose(self, code: set[CodeType]) -> _environment.History | None:
         """What to send to tasks that can run this code."""
         history = self.sent = _environment.without_set_ups(self.history, code)
-        parts = sorted(history.now.items() if history else ()), sorted(self.options.items())
+        parts = (
+            sorted(history.now.items() if history else ()),
+            sorted(self.options.items()),
+            _registrations.of_modules(self.registered),
+            self.assigned,
+        )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
 
     def is_current(self) -> bool:
+        if self._version != _registrations.version or self.clearings != _caches.clearings:
+            return False
+        if (values := _assigned.now()) != self._values and repr(values) != repr(self._values):  # As with NaN.
+            return False
         return _environment.history() is self.history and _library_options.state() == self._libraries
 
 
@@ -162,7 +188,9 @@ def dump_function(sending: object) -> Pickled:
     pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
     function = sending.function
     if sending.given and sending.has_changes:
-        function = _Loads(operator.getitem, (_put_globals.function_that_mentions(sending.given), function), 1)
+        mention: Any = _put_globals.function_that_mentions(sending.given)
+        members = _put_members.of_a_function(mention.__globals__, (name for name, _ in sending.given))
+        function = _Loads(operator.getitem, (_Loads(_put_members.note, mention, members), function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
         function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
     handles = dump(pickler, function)
@@ -184,8 +212,9 @@ def dump_function(sending: object) -> Pickled:
         changed -= pickler.script_modules  # `np.append` changes nothing.
         sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
     # Only that first pickle shows what the function can reach.
-    if sending.has_changes and (steps := _first_steps(sending, pickler)):
-        handles = _dump_after(steps, function, file := io.BytesIO())
+    steps = _first_steps(sending, pickler) if sending.has_changes else []
+    if (slices := _originals.slices_among(pickler.script_values, pickler.memo.copy)) or steps:
+        handles = _dump_after(steps, function, slices, file := io.BytesIO())
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
@@ -216,6 +245,14 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
+    if imported := _call_settings.imported_already(reach, pickler.script_code):
+        steps.append(_Loads(_call_settings.note_imports_of_driver, imported))
+    if assigned := sending.surroundings.assigned:
+        steps.append(_Loads(_assigned.expect, assigned, _assigned.at_imports(assigned)))
+    if registered := sending.surroundings.registered:
+        steps.append(_Loads(_registrations.repeat, registered))
+    if clearings := sending.surroundings.clearings:
+        steps.append(_Loads(_caches.repeat, clearings))
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
@@ -231,10 +268,12 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     return steps
 
 
-def _dump_after(steps: list[object], function: object, file: io.BytesIO) -> list[ObjectRef[Any]]:
+def _dump_after(
+    steps: list[object], function: object, slices: set[int], file: io.BytesIO
+) -> list[ObjectRef[Any]]:
     """Writes one pickle, which loads and discards each step, and then loads the function."""
     pickler = _TaskPickler(Watch(), file, protocol=5)
-    pickler.handles = {}
+    pickler.handles, pickler.slices = {}, slices
     for step in steps:
         pickler.dump(step)
         file.seek(-len(pickle.STOP), io.SEEK_CUR)

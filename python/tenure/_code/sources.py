@@ -2,12 +2,13 @@
 
 import json
 import os
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from tenure._code import folders, packages
 from tenure._code.parcels import Parcel
 
+FOLDER_PREFIX = "folder/"
+"""With this a worker asks about a folder that a task has put on `sys.path`."""
 LOADED_PREFIX = packages.REPORT_PREFIX + "loaded/"
 """With this a worker reports the top-level modules that it had loaded before it learned of its job."""
 
@@ -23,8 +24,6 @@ class Source(NamedTuple):
     """If there is no parcel: of the driver's code files, by the names that they would have in one."""
     is_imported: bool = True
     """Whether the driver had imported it when it was frozen."""
-    files_being_written: Sequence[tuple[str, int, int]] = ()
-    """Those that its import must not empty in a worker."""
 
     @classmethod
     def sent(cls, location: str, parcel: Parcel) -> "Source":

@@ -44,9 +44,10 @@ impl Node {
             Request::Submit(call, caller) => {
                 let template =
                     account.templates.get(&call.template).expect("a template comes before its use");
-                if !self.runner.allows_submit(process, caller, template.backup, &mut services.cx) {
+                if !self.runner.allows_submit(process, caller, &mut services.cx) {
                     return;
                 }
+                self.runner.note_parent(process, call.seq, template.backup, caller, &mut services.cx);
                 let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
                 owner.submit(call, template.clone(), depth, ancestry, services);
             }
@@ -123,6 +124,7 @@ impl Node {
             Request::StrayRead => self.runner.on_stray_read(process),
             Request::SideRead(request) => self.runner.on_side_read(process, request),
             Request::Meanwhile(doing) => self.runner.on_meanwhile(process, doing, &mut services.cx),
+            Request::SubprocessTerminated => self.runner.on_subprocess_terminated(process, &mut services.cx),
             Request::AwaitLease { request, has_begun } => {
                 self.runner.on_await_lease(process, request, has_begun, &mut services.cx)
             }
