@@ -876,3 +876,8 @@ The other rows of [the table](#still-looser-than-at-d808c23) stay, for these rea
 | A held task's handles, at rest | The task holds them while it is pending. A task that is pending for no reason is left to `NoStarvation` and to the check for progress. No narrowing was tried. |
 | Tasks that are not ready | Each waits by design for something other than a CPU, and each wait has its own bound or cause in the oracle. |
 | A refused `put` counts as a value | The task cannot succeed on a node whose store is smaller, so that node is not idle for it. |
+
+## The rule for silent drivers in K13
+
+Checked by somebody who did not write it. `a_load_on_the_small_side_of_a_cut_keeps_its_value` was an expected failure, and is now a stricter passing case: it has more timings, and forbids any error or repeat.
+Its script with a cut of 14 s loses the value without the rule. No rule of the oracle changed.

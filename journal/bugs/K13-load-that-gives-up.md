@@ -94,6 +94,17 @@ A second reviewer read those mends, and ran 68 scripts in which the owner lets g
 No read found the value freed, and no load hung. A read can reach the owner between the two holds, but its refusal is not believed while the hold is unanswered (`locator.rs`).
 `a_kept_name_is_listed_before_what_its_loader_sent…` keeps some of those scripts. No real processes were run.
 
+Of the rule for silent drivers, by somebody who did not write it. In the simulator, with four timings each, for a `put` and for a task's output:
+
+- A cut of 15 s, with the head down for 1 or 5 s at four moments of it. No value was lost.
+- Six drivers whose silences overlap for over a minute, also with full disks. The oracle found promise 3 kept, and a load that reached the owner was refused (C11).
+  The value stays on disk for as long as the silences overlap, up to the 5 minutes.
+- A dead driver's loan, a named value inside it, and a loan to its worker, while another driver is silent, also with full disks. The oracle found no fault.
+  The last two do go to disk for their names.
+- A dead driver's loan with no head. Its task may run again, which it did not before: [K86](K86-loan-that-is-made-again.md).
+
+With real processes, a `put` outlasted a cut of 15 s on the small side, with and without a restart of the head. That was run once, and is not among the tests.
+
 ## Is a fix left to try?
 
 Yes, for a part of what is left. This has not been built: after a driver's verdict, an owner could treat a released, named output of a task as that driver's loan: drop the value and keep the recipe.

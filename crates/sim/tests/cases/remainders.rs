@@ -58,6 +58,27 @@ fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside() {
     assert!(!is_freed(&[1]), "K13: the load returned, and the value was freed afterwards");
 }
 
+/// The first driver runs tasks, and dies with a loan. The head goes after its verdict, and the third loads behind a cut.
+#[test]
+#[should_panic(expected = "K86: the task")]
+fn a_dead_drivers_loan_is_not_made_again_for_a_load_with_no_head() {
+    let repeats = |death| {
+        let (manner, restart_after) = (Manner::Silent, seconds(90));
+        let (loader, owner) = (Some(Place::Node(6)), Some(Place::Node(5)));
+        let script = Script::new(4, [sleep(1.0), Step::Load(0), sleep(60.0)])
+            .without_grace_period(0)
+            .driver([submit(leaf(3), &[], &[]), publish(0), sleep(2.0), release(0), sleep(90.0)])
+            .driver([sleep(11.5), Step::Load(0), sleep(25.0), get(0)])
+            .at(death, Fault::CrashNode { slot: 0, manner, restart_after })
+            .at(11.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+            .at(11.0, Fault::Cut { from: loader, to: owner, span: seconds(20) })
+            .at(11.0, Fault::Cut { from: owner, to: loader, span: seconds(20) });
+        passes(&script.0).coverage.total("task: run again")
+    };
+    assert_eq!(repeats(50.0), 0);
+    assert_eq!(repeats(3.0), 0, "K86: the task ran again");
+}
+
 #[test]
 #[should_panic(expected = "H9: it brought down")]
 fn a_slow_poison_task_fails_though_other_nodes_are_failing_as_often() {
