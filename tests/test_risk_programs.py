@@ -98,6 +98,35 @@ def test_the_trades_of_a_large_book_see_the_drivers_settings(site, trades, trade
     compare(site, "tasks", *book_of(trades, trade))
 
 
+PRICERS = {
+    "a class": "from products import Bond\ndef price(size): return Bond(size).price()",
+    "a relative import": "def price(size):\n from .curve import rate as now\n return size * now()",
+    "a constant": "from config import RATE\nFACTOR = 1 + RATE\ndef price(size): return size * FACTOR",
+    "a registry": """
+        import config
+        PRICERS = []
+        @PRICERS.append
+        def bond(size): return size * config.RATE
+        def price(size): return PRICERS[0](size)
+    """,
+}
+
+
+@pytest.mark.parametrize("how", PRICERS)
+def test_a_module_that_only_tasks_import_sees_the_drivers_settings(site, how):
+    script = """
+        import config, sys
+        def run(size):
+            from lib.pricer import price
+            return price(size)
+        config.RATE = 0.25
+        see(each(run, [5]))
+        assert ("lib" in sys.modules) == ("tenure" not in each.__code__.co_names)
+    """
+    curve = "import config\ndef rate(): return config.RATE"
+    compare(site, "tasks", script, {"lib/pricer": PRICERS[how], "lib/curve": curve} | BOOK)
+
+
 # Each has the ways in which it runs, its script and its modules. As with loky, joblib's workers do not get
 # the script's changes to modules.
 AGREEING = {
@@ -262,12 +291,9 @@ DIFFERING = {
     "W242": (
         "tasks",
         """
-        import config
-        def price(size):
-            from products import Bond
-            return Bond(size).price()
+        import config, importlib
         config.RATE = 0.25
-        see(each(price, [5]))
+        see(each(lambda name: importlib.import_module(name).Bond(5).price(), ["products"]))
         """,
         BOOK,
     ),

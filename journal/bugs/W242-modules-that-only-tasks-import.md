@@ -1,4 +1,4 @@
-# W242: a module that only tasks import misses the driver's settings (open)
+# W242: a module that only tasks import misses the driver's settings (partly open)
 
 ## How it showed
 
@@ -11,14 +11,28 @@ A changed variable travels only if the code that the caller has sent can reach i
 
 ## Fix
 
-None has been tried. For an import statement, the caller could compile the module's source and take its names. For a computed name, all the changed variables would have to travel, with the costs of [W86](W86-effects-that-ran-once.md) and [W88](W88-a-worker-for-each-call.md).
+Where the code in reach has an import statement for a module of the job's that is not loaded, the caller compiles that module's source and runs none of it (`_unimported.py`).
+It takes the names of the definitions that the code mentions, of the decorated ones, and of the other statements, and goes on through their imports. It leaves out what only a script or a type checker runs.
+
+## Still open
+
+A module that is imported by a string, as with a dotted path or a package that imports on first use. For a computed name all the changed variables would have to travel, with the costs of
+[W86](W86-effects-that-ran-once.md) and [W88](W88-a-worker-for-each-call.md). By its design the search also misses a module that is not on the caller's `sys.path`, and a variable that such a module looks up by a computed name.
 
 Import the module in the script, and with a statement in the task's code.
 
 ## Tests
 
-The case `W242` in `tests/test_risk_programs.py` is expected to fail.
+`test_a_module_that_only_tasks_import_sees_the_drivers_settings` in `tests/test_risk_programs.py` has four cases, which fail without the fix. The case `W242` there is expected to fail.
 
 ## Cost
 
-None.
+Each search looks for the files of those modules and reads them. Each is compiled once.
+
+Of 14 programs that were compared with one process, nine were wrong and are now right, and three were right and still are. Two had been right only because nothing travelled:
+
+- The module calls another's function that sets up a library once and notes that in a dict, and the driver has called it. Tasks now skip the set-up, **with no error**.
+  That is [W86](W86-effects-that-ran-once.md), which the same program meets if the script imports the module.
+- The module has `from config import RATE`, a task imports it, and only then does the driver set the rate. Later tasks now have the new rate, since their worker imports the module afresh. One process keeps the old one.
+
+We kept the fix, since a module that reads a setting is far more common than the first, and the second has the rate that the driver asked for.

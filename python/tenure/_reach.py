@@ -13,13 +13,13 @@ import keyword
 import re
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice, pairwise
 from types import CodeType, FunctionType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
-from tenure import _caches, _classes, _modules
+from tenure import _caches, _classes, _modules, _unimported
 from tenure._summaries import _attribute_of
 from tenure._watch import Watch
 from tenure._wrappers import Cached
@@ -57,7 +57,9 @@ class Variable(NamedTuple):
 class Reach:
     """It only grows."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_run: bool = False) -> None:
+        self._has_run = has_run
+        """Code that has run already did not use the modules that are still not imported."""
         self.names: set[str] = set()
         """Of modules and of variables. A global that some code only adds to has a `+` before its name, and a
         module that a worker may need has `import ` before it."""
@@ -119,6 +121,7 @@ class Reach:
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
         visited: dict[int, object] = {}
         unnamed = {name: _names_of_variables(name) for name in modules}
+        unread: dict[str, Sequence[_unimported.Statement]] = {}
         # A library may import a module from a string, so the changes of one that is only named travel too.
         for is_wanted in (self.is_reached, self._is_named):
             count, new = None, list[Variable]()
@@ -129,6 +132,8 @@ class Reach:
                 for variable in new:
                     self._find_code(variable.read(), visited, self.is_reached(variable.module))
                 self._name_defaults(islice(self.functions.values(), known, None), modules)
+                if not self._has_run:
+                    self._note_unimported(unread)
                 if is_wanted == self._is_named and _READS_PICKLES in self.names:
                     self._name_pickled_classes(modules)
         watch = Watch()
@@ -149,6 +154,20 @@ class Reach:
                 watch.add_class(cast(type, part))
         watch.start()
         return watch
+
+    def _note_unimported(self, unread: dict[str, Sequence[_unimported.Statement]]) -> None:
+        """A task may import a module inside a function. `unread` has its statements that are not noted."""
+        imported = [it[7:].split(".") for it in self.names.copy() if it.startswith("import ")]
+        for module in {".".join(it[: end + 1]) for it in imported for end in range(len(it))}:
+            statements = unread[module] if module in unread else _unimported.statements_of(module)
+            unread[module] = rest = []
+            for it in statements:
+                if is_named := not it.defines or not it.defines.isdisjoint(self.names):
+                    self.names |= _names_in(it.code)
+                else:
+                    rest.append(it)
+                if is_named or it.is_import:
+                    self.names.update(f"import {name}" for name in _imports_in(it.code, it.package))
 
     def _add_attributes(self, variable: Variable, watch: Watch) -> None:
         """Those that a class of the module has, or had when it was imported."""
@@ -265,7 +284,7 @@ def _classes_of(value: Any) -> list[type]:
 
 def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
     """Those of other modules. Defining a function reads nothing, and nor does adding to a log."""
-    reach, visited, count = Reach(), dict[int, object](), None
+    reach, visited, count = Reach(has_run=True), dict[int, object](), None
     reach.names |= _names_loaded_at_once(compile(source, "<import>", "exec", dont_inherit=True))
     while count != len(reach.names):
         count = len(reach.names)
