@@ -27,7 +27,7 @@ Mention the class in the task's code.
 
 ## Cost
 
-Each search takes 78 ms more for a list of a million items. It is repeated when a variable in reach has changed.
+Each search takes 42 ms more for a list of a million numbers. It is repeated when a variable in reach has changed, and in each task that makes calls.
 
 A large book now meets the known bugs that a small one meets. Two programs that were written to show this had been right only because the class was not found:
 
@@ -35,3 +35,9 @@ A large book now meets the known bugs that a small one meets. Two programs that 
 - A method fills a module's cache, both in the driver's loop and in tasks. That now costs a worker for each call ([W88](W88-a-worker-for-each-call.md)).
 
 We kept the fix, since a method that reads a setting is far more common than one that sets up a library. Three other programs, with a million floats, locks, a connection and a cache, were right before and after it.
+
+## Review
+
+Seven more programs agree with one process: named tuples, members of an enum, trades with ids, with locks and a class's own list of them, the script's class in a module's list, a matrix of lists, and tasks that make calls. The first was wrong before the fix.
+
+The last of them, with two million numbers in a module, took 6.5 s where it had taken 2.0 s. The search now passes over items that the garbage collector does not track, such as numbers, and the program takes 2.3 s.

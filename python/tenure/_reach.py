@@ -278,7 +278,7 @@ class Reach:
 def _classes_of(value: Any) -> list[type]:
     """Its own and its items'. A book of trades is too large to search, but tasks call their methods."""
     items = gc.get_referents(value) if issubclass(type(value), dict | list | set | tuple) else []
-    kinds = list(map(type, items))
+    kinds = list(map(type, filter(gc.is_tracked, items)))
     return [type(value), *dict(zip(map(id, kinds), kinds, strict=True)).values()]
 
 
