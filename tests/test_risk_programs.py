@@ -263,6 +263,25 @@ def with_rates(script: str, module: str) -> tuple[str, dict[str, str]]:
     return "import rates\n" + textwrap.dedent(script), {"rates": module}
 
 
+def held_curve(code: str) -> tuple[str, dict[str, str]]:
+    return with_rates(
+        "rates.CURVE['rate'] = 0.25; see(each(lambda key: rates.look_up(key), ['rate']))",
+        f"import functools, operator, types\nCURVE = {{'rate': 0}}\n{code}",
+    )
+
+
+HOLDERS = {
+    "closure": "look_up = (lambda curve: lambda key: curve[key])(CURVE)",
+    "partial": "look_up = functools.partial(operator.getitem, CURVE)",
+    "view": "VIEW = types.MappingProxyType(CURVE)\ndef look_up(key): return VIEW[key]",
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder(site, holder):
+    compare(site, "tasks", *held_curve(HOLDERS[holder]))
+
+
 DIFFERING = {
     "W240-records": (
         "tasks",
@@ -319,20 +338,13 @@ DIFFERING = {
             "AA_SPREAD = 0",
         ),
     ),
-    **{
-        f"W243-{name}": (
-            "tasks",
-            *with_rates(
-                "rates.CURVE['rate'] = 0.25; see(each(lambda key: rates.look_up(key), ['rate']))",
-                f"import functools, operator, types\nCURVE = {{'rate': 0}}\n{code}",
-            ),
-        )
-        for name, code in {
-            "closure": "look_up = (lambda curve: lambda key: curve[key])(CURVE)",
-            "partial": "look_up = functools.partial(operator.getitem, CURVE)",
-            "view": "VIEW = types.MappingProxyType(CURVE)\ndef look_up(key): return VIEW[key]",
-        }.items()
-    },
+    "W243-cache": (
+        "tasks",
+        *held_curve(
+            "def make(curve, cache): return lambda key: cache.setdefault(key, curve[key])\n"
+            "look_up = make(CURVE, {})"
+        ),
+    ),
     "W244-lock": ("tasks", *lazy_market("threading.Lock()")),
     "W244-generator": ("tasks", *lazy_market("random.Random(0)")),
     "W244-pool": ("executor", *lazy_market("threading.Lock()")),

@@ -1,4 +1,4 @@
-# W243: tasks miss a change to a variable that their code does not name (open)
+# W243: tasks miss a change to a variable that their code does not name (partly open)
 
 ## How it showed
 
@@ -10,17 +10,28 @@ The driver changes a module's variable, and a task has the old value, with no er
 
 ## Cause
 
-A changed variable travels only if its name and its module's are in the code that the caller has sent (`_reach.py`). Here one of them is computed, or the code holds the object itself. Of such holders, only default arguments are
+A changed variable travels only if its name and its module's are in the code that the caller has sent (`_reach.py`). Here one of them is computed, or the code holds the object itself. Of such holders, only default arguments were
 traced back to their variables. A closure, a `partial` and a view do not count as changed when their contents do.
 
 ## Fix
 
-None has been tried. Mention the variable by its module and its name in the task's code, or pass it as an argument.
+A dict, an array or a frame that a read-only view holds is now traced back to its variable. So is one that a closure or a `partial` holds, if its function is the job's own, stores nothing and names none of the job's other functions.
+
+A first version traced any object, and looked only at the function's own stores. It broke three right programs, which wrote through a method or a helper: two needed a worker for each call, and one skipped a set-up ([W86](W86-effects-that-ran-once.md)).
+
+## Still open
+
+- A computed name of a module, or of a variable in a module that the task was handed.
+- A closure or a `partial` that holds another kind of object, or whose function is a library's, stores something or calls the job's other code. It may hold a log or a cache, and sending that would cost a worker for each call ([W88](W88-a-worker-for-each-call.md)).
+
+- A change inside the dict, after which the driver gives the variable another one.
+
+Mention the variable by its module and its name in the task's code, or pass it as an argument.
 
 ## Tests
 
-The five `W243` cases in `tests/test_risk_programs.py` are expected to fail.
+`test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder` in `tests/test_risk_programs.py` has three cases, which fail without the fix. The three `W243` cases there are expected to fail.
 
 ## Cost
 
-None.
+Such a variable now costs what a named one does: each new value needs a new worker. Eleven programs with counters, logs, set-ups, connections and reports were compared, and none that was right went wrong.

@@ -10,12 +10,13 @@ import gc
 import inspect
 import io
 import keyword
+import operator
 import re
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice, pairwise
-from types import CodeType, FunctionType, ModuleType, NoneType
+from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
@@ -132,6 +133,7 @@ class Reach:
                 for variable in new:
                     self._find_code(variable.read(), visited, self.is_reached(variable.module))
                 self._name_defaults(islice(self.functions.values(), known, None), modules)
+                self._name_held(visited.values(), modules)
                 if not self._has_run:
                     self._note_unimported(unread)
                 if is_wanted == self._is_named and _READS_PICKLES in self.names:
@@ -226,6 +228,13 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self.names.update(names, [module] if names else [])
 
+    def _name_held(self, holders: Iterable[object], modules: list[str]) -> None:
+        """After `price = partial(value, curve=CURVE)`, that reads the variable without its name."""
+        held = {id(it) for each in holders for it in _read_through(each) if _is_table(it)}
+        for module in filter(self.may_import, modules) if held else ():
+            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in held}
+            self.names.update(names, [module] if names else [])
+
     def _name_pickled_classes(self, modules: list[str]) -> None:
         """In `pickle.load(file).price()`, only the attribute tells which classes the file may have."""
         for module in modules:
@@ -280,6 +289,41 @@ def _classes_of(value: Any) -> list[type]:
     items = gc.get_referents(value) if issubclass(type(value), dict | list | set | tuple) else []
     kinds = list(map(type, filter(gc.is_tracked, items)))
     return [type(value), *dict(zip(map(id, kinds), kinds, strict=True)).values()]
+
+
+def _read_through(holder: Any) -> list[object]:
+    """What a view, a `partial` or a closure holds. One that writes may hold a log, which must not travel."""
+    if type(holder) is MappingProxyType:
+        return gc.get_referents(holder)
+    if type(holder) is functools.partial:
+        function, held = holder.func, [*holder.args, *holder.keywords.values()]
+    elif type(holder) is FunctionType and holder.__closure__:
+        function, held = holder, gc.get_referents(*holder.__closure__)
+    else:
+        return []
+    return held if _only_reads(function) and not any(map(callable, held)) else []
+
+
+def _only_reads(function: Any) -> bool:
+    """It stores nothing, and names none of the job's code, which might."""
+    if type(function) is not FunctionType:
+        return function is operator.getitem
+    namespace = function.__globals__
+    homes = {_package_of(namespace.get(it)) for it in _names_in(function.__code__)}
+    is_own = _is_users(namespace.get("__name__"))
+    return is_own and not _may_write(function.__code__) and not any(map(_is_users, homes))
+
+
+@functools.lru_cache(maxsize=4096)
+def _may_write(code: CodeType) -> bool:
+    stores = {dis.opmap["STORE_ATTR"], dis.opmap["STORE_SUBSCR"]}.intersection(code.co_code[::2])
+    inner = (_may_write(it) for it in code.co_consts if type(it) is CodeType)
+    return bool(stores) or any(it in code.co_names for it in _MUTATORS) or any(inner)
+
+
+def _is_table(value: object) -> bool:
+    """An object of the job's own might change itself in a method."""
+    return type(value) is dict or _attribute_of(type(value), "__name__") in ("DataFrame", "Series", "ndarray")
 
 
 def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
