@@ -282,6 +282,17 @@ def test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder(site,
     compare(site, "tasks", *held_curve(HOLDERS[holder]))
 
 
+@pytest.mark.parametrize("name", ['"models." + name', 'f"models.{name}"'])
+def test_a_task_sees_a_change_to_the_module_that_it_chooses_from_a_package(site, name):
+    script = f"""
+        import importlib, models.merton
+        models.merton.VOLATILITY = 0.5
+        see(each(lambda name: importlib.import_module({name}).volatility(), ["merton"]))
+    """
+    model = "VOLATILITY = 0.2\ndef volatility(): return VOLATILITY"
+    compare(site, "tasks", script, {"models/__init__": "", "models/merton": model})
+
+
 DIFFERING = {
     "W240-records": (
         "tasks",
@@ -321,7 +332,7 @@ DIFFERING = {
         """
         import importlib, models.merton
         models.merton.VOLATILITY = 0.5
-        see(each(lambda name: importlib.import_module("models." + name).volatility(), ["merton"]))
+        see(each(lambda name: importlib.import_module(name).volatility(), ["models.merton"]))
         """,
         {"models/__init__": "", "models/merton": "VOLATILITY = 0.2\ndef volatility(): return VOLATILITY"},
     ),

@@ -19,9 +19,12 @@ A dict, an array or a frame that a read-only view holds is now traced back to it
 
 A first version traced any object, and looked only at the function's own stores. It broke three right programs, which wrote through a method or a helper: two needed a worker for each call, and one skipped a set-up ([W86](W86-effects-that-ran-once.md)).
 
+Where the code has `import_module` and a string such as `"models."`, the modules of that package count as named. That holds only for those whose import does nothing but define things, since a worker may import one that it does not need.
+And their functions must write to no global. Without that rule, an unused model's cache cost a worker for each call, and another's set-up was skipped.
+
 ## Still open
 
-- A computed name of a module, or of a variable in a module that the task was handed.
+- A module's name that is computed in another way, or that of a module whose import does more than define things, or whose functions write to a global. Also the computed name of a variable in a module that the task was handed.
 - A closure or a `partial` that holds another kind of object, or whose function is a library's, stores something or calls the job's other code. It may hold a log or a cache, and sending that would cost a worker for each call ([W88](W88-a-worker-for-each-call.md)).
 
 - A change inside the dict, after which the driver gives the variable another one.
@@ -30,8 +33,9 @@ Mention the variable by its module and its name in the task's code, or pass it a
 
 ## Tests
 
-`test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder` in `tests/test_risk_programs.py` has three cases, which fail without the fix. The three `W243` cases there are expected to fail.
+`test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder` in `tests/test_risk_programs.py` has three cases, and `test_a_task_sees_a_change_to_the_module_that_it_chooses_from_a_package` has two. They fail without the fix. The three `W243` cases there are expected to fail.
 
 ## Cost
 
-Such a variable now costs what a named one does: each new value needs a new worker. Eleven programs with counters, logs, set-ups, connections and reports were compared, and none that was right went wrong.
+Such a variable now costs what a named one does: each new value needs a new worker. Eleven programs with counters, logs, set-ups, connections and reports were compared, and none that was right went wrong. Nor did any of six with a package of models.
+A cache or a set-up in a further module that those models call does now travel, as it does with an import statement ([W86](W86-effects-that-ran-once.md), [W88](W88-a-worker-for-each-call.md)).

@@ -134,6 +134,8 @@ class Reach:
                     self._find_code(variable.read(), visited, self.is_reached(variable.module))
                 self._name_defaults(islice(self.functions.values(), known, None), modules)
                 self._name_held(visited.values(), modules)
+                if "import_module" in self.names:
+                    self._name_by_prefix(modules)
                 if not self._has_run:
                     self._note_unimported(unread)
                 if is_wanted == self._is_named and _READS_PICKLES in self.names:
@@ -235,6 +237,13 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in held}
             self.names.update(names, [module] if names else [])
 
+    def _name_by_prefix(self, modules: list[str]) -> None:
+        """`import_module("models." + name)` may give any module of that package."""
+        inside = (it for it in modules if "." in it and f"{it.rpartition('.')[0]}." in self.names)
+        for module in inside:
+            if not self._is_named(module) and _keeps_nothing(module) and self._is_harmless_to_import(module):
+                self.names.add(module)
+
     def _name_pickled_classes(self, modules: list[str]) -> None:
         """In `pickle.load(file).price()`, only the attribute tells which classes the file may have."""
         for module in modules:
@@ -319,6 +328,12 @@ def _may_write(code: CodeType) -> bool:
     stores = {dis.opmap["STORE_ATTR"], dis.opmap["STORE_SUBSCR"]}.intersection(code.co_code[::2])
     inner = (_may_write(it) for it in code.co_consts if type(it) is CodeType)
     return bool(stores) or any(it in code.co_names for it in _MUTATORS) or any(inner)
+
+
+def _keeps_nothing(module: str) -> bool:
+    """Otherwise it may have a cache or the note of a set-up, which are better left to each process."""
+    uses = (uses_in(it.__code__) for _, it in _modules.variables_of(module) if type(it) is FunctionType)
+    return not any(it.assigned or it.filled for it in uses)
 
 
 def _is_table(value: object) -> bool:
