@@ -13,7 +13,17 @@ A value that cannot be sent, in place of `None`, is taken for a connection that 
 
 ## Fix
 
-None has been tried. An error in its place would refuse every module that connects on first use, which is right today. Make the object at import, or keep the settings apart from the lock.
+We sent such an object to tasks with new locks, if locks were its only parts that cannot be sent and the script had set something in it. Two programs that were wrong became right.
+
+We took it out again, because three of six programs that are right today were not. In each, the script sets an attribute that tasks do not read, as one sets a verbosity:
+
+- The object's `__init__` sets up a library. Tasks skipped that, with no error ([W86](W86-effects-that-ran-once.md)).
+- It keeps the id of its process. Tasks had the driver's, with no error.
+- It has a cache that both the driver's loop and tasks fill. Calls needed new workers ([W88](W88-a-worker-for-each-call.md)).
+
+It also did nothing for connections, generators or an Executor. A worker would have to make its own object and then repeat only the script's assignments, but nothing records the object as it was made.
+
+An error in its place would refuse every module that connects on first use, which is right today. Make the object at import, or keep the settings apart from the lock.
 
 ## Tests
 
