@@ -130,6 +130,48 @@ def test_a_module_that_only_tasks_import_sees_the_drivers_settings(site, how):
 # Each has the ways in which it runs, its script and its modules. As with loky, joblib's workers do not get
 # the script's changes to modules.
 AGREEING = {
+    "curves that trades share": (
+        ["executor", "dask"],
+        """
+        import rates
+        def sensitivity(key):
+            base = rates.BOOK[-1].price(), rates.BY_KEY[1, 2].price()
+            rates.CURVES[key].rate += 0.25
+            bumped = rates.BOOK[-1].price(), rates.BY_KEY[1, 2].price()
+            rates.CURVES[key].rate -= 0.25
+            return [*base, *bumped, rates.SAME is rates.BOOK, rates.first() is rates.BOOK[0]]
+        rates.CURVES["USD"].rate = 1
+        see(each(sensitivity, ["USD"] * 3))
+        """,
+        {
+            "rates": """
+                class Curve: rate = 0.5
+                class Bond:
+                    def __init__(self, curve): self.curve = curve
+                    def price(self): return 100 / (1 + self.curve.rate)
+                CURVES = {"USD": Curve()}
+                SAME = BOOK = [Bond(CURVES["USD"]) for _ in range(12_000)]
+                BY_KEY = {(1, 2): BOOK[0]}
+                def first(book=BOOK): return book[0]
+            """
+        },
+    ),
+    "a log that has a shared curve and cannot be loaded": (
+        ["executor"],
+        """
+        import rates
+        rates.CURVES["USD"]["rate"] = 1
+        rates.ERRORS.append((rates.CURVES["USD"], rates.Failure(1, 2)))
+        see(each(lambda key: rates.CURVES[key], ["USD"]))
+        """,
+        {
+            "rates": """
+                class Failure(Exception):
+                    def __init__(self, code, day): super().__init__(code)
+                CURVES, ERRORS = {"USD": {"rate": 0}}, []
+            """
+        },
+    ),
     "a portfolio that is changed between runs": (
         ["joblib", "dask", "rebuilt tasks"],
         """
@@ -150,6 +192,37 @@ AGREEING = {
         see(each(dataclasses.replace(portfolio, covariance=np.eye(2) * 4).at_risk, range(3)))
         """,
         {},
+    ),
+    "members of an enum that change between runs": (
+        ["tasks"],
+        """
+        import rates
+        see(each(rates.loss, "AB"))
+        rates.Rating.A.loss, rates.Rating.B.spreads["1y"], rates.ZERO["rate"] = 0.3, 2, 1
+        see(each(rates.loss, "AB"))
+        rates.Rating.A.loss = 0.01
+        see([~rates.Side.BUY is rates.Side.SELL, rates.Rating.A.label])
+        see(each(rates.loss, "AB"))
+        """,
+        {
+            "rates": """
+                import enum, functools, threading
+                ZERO = {"rate": 0}
+                Side = enum.IntFlag("Side", "BUY SELL")
+                class Rating(enum.Enum):
+                    A = BEST = 1, 0.01
+                    B = 2, 0.1
+                    def __init__(self, rank, loss):
+                        self.loss, self.spreads = loss, {"1y": 1}
+                        self.curve, self.lock = ZERO, threading.Lock()
+                    @functools.cached_property
+                    def label(self): return self.name.lower()
+                def loss(name):
+                    with (it := Rating[name]).lock:
+                        own = [it.loss, dict(it.spreads), it.curve is ZERO, it.label]
+                    return [*own, int(~Side.BUY), Rating.BEST.loss]
+            """
+        },
     ),
     "settings from the command line": (
         ["executor", "rebuilt tasks"],
@@ -180,6 +253,32 @@ AGREEING = {
             """,
         },
     ),
+    "factories of dicts that change between runs": (
+        ["tasks", "executor"],
+        """
+        import rates
+        def look_up(key):
+            rates.set_floor(key)
+            return [rates.LOSS[key], rates.FLOORS[key], rates.MADE[key]]
+        rates.LOSS[0] = rates.FLOORS[0] = 0.3
+        see(each(look_up, [1]))
+        rates.LOSS.default_factory = lambda: 0.9
+        see(each(look_up, [2]))
+        rates.MADE.default_factory = rates.constant(2)
+        see(each(look_up, [3]))
+        """,
+        {
+            "rates": """
+                from collections import defaultdict
+                def constant(value): return lambda: value
+                FLOOR, LOSS, MADE = 0, defaultdict(lambda: 0.45), defaultdict(constant(1))
+                FLOORS = defaultdict(lambda: FLOOR)
+                def set_floor(value):
+                    global FLOOR
+                    FLOOR = value
+            """
+        },
+    ),
     "shocks inside shocks": (
         ["tasks", "dask"],
         """
@@ -197,6 +296,28 @@ AGREEING = {
                     def __enter__(self): STACK.append(self)
                     def __exit__(self, *error): STACK.pop()
                 def price(): return 100 / (1.02 + sum(it.size for it in STACK))
+            """
+        },
+    ),
+    "keys that are deleted beside locks and connections": (
+        ["tasks"],
+        """
+        import rates
+        rates.connect()
+        for key in ("shock", (1, 2)):
+            del rates.STATE["desk"][key]
+            see(each(rates.keys, ["desk"]))
+        """,
+        {
+            "rates": """
+                import os, sqlite3, threading
+                STATE = {"desk": {"shock": 1, (1, 2): 2, "lock": threading.Lock()}, os.getpid(): 0}
+                STORE = {"path": ":memory:", "lock": threading.Lock()}
+                def connect():
+                    if "connection" not in STORE: STORE["connection"] = sqlite3.connect(STORE.pop("path"))
+                def keys(name):
+                    connect()
+                    return [str(it) for it in STATE[name]] + [STATE[os.getpid()]]
             """
         },
     ),
@@ -218,6 +339,22 @@ AGREEING = {
                 def discount(years):
                     if years not in CACHE: CACHE[years] = (1 + 0.01 * DAY) ** -years
                     return CACHE[years]
+            """
+        },
+    ),
+    "mocks in a module": (
+        ["tasks", "executor", "dask"],
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", return_value=0.25): see(each(rates.price, [5]))
+        with mock.patch("rates.rate", side_effect=lambda: 1): see(each(rates.price, [5]))
+        see(each(rates.price, [5]))
+        """,
+        {
+            "rates": """
+                def rate(): return 0
+                def price(size): return size / (1 + rate())
             """
         },
     ),
@@ -361,64 +498,44 @@ DIFFERING = {
     "W244-pool": ("executor", *lazy_market("threading.Lock()")),
     "W245": (
         "executor",
-        *with_rates(
-            """
-            def sensitivity(number):
-                base = rates.BOOK[number].price()
-                rates.CURVES["USD"].rate += 0.25
-                return rates.BOOK[number].price() - base
-            rates.CURVES["USD"].rate = 1
-            see(each(sensitivity, [0]))
-            """,
-            """
-            class Curve: rate = 0.5
-            class Bond:
-                def __init__(self, curve): self.curve = curve
-                def price(self): return 100 / (1 + self.curve.rate)
-            CURVES = {"USD": Curve()}
-            BOOK = [Bond(CURVES["USD"])]
-            """,
-        ),
+        """
+        import book, market
+        def bump(key):
+            market.CURVES[key]["rate"] += 1
+            return book.TRADES[0]["curve"]["rate"]
+        market.CURVES["USD"]["rate"] = 1
+        see(each(bump, ["USD"]))
+        """,
+        {
+            "market": "CURVES = {'USD': {'rate': 0}}",
+            "book": "import market\nTRADES = [{'curve': market.CURVES['USD']}]",
+        },
     ),
     "W246": (
         "tasks",
         *with_rates(
-            "rates.Rating.A.loss = 0.3; see(each(lambda size: size * rates.Rating.A.loss, [5]))",
-            """
-            import enum
-            class Rating(enum.Enum):
-                A = 1, 0.01
-                def __init__(self, rank, loss): self.loss = loss
-            """,
-        ),
-    ),
-    "W247": (
-        "executor",
-        *with_rates(
-            """
-            import sys
-            from unittest import mock
-            sys.setrecursionlimit(200)  # The usual one is reached only after 20 s.
-            with mock.patch("rates.rate", return_value=0.25): see(each(rates.price, [5]))
-            """,
-            "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+            "rates.Rating.A.value['loss'] = 0.3; see(each(lambda key: rates.Rating.A.value[key], ['loss']))",
+            "import enum\nclass Rating(enum.Enum): A = {'loss': 0.01}",
         ),
     ),
     "W248": (
         "tasks",
         *with_rates(
-            """
-            rates.LOSS["senior"], rates.LOSS.default_factory = 0.3, lambda: 0.9
-            see(each(lambda key: rates.LOSS[key], ["junior"]))
-            """,
-            "import collections\nLOSS = collections.defaultdict(lambda: 0.45)",
+            "rates.RATING.default_factory = rates.constant('B')\n"
+            "see(each(lambda key: rates.RATING[key], [0]))",
+            "import collections\ndef constant(value): return lambda: value\n"
+            "RATING = collections.defaultdict(constant('A'))",
         ),
     ),
     "W249": (
         "tasks",
         *with_rates(
-            "del rates.STATE['shock']; see(each(lambda key: rates.STATE.get(key), ['shock']))",
-            "import threading\nSTATE = {'shock': 1, 'lock': threading.Lock()}",
+            """
+            rates.STATE["lock"] = rates.threading.Lock()
+            del rates.STATE["shock"]
+            see(each(lambda key: rates.STATE.get(key), ["shock"]))
+            """,
+            "import threading\nSTATE = {'shock': 1}",
         ),
     ),
 }
