@@ -876,3 +876,8 @@ The other rows of [the table](#still-looser-than-at-d808c23) stay, for these rea
 | A held task's handles, at rest | The task holds them while it is pending. A task that is pending for no reason is left to `NoStarvation` and to the check for progress. No narrowing was tried. |
 | Tasks that are not ready | Each waits by design for something other than a CPU, and each wait has its own bound or cause in the oracle. |
 | A refused `put` counts as a value | The task cannot succeed on a node whose store is smaller, so that node is not idle for it. |
+
+## The tests of W242 and W243
+
+In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
+with the same comparison against one process. The reviewer found them as strict as before.

@@ -430,7 +430,41 @@ def test_a_task_sees_a_change_to_the_module_that_it_chooses_from_a_package(site,
     compare(site, "tasks", script, {"models/__init__": "", "models/merton": model})
 
 
+def after_a_set_up(module: str) -> tuple[str, dict[str, str]]:
+    script = f"""
+        import formats, importlib, models.chosen
+        formats.set_up()
+        def run(name):
+            {module}
+            return model.kind()
+        see(each(run, ["chosen"]))
+    """
+    formats = """
+        import mimetypes
+        STATE = {}
+        def set_up():
+            if not STATE.get("is_ready"): mimetypes.add_type("text/curve", ".curve"); STATE["is_ready"] = True
+    """
+    model = "import formats, mimetypes\ndef kind(): formats.set_up(); return mimetypes.guess_type('a.curve')"
+    return script, {"formats": formats, "late": model, "models/__init__": "", "models/chosen": model}
+
+
 DIFFERING = {
+    "W258-statement": ("tasks", *after_a_set_up("import late as model")),
+    "W258-package": ("tasks", *after_a_set_up("model = importlib.import_module('models.' + name)")),
+    "W259": (
+        "tasks",
+        """
+        import config
+        def run(size):
+            from pricer import price
+            return price(size)
+        see(each(run, [5]))
+        config.RATE = 0.25
+        see(each(run, [5]))
+        """,
+        {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
+    ),
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),

@@ -41,3 +41,5 @@ We kept the fix, since a method that reads a setting is far more common than one
 Seven more programs agree with one process: named tuples, members of an enum, trades with ids, with locks and a class's own list of them, the script's class in a module's list, a matrix of lists, and tasks that make calls. The first was wrong before the fix.
 
 The last of them, with two million numbers in a module, took 6.5 s where it had taken 2.0 s. The search now passes over items that the garbage collector does not track, such as numbers, and the program takes 2.3 s.
+
+A second reviewer tried that change with books of named tuples, of a subclass of `float` and of a class with empty `__slots__`. The collector tracks all three, and tasks had the driver's setting.

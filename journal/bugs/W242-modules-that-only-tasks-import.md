@@ -36,3 +36,11 @@ Of 14 programs that were compared with one process, nine were wrong and are now 
 - The module has `from config import RATE`, a task imports it, and only then does the driver set the rate. Later tasks now have the new rate, since their worker imports the module afresh. One process keeps the old one.
 
 We kept the fix, since a module that reads a setting is far more common than the first, and the second has the rate that the driver asked for.
+
+## Review
+
+Seventeen programs with an import inside a task's function were compared with one process, with and without the fix: set-ups, loggers, caches, a connection, registries, imports that assign, a missing module, and loops.
+One was wrong and is now right. Only the two above went wrong. They are open as [W258](W258-set-ups-behind-a-late-import.md) and [W259](W259-late-import-that-runs-again.md), and the fix stays.
+
+With 60 unimported modules, 2,000 calls took 4.2 s, against 4.5 s before. But a large value that such a module reads now costs at each call, as one does that the task's own code names.
+On a busy machine, 500 calls that read an array of 8 MB took 4.8 s instead of 1.6 s. With one that the driver had loaded into a dict, they took 17 s instead of 1 s.

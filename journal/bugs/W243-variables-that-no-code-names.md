@@ -39,3 +39,12 @@ Mention the variable by its module and its name in the task's code, or pass it a
 
 Such a variable now costs what a named one does: each new value needs a new worker. Eleven programs with counters, logs, set-ups, connections and reports were compared, and none that was right went wrong. Nor did any of six with a package of models.
 A cache or a set-up in a further module that those models call does now travel, as it does with an import statement ([W86](W86-effects-that-ran-once.md), [W88](W88-a-worker-for-each-call.md)).
+
+## Review
+
+Fourteen programs with views, partials, closures and packages of models were compared with one process, with and without the fixes. Both fixes stay.
+
+- No view, `partial` or closure gave a new wrong answer, but right programs got slower. On a busy machine, 500 calls through a view of an unchanged dict of 100,000 numbers took 17 s instead of 1.3 s.
+  With a changed array of 8 MB in a `partial`, they took 23 s, against 21 s for one that the code names. A loop of 2,000 such calls did not end within 70 s; it had given a wrong sum in 13 s.
+- A buffer that the function fills with `out=`, or a viewed dict in which the driver notes its progress, is now a change at each call ([W88](W88-a-worker-for-each-call.md)): 25 calls took 2.6 s instead of 0.9 s.
+- With a package of models, a set-up in a further module is skipped, with no error. That is open as [W258](W258-set-ups-behind-a-late-import.md). A missed setting in such a module, which the fix mends, is likelier.
