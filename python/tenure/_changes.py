@@ -9,10 +9,12 @@ base run would be there in the stressed one.
 
 import contextlib
 import copy
+import enum
 import functools
 import importlib
 import inspect
 import math
+import os
 import sys
 import threading
 import warnings
@@ -85,12 +87,20 @@ class _Entries(NamedTuple):
     """Whether it is the job's own data, so that a worker which has none there must not pass over it."""
     length: int | None = None
     """If it stands for a list, a set or a deque."""
+    kept: tuple[Any, ...] | None = None
+    """If it stands for a dict, the caller's other keys. Their values are left to the worker."""
 
 
 class _Keys(NamedTuple):
     """Of a dict that tasks only add to, as `COUNTS[key] += 1` does. That needs the key, but not its value."""
 
     entries: dict[Any, object]
+
+
+class _Member(NamedTuple):
+    """The attributes of a member of an enum, which is itself pickled by its name."""
+
+    attributes: dict[str, object]
 
 
 class _Incomplete(_inheritance._Unusable):
@@ -434,12 +444,22 @@ class _Packer:
         value = variable.read()
         if not _is_original(variable):
             return None if _pickling.is_generator(value) else self._pack_new(variable.path[-1], value)
+        if issubclass(type(value), enum.Enum):
+            return self._pack_member(value)
         if registry := registry_of(value):
             default: Any = registry[object]
             if inspect.unwrap(default) is inspect.unwrap(value) or _pack_value(default) is None:
                 del registry[object]  # The worker keeps its own.
             return _pack_value(_inheritance._Registry(registry))
         return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
+
+    def _pack_member(self, member: enum.Enum) -> _Packed | None:
+        own = {key: it for key, it in vars(member).copy().items() if not key[:1] == key[-1:] == "_"}
+        # A flag that says "connected" must stay behind with the connection.
+        if any(_pack_value(it) is None for it in own.values()):
+            own = {key: it for key, it in own.items() if type(it) is not bool and _pack_value(it) is not None}
+        attributes = {key: it for key, it in own.items() if key not in self._caches}
+        return _pack_value(_Member(attributes)) if attributes else None
 
     def _pack_new(self, name: str, value: object) -> _Packed | None:
         """With a copy of a module's generator all workers would draw the same numbers.
@@ -470,7 +490,10 @@ class _Packer:
         packed = {key: it for key, it in each.items() if it is not None and key not in flags}
         values, checksums = ({key: it[field] for key, it in packed.items()} for field in (0, 2))
         is_needed = not is_cache and _is_jobs_data(value)
-        return _Packed(_Entries(values, is_needed), sum(it.size for it in packed.values()), checksums)
+        kept = tuple(key for key in keys if key not in packed) if entries is value else None
+        return _Packed(
+            _Entries(values, is_needed, kept=kept), sum(it.size for it in packed.values()), checksums
+        )
 
 
 def _pack_keys(table: dict[Any, Any]) -> _Packed | None:
@@ -617,7 +640,8 @@ def _can_import(module: str) -> bool:
 
 
 def _assign_all(steps: Iterable[_Assignment], note: Callable[[Variable], None] = lambda _: None) -> None:
-    for step in steps:
+    """Members come last, since an attribute that is also a variable's value may by then be right."""
+    for step in sorted(steps, key=lambda it: type(it.value) is _Member):
         if _can_import(step.variable.module):
             note(step.variable)
             _assign(step)
@@ -637,6 +661,11 @@ def _assign(step: _Assignment) -> None:
     elif type(value) is _inheritance._Registry:
         for kind, implementation in value.items():
             own.register(kind, implementation)
+    elif type(value) is _Member:
+        for name, sent in value.attributes.items() if isinstance(own, enum.Enum) else ():
+            it = _globals.moved(sent, step.callers_file, variable.module)
+            if name not in vars(own) or not _globals.are_equal(it, vars(own)[name]):
+                vars(own)[name] = it
     elif type(value) is _Keys:
         _add_keys(own, value.entries)
     elif type(value) is _Entries:
@@ -674,6 +703,14 @@ def _refill_slots(own: object, value: object) -> bool:
     return bool(names)
 
 
+def _deleted_keys(own: dict[Any, Any], sent: _Entries) -> list[Any]:
+    """None if the worker has yet to make a connection, since a key may be what tells it to."""
+    if sent.kept is None or any(key not in own or own[key] is None for key in sent.kept):
+        return []
+    others = own.keys() - sent.entries.keys() - {*sent.kept, os.getpid(), threading.get_ident()}
+    return [key for key in others if _is_plain_key(key) and _pack_value(own[key]) is not None]
+
+
 def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
     """Returns what is to take the place of `own`, if that lacks objects which the caller has added."""
     is_incomplete = type(own) in _COLLECTIONS and sent.length not in (None, len(own))
@@ -681,6 +718,8 @@ def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
         kind = _Incomplete if is_incomplete else _inheritance._Unusable
         return kind(name, "it has a part such as a lock or a random generator", "the task")
     if own is not _Deleted and (entries := _inheritance._entries_of(own)) is not None:
+        for key in _deleted_keys(entries, sent) if entries is own else ():
+            del entries[key]
         for key, value in sent.entries.items():
             if type(value) is not _Entries:
                 entries[key] = value
