@@ -881,3 +881,11 @@ The other rows of [the table](#still-looser-than-at-d808c23) stay, for these rea
 
 The fixes for W245, W246, W248 and W249 had each replaced their case by a narrower one. All four fixes were undone, and the cases are as they were.
 The case `W247` became "mocks in a module". It is as strict: it has the same patch, in three ways and not one, at the usual limit of recursion.
+## The rule for silent drivers in K13
+
+Checked by somebody who did not write it. `a_load_on_the_small_side_of_a_cut_keeps_its_value` was an expected failure, and is now a stricter passing case: it has more timings, and forbids any error or repeat.
+Its script with a cut of 14 s loses the value without the rule. No rule of the oracle changed.
+## The tests of W242 and W243
+
+In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
+with the same comparison against one process. The reviewer found them as strict as before.

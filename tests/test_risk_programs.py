@@ -98,6 +98,35 @@ def test_the_trades_of_a_large_book_see_the_drivers_settings(site, trades, trade
     compare(site, "tasks", *book_of(trades, trade))
 
 
+PRICERS = {
+    "a class": "from products import Bond\ndef price(size): return Bond(size).price()",
+    "a relative import": "def price(size):\n from .curve import rate as now\n return size * now()",
+    "a constant": "from config import RATE\nFACTOR = 1 + RATE\ndef price(size): return size * FACTOR",
+    "a registry": """
+        import config
+        PRICERS = []
+        @PRICERS.append
+        def bond(size): return size * config.RATE
+        def price(size): return PRICERS[0](size)
+    """,
+}
+
+
+@pytest.mark.parametrize("how", PRICERS)
+def test_a_module_that_only_tasks_import_sees_the_drivers_settings(site, how):
+    script = """
+        import config, sys
+        def run(size):
+            from lib.pricer import price
+            return price(size)
+        config.RATE = 0.25
+        see(each(run, [5]))
+        assert ("lib" in sys.modules) == ("tenure" not in each.__code__.co_names)
+    """
+    curve = "import config\ndef rate(): return config.RATE"
+    compare(site, "tasks", script, {"lib/pricer": PRICERS[how], "lib/curve": curve} | BOOK)
+
+
 # Each has the ways in which it runs, its script and its modules. As with loky, joblib's workers do not get
 # the script's changes to modules.
 AGREEING = {
@@ -299,7 +328,71 @@ def with_rates(script: str, module: str) -> tuple[str, dict[str, str]]:
     return "import rates\n" + textwrap.dedent(script), {"rates": module}
 
 
+def held_curve(code: str) -> tuple[str, dict[str, str]]:
+    return with_rates(
+        "rates.CURVE['rate'] = 0.25; see(each(lambda key: rates.look_up(key), ['rate']))",
+        f"import functools, operator, types\nCURVE = {{'rate': 0}}\n{code}",
+    )
+
+
+HOLDERS = {
+    "closure": "look_up = (lambda curve: lambda key: curve[key])(CURVE)",
+    "partial": "look_up = functools.partial(operator.getitem, CURVE)",
+    "view": "VIEW = types.MappingProxyType(CURVE)\ndef look_up(key): return VIEW[key]",
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder(site, holder):
+    compare(site, "tasks", *held_curve(HOLDERS[holder]))
+
+
+@pytest.mark.parametrize("name", ['"models." + name', 'f"models.{name}"'])
+def test_a_task_sees_a_change_to_the_module_that_it_chooses_from_a_package(site, name):
+    script = f"""
+        import importlib, models.merton
+        models.merton.VOLATILITY = 0.5
+        see(each(lambda name: importlib.import_module({name}).volatility(), ["merton"]))
+    """
+    model = "VOLATILITY = 0.2\ndef volatility(): return VOLATILITY"
+    compare(site, "tasks", script, {"models/__init__": "", "models/merton": model})
+
+
+def after_a_set_up(module: str) -> tuple[str, dict[str, str]]:
+    script = f"""
+        import formats, importlib, models.chosen
+        formats.set_up()
+        def run(name):
+            {module}
+            return model.kind()
+        see(each(run, ["chosen"]))
+    """
+    formats = """
+        import mimetypes
+        STATE = {}
+        def set_up():
+            if not STATE.get("is_ready"): mimetypes.add_type("text/curve", ".curve"); STATE["is_ready"] = True
+    """
+    model = "import formats, mimetypes\ndef kind(): formats.set_up(); return mimetypes.guess_type('a.curve')"
+    return script, {"formats": formats, "late": model, "models/__init__": "", "models/chosen": model}
+
+
 DIFFERING = {
+    "W258-statement": ("tasks", *after_a_set_up("import late as model")),
+    "W258-package": ("tasks", *after_a_set_up("model = importlib.import_module('models.' + name)")),
+    "W259": (
+        "tasks",
+        """
+        import config
+        def run(size):
+            from pricer import price
+            return price(size)
+        see(each(run, [5]))
+        config.RATE = 0.25
+        see(each(run, [5]))
+        """,
+        {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
+    ),
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),
@@ -327,12 +420,9 @@ DIFFERING = {
     "W242": (
         "tasks",
         """
-        import config
-        def price(size):
-            from products import Bond
-            return Bond(size).price()
+        import config, importlib
         config.RATE = 0.25
-        see(each(price, [5]))
+        see(each(lambda name: importlib.import_module(name).Bond(5).price(), ["products"]))
         """,
         BOOK,
     ),
@@ -341,7 +431,7 @@ DIFFERING = {
         """
         import importlib, models.merton
         models.merton.VOLATILITY = 0.5
-        see(each(lambda name: importlib.import_module("models." + name).volatility(), ["merton"]))
+        see(each(lambda name: importlib.import_module(name).volatility(), ["models.merton"]))
         """,
         {"models/__init__": "", "models/merton": "VOLATILITY = 0.2\ndef volatility(): return VOLATILITY"},
     ),
@@ -358,20 +448,13 @@ DIFFERING = {
             "AA_SPREAD = 0",
         ),
     ),
-    **{
-        f"W243-{name}": (
-            "tasks",
-            *with_rates(
-                "rates.CURVE['rate'] = 0.25; see(each(lambda key: rates.look_up(key), ['rate']))",
-                f"import functools, operator, types\nCURVE = {{'rate': 0}}\n{code}",
-            ),
-        )
-        for name, code in {
-            "closure": "look_up = (lambda curve: lambda key: curve[key])(CURVE)",
-            "partial": "look_up = functools.partial(operator.getitem, CURVE)",
-            "view": "VIEW = types.MappingProxyType(CURVE)\ndef look_up(key): return VIEW[key]",
-        }.items()
-    },
+    "W243-cache": (
+        "tasks",
+        *held_curve(
+            "def make(curve, cache): return lambda key: cache.setdefault(key, curve[key])\n"
+            "look_up = make(CURVE, {})"
+        ),
+    ),
     "W244-lock": ("tasks", *lazy_market("threading.Lock()")),
     "W244-generator": ("tasks", *lazy_market("random.Random(0)")),
     "W244-pool": ("executor", *lazy_market("threading.Lock()")),

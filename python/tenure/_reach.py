@@ -10,16 +10,17 @@ import gc
 import inspect
 import io
 import keyword
+import operator
 import re
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice, pairwise
-from types import CodeType, FunctionType, ModuleType, NoneType
+from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
-from tenure import _caches, _classes, _modules
+from tenure import _caches, _classes, _modules, _unimported
 from tenure._summaries import _attribute_of
 from tenure._watch import Watch
 from tenure._wrappers import Cached
@@ -57,7 +58,9 @@ class Variable(NamedTuple):
 class Reach:
     """It only grows."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_run: bool = False) -> None:
+        self._has_run = has_run
+        """Code that has run already did not use the modules that are still not imported."""
         self.names: set[str] = set()
         """Of modules and of variables. A global that some code only adds to has a `+` before its name, and a
         module that a worker may need has `import ` before it."""
@@ -119,6 +122,7 @@ class Reach:
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
         visited: dict[int, object] = {}
         unnamed = {name: _names_of_variables(name) for name in modules}
+        unread: dict[str, Sequence[_unimported.Statement]] = {}
         # A library may import a module from a string, so the changes of one that is only named travel too.
         for is_wanted in (self.is_reached, self._is_named):
             count, new = None, list[Variable]()
@@ -129,6 +133,11 @@ class Reach:
                 for variable in new:
                     self._find_code(variable.read(), visited, self.is_reached(variable.module))
                 self._name_defaults(islice(self.functions.values(), known, None), modules)
+                self._name_held(visited.values(), modules)
+                if "import_module" in self.names:
+                    self._name_by_prefix(modules)
+                if not self._has_run:
+                    self._note_unimported(unread)
                 if is_wanted == self._is_named and _READS_PICKLES in self.names:
                     self._name_pickled_classes(modules)
         watch = Watch()
@@ -149,6 +158,20 @@ class Reach:
                 watch.add_class(cast(type, part))
         watch.start()
         return watch
+
+    def _note_unimported(self, unread: dict[str, Sequence[_unimported.Statement]]) -> None:
+        """A task may import a module inside a function. `unread` has its statements that are not noted."""
+        imported = [it[7:].split(".") for it in self.names.copy() if it.startswith("import ")]
+        for module in {".".join(it[: end + 1]) for it in imported for end in range(len(it))}:
+            statements = unread[module] if module in unread else _unimported.statements_of(module)
+            unread[module] = rest = []
+            for it in statements:
+                if is_named := not it.defines or not it.defines.isdisjoint(self.names):
+                    self.names |= _names_in(it.code)
+                else:
+                    rest.append(it)
+                if is_named or it.is_import:
+                    self.names.update(f"import {name}" for name in _imports_in(it.code, it.package))
 
     def _add_attributes(self, variable: Variable, watch: Watch) -> None:
         """Those that a class of the module has, or had when it was imported."""
@@ -207,6 +230,20 @@ class Reach:
             names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in defaults}
             self.names.update(names, [module] if names else [])
 
+    def _name_held(self, holders: Iterable[object], modules: list[str]) -> None:
+        """After `price = partial(value, curve=CURVE)`, that reads the variable without its name."""
+        held = {id(it) for each in holders for it in _read_through(each) if _is_table(it)}
+        for module in filter(self.may_import, modules) if held else ():
+            names = {name for name, it in vars(sys.modules[module]).copy().items() if id(it) in held}
+            self.names.update(names, [module] if names else [])
+
+    def _name_by_prefix(self, modules: list[str]) -> None:
+        """`import_module("models." + name)` may give any module of that package."""
+        inside = (it for it in modules if "." in it and f"{it.rpartition('.')[0]}." in self.names)
+        for module in inside:
+            if not self._is_named(module) and _keeps_nothing(module) and self._is_harmless_to_import(module):
+                self.names.add(module)
+
     def _name_pickled_classes(self, modules: list[str]) -> None:
         """In `pickle.load(file).price()`, only the attribute tells which classes the file may have."""
         for module in modules:
@@ -259,13 +296,54 @@ class Reach:
 def _classes_of(value: Any) -> list[type]:
     """Its own and its items'. A book of trades is too large to search, but tasks call their methods."""
     items = gc.get_referents(value) if issubclass(type(value), dict | list | set | tuple) else []
-    kinds = list(map(type, items))
+    kinds = list(map(type, filter(gc.is_tracked, items)))
     return [type(value), *dict(zip(map(id, kinds), kinds, strict=True)).values()]
+
+
+def _read_through(holder: Any) -> list[object]:
+    """What a view, a `partial` or a closure holds. One that writes may hold a log, which must not travel."""
+    if type(holder) is MappingProxyType:
+        return gc.get_referents(holder)
+    if type(holder) is functools.partial:
+        function, held = holder.func, [*holder.args, *holder.keywords.values()]
+    elif type(holder) is FunctionType and holder.__closure__:
+        function, held = holder, gc.get_referents(*holder.__closure__)
+    else:
+        return []
+    return held if _only_reads(function) and not any(map(callable, held)) else []
+
+
+def _only_reads(function: Any) -> bool:
+    """It stores nothing, and names none of the job's code, which might."""
+    if type(function) is not FunctionType:
+        return function is operator.getitem
+    namespace = function.__globals__
+    homes = {_package_of(namespace.get(it)) for it in _names_in(function.__code__)}
+    is_own = _is_users(namespace.get("__name__"))
+    return is_own and not _may_write(function.__code__) and not any(map(_is_users, homes))
+
+
+@functools.lru_cache(maxsize=4096)
+def _may_write(code: CodeType) -> bool:
+    stores = {dis.opmap["STORE_ATTR"], dis.opmap["STORE_SUBSCR"]}.intersection(code.co_code[::2])
+    inner = (_may_write(it) for it in code.co_consts if type(it) is CodeType)
+    return bool(stores) or any(it in code.co_names for it in _MUTATORS) or any(inner)
+
+
+def _keeps_nothing(module: str) -> bool:
+    """Otherwise it may have a cache or the note of a set-up, which are better left to each process."""
+    uses = (uses_in(it.__code__) for _, it in _modules.variables_of(module) if type(it) is FunctionType)
+    return not any(it.assigned or it.filled for it in uses)
+
+
+def _is_table(value: object) -> bool:
+    """An object of the job's own might change itself in a method."""
+    return type(value) is dict or _attribute_of(type(value), "__name__") in ("DataFrame", "Series", "ndarray")
 
 
 def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Variable]:
     """Those of other modules. Defining a function reads nothing, and nor does adding to a log."""
-    reach, visited, count = Reach(), dict[int, object](), None
+    reach, visited, count = Reach(has_run=True), dict[int, object](), None
     reach.names |= _names_loaded_at_once(compile(source, "<import>", "exec", dont_inherit=True))
     while count != len(reach.names):
         count = len(reach.names)
