@@ -364,6 +364,40 @@ Ten of the 25 lines of `make model-check` ran to their end, each on one core, an
 and `arguments` with `worker,haste` (under two minutes). Twelve were not begun. The ten have 24 times the states of [the first table](model-check.md#states-explored). At that ratio the rest have about 540 million,
 and need about four hours of a core, and 25 to 55 GB for the largest.
 
+## The check and the fault scenarios on seed 27211
+
+Each was run once at f95bedef, side by side, by somebody who wrote none of the fixes. No judge was changed. They shared 8 cores, which were over 90% busy. Other work loaded the machine too, to a load of 32 to 136.
+The build had no link-time optimisation, and the installed package had no valid bytecode, so each new Python process compiled it again.
+
+`check.py --seed 27211 --jobs 3`: 18 of 20 themes were clean, and **no read gave a wrong value**. All 49 promises were exercised, and 43 held in every theme. The judge caught its 93 forged records.
+35 provisional errors were not judged, since their readers died before they could read again. No new bug was found.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 100 reads raised `ObjectLostError`: 81 of `put` values, and 19 of tasks that took one and so never ran. Each belonged to one of the two drivers whose spill files had been truncated or corrupted, and came after that damage. |
+| C7 in `majority`, once | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). A driver lost power with four of six nodes, and one worker outlived it by 55 s. The head's log has it hearing too few members until they were back, and ending the driver 4 s later. |
+
+| Held | Cases |
+|---|---|
+| B | B2: 57,988; B3: 1,742; B4: 1,424; B6: 2; B7: 121; B8: 2; B9: 180; B10: 172,665; B11: 195 |
+| U | U2: 1,875 |
+| C | C1: 430; C2: 10,693; C4: 735; C5: 12,484; C6: 620; C8: 1,719; C9: 1; C11: 11,204; C12: 24; C13: 9,240; C14: 800; C15: 3,691; C17: 262; C18: 120; C20: 14,396; C21: 28,999; C28: 1,562; C30: 422 |
+| D | D1: 25,419; D2: 3,785; D3: 110; D4: 162,820; D5: 129; D6: 136; D8: 21,649; D9: 786; D10: 13,069; D15: 1,106; D16: 1,511; D21: 15; D29: 370,756 |
+| F | F1: 1,195; F2: 4,589 |
+
+With `--jobs 2`, 39 of the 40 fault scenarios passed. **`thousands_of_drivers` failed**, with no verdict after its 400 s, so it did not judge whether the head and nodes grow. It was not run again.
+
+Nothing had hung. 1,257 of its 2,000 drivers had ended, and they came faster as the load fell: from 1 to 8 a second. It is meant to run alone, but the check ran on its cores for all but the last 45 s.
+The missing bytecode also doubled each driver's cost. 80 of the same drivers, 8 at once on those cores, were timed twice in each way:
+
+| Code | CPU for each driver | Drivers a second |
+|---|---|---|
+| f95bedef, as it was installed | 0.57 and 0.59 s | 7.0 and 7.4 |
+| f95bedef, with bytecode | 0.28 and 0.30 s | 9.1 and 9.7 |
+| 26446a94, with bytecode, in another build | 0.24 and 0.28 s | 11.2 and 13.0 |
+
+The scenario needs about 6 a second. The machine was too busy to say whether the gap between the last two rows is real.
+
 ## A search for silent wrong answers
 
 Somebody who wrote none of the code wrote 182 small programs, starting at 69e2c57b. Some are neighbours of W1 to W14: seeds, closures, class attributes, registries,
