@@ -17,6 +17,10 @@ A late node is waited for at first, for 3 s, like any suspect (`policy/roll_call
 
 `tasks_wait_for_healthy_nodes_that_pause_for_a_moment`, in the simulator's `cases`, fails without the fix.
 
+## Cost
+
+Tasks wait for up to 3 s for a late node, where they went to the excluded one at once.
+
 ## What is left
 
 An idle node that the roll call pings still counts as long silent until it answers, which takes one round trip. That has no test.
