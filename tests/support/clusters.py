@@ -37,7 +37,14 @@ def files_under(folder: Path) -> list[Path]:
 
 
 def disk_bytes(folder: Path) -> int:
-    return sum(512 * path.stat().st_blocks for path in files_under(folder))
+    """It counts again if a running node renames a file meanwhile, so that none is left out."""
+    while True:
+        paths = files_under(folder)
+        try:
+            return sum(512 * path.stat().st_blocks for path in paths)
+        except FileNotFoundError as error:
+            if os.path.lexists(error.filename):
+                raise
 
 
 class Cluster(acceptance.Cluster):
