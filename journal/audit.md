@@ -791,7 +791,7 @@ These were read by somebody who did not make them.
 | `download_to_a_failing_disk` | As strict, after an addition. The fault and the workload are the same. The old test required the error that K41 is about. The new one requires that no error comes, and that a `get` which spans the disk's recovery is right. But nothing required the wait to end any more, so `a_read_does_not_wait_for_ever…` was added to the simulator's cases. |
 | `a_full_store_uses_up_no_retries` | As strict. The fault of 5 s is kept and must still cause no error, but no longer causes a refusal. The added one of 40 s does, and has both of the old checks, with the same `max_retries`. |
 | The simulator's disks and oracle, for K41 | Stricter in the oracle: `DiskFull` has one more condition. No fault, seed or workload changed. But `FillDisk` now stands for other files, so only a disk with a capacity tests the error after 3 s. Random faults are waited out, and test that error less. |
-| The expected failures for W42, W120 and W135 | As strict. Each old program must now pass, W120's and W135's word for word, W42's as `LARGE_CURVE`, which assigns where it extended. The new ones are cases that are still open. Several marks became strict. |
+| The expected failures for W42, W120 and W135 | As strict. Each old program must now pass, W120's and W135's word for word, and so must W42's, which a second reader found missing. The new ones are cases that are still open. Several marks became strict. |
 | The expected failures for W24, W105, W109, W131 and W178 | Restored word for word, since their fixes were undone. |
 | `…is_gone[W112-flag]`, `W182-argument`, `what_travels_is_gone[W133]`, `[W133-harmless]` | Their fixes were undone. Each old program is an expected failure again, word for word, and strict. |
 | `W112-directory`, `W141`, `W169-library`, `W170-object`, `-clear`, `-register`, `W176-loop`, the case `W2`, `beside_a_count` | As strict. Each program is kept with the same check, and must now pass. `W176-table` shows what is left of that bug. |
@@ -808,6 +808,7 @@ Read by somebody who did not change them. Each fix but W173's has a test that wa
 |---|---|
 | The expected failures for W121, W132, W168, W171, W172, W174 to W177, W181, W39 and `W164-inside` | As strict. Each old program is kept, with the same comparison, and must now pass. `W39`, `W39-name`, `W164-inside`, `W168` and `W181` hold new programs that still fail. |
 | `W176-keyword`, `W176-counter` | Both passed once W170's fix was merged, and must now pass, word for word. The expected failures of those names register with `copyreg` instead. |
+| `disk_bytes`, for [T31](bugs/T31-count-of-a-changing-folder.md) | As strict. It skips no file, and changes no limit. |
 | `inside_an_argument`, for W164 | Narrowed along with the fix, and as new as that. Its class no longer reads a list too, so it was looser. That case is now the strict expected failure `W164-beside-a-list`. |
 | `large_table_without_pickling`, for W173 | Removed along with the shortcut that it tested. The older expected failure is unchanged. |
 | `a_third_drivers_handle_outlasts`, for K20's expected failure | Stricter: the same faults must now pass, with more kinds of silence. It fails without the fix, as do the new tests for K40 and K60. The new expected failure is a case that is still open. The oracle did not change. |
@@ -850,7 +851,7 @@ Each row was read by somebody who did not write the change.
 | K34's script, for seed 4544 (26446a94) | As strict for what it shows. It has the same fault and the same check of the oracle, in 240 timings, and it failed by the bug's own rule. But it is **not the same case**: its parent runs again on the node that was mute, and the seed's ran elsewhere. The seed had stopped failing, so it showed nothing any more. |
 | The four checks that were named as too loose | All four are as [tightened](#tightened): the clock of `NodeFailedToStartWorkers` is kept by job, `PlatformGone` has `was_back_for`, the fleet asserts that a spilled copy is archived, and the forged verdict on a new id is among the audit's forgeries. |
 | `TaskAwaitsNode`, for [K35](bugs/K35-handed-back-as-a-cut-heals.md) | **A wider exemption, and undone.** For one audit after a task was sent on, a cut of the node that it had left counted too. |
-| `no_room`, for [S30](bugs/S30-views-taken-for-a-disk-fault.md) | As strict. A refusal that blames the disk must still have waited for it, and any other must still have had a full disk. |
+| `no_room`, for [S30](bugs/S30-views-taken-for-a-disk-fault.md) | As strict. A refusal that blames the disk must still have waited for it, and any other must still have had a full disk. A second reader notes that it is looser in one way: an early refusal that names no holder now passes if the core does not blame the disk. |
 | L8's case of a blocked task | It is as it was, and is expected to panic. Its fix was [undone](bugs/L8-innocent-tasks.md). |
 | K35's script, for seed 7924 | As strict. It has the same cut and hand-back, and is expected to panic by the same rule of the same oracle. |
 

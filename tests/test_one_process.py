@@ -292,6 +292,11 @@ MODULES = {
 }
 
 PROGRAMS = {
+    "a large table that the script extends through its loader": """
+        import config
+        config.curve().extend([0.5, bytes(17 << 20)])
+        see(call(lambda: len(config.curve())))
+    """,
     "a child has its parent's options of pandas": """
         import pandas
         child = remote(lambda: pandas.get_option("display.precision"))
