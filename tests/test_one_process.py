@@ -1960,6 +1960,65 @@ NOT_SENT_WITH_A_CALL = {
         LIMITS[desk] = 2
         see(call(lambda desk: desk.limit(), handle))
     """,
+    "W39-refused": """
+        RATE = 0
+        class Bond:
+            def price(self): return RATE
+        def stressed(bond):
+            global RATE
+            RATE = 1
+            return bond.price()
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
+    "W39-operator": """
+        RATE = 0
+        class Bond:
+            def __mul__(self, size): return RATE * size
+        def stressed(bond):
+            global RATE
+            RATE = 1
+            return bond * 2
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
+    "W39-read": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def price(self): return MARKET["rate"]
+        made = remote(lambda: Bond()).remote()
+        see(call(lambda bonds: MARKET.update(rate=1) or get(bonds[0]).price(), [made]))
+    """,
+    "W39-kept": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def __init__(self): self.market = MARKET
+            def price(self): return MARKET["rate"]
+        see(call(lambda bond: MARKET.update(rate=1) or bond.price(), remote(lambda: Bond()).remote()))
+    """,
+    "W39-maker": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def price(self): return MARKET["rate"]
+        made = remote(lambda: MARKET.update(name="base") or Bond()).remote()
+        see(call(lambda bond: MARKET.update(rate=1) or bond.price(), made))
+    """,
+    "W175-changed": """
+        DESKS = []
+        class Desk:
+            def is_open(self): return self in DESKS
+        DESKS.append(Desk())
+        desk = put(DESKS[0])
+        DESKS[0].size = 2
+        see(call(lambda desk: desk.is_open(), desk))
+    """,
+    "W175-shared": """
+        DESKS = []
+        class Desk:
+            def is_open(self): return self in DESKS
+        DESKS.append(HOME := Desk())
+        desk = put(HOME)
+        DESKS.append(Desk())
+        see(call(lambda desk: [desk.is_open(), HOME in DESKS], desk))
+    """,
     "W175-read": """
         DESKS = []
         class Desk:

@@ -269,7 +269,46 @@ CIRCLES = {
             def __eq__(self, other): return self.key() == other.key()
         BANKS = [Bank(name) for name in "abcd"]
         """,
-    "W174": """
+    "W174-new": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int = 0
+            def __new__(cls, *_): return super().__new__(cls)
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "W174-reduce": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int = 0
+            def __reduce__(self): return Bank, (), vars(self)
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "W174-base": """
+        import argparse
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank(argparse.Namespace): number: int = 0
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "W174-list": """
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int = 0
+            peers = property(lambda self: self.rings[0], lambda self, it: vars(self).update(rings=[it]))
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "W174-objects": """
+        class Link:
+            def __init__(self, to): self.to = to
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Bank:
+            number: int = 0
+            @property
+            def peers(self): return self.link.to.to
+            @peers.setter
+            def peers(self, banks): self.link = Link(Link(banks))
+        BANKS = [Bank(number) for number in range(4)]
+        """,
+    "W174-del": """
         @dataclasses.dataclass(unsafe_hash=True)
         class Bank:
             number: int = 0
@@ -365,6 +404,15 @@ BY_NAME = {
         import pickle
         class Trade: size = 3
         check(lambda saved: pickle.loads(saved).size, pickle.dumps(Trade()))
+        """,
+    "W172-spawn": """
+        import concurrent.futures, multiprocessing
+        def price(size): return size * 2
+        def run():
+            with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+                return pool.submit(price, 1).result()
+        if __name__ == "__main__":
+            assert call(run) == 2
         """,
     "a lambda, which is not found": """
         import cloudpickle, pickle

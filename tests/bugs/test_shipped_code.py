@@ -534,6 +534,37 @@ def test_subprocess_does_not_read_other_data_in_the_nodes_old_checkout(site):
     assert driver.read() in ("new", "error")
 
 
+@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("limit", ["no fanotify", "501 folders"])
+def test_native_code_does_not_read_other_data_in_an_unwatched_checkout(site, limit):
+    write_checkouts(site)
+    for number in range(500 * (limit == "501 folders")):
+        site.write(f"node/home/job/{number}/empty.csv")
+    for home, rate in (("home", "new"), ("node/home", "old")):
+        site.write(f"{home}/job/risk/far/rate.csv", rate)
+    if limit == "no fanotify":
+        site.write(
+            "node/site-packages/sitecustomize.py", "import ctypes; ctypes.CDLL.fanotify_init = lambda *_: -1"
+        )
+    site.add_nodes()
+    driver = site.start("""
+        import pyarrow
+        report(run(lambda here: pyarrow.memory_map(here + "/risk/far/rate.csv").read().decode(), os.getcwd()))
+        """)
+    assert driver.read() in ("new", "error")
+
+
+@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
+def test_python_does_not_read_other_data_in_a_large_file_of_the_same_size_and_time(site):
+    write_checkouts(site)
+    for home, first in (("home", "new"), ("node/home", "old")):
+        os.truncate(file := site.write(f"{home}/job/large.bin", first), 65 << 20)
+        os.utime(file, (1000, 1000))
+    site.add_nodes()
+    driver = site.start("report(run(lambda here: open(f'{here}/large.bin').read(3), os.getcwd()))")
+    assert driver.read() in ("new", "error")
+
+
 @needs_fanotify
 def test_native_code_may_read_an_equal_file_of_a_checkout_and_write_another(site):
     write_checkouts(site)
