@@ -268,6 +268,6 @@ def apply(
         if holder == GLOBALS:
             namespace[name] = values[holder, name]
         elif (holder, name) in values:
-            type.__setattr__(tokens[holder], name, values[holder, name])
+            _classes.setter_of(tokens[holder]).__setattr__(tokens[holder], name, values[holder, name])
         elif name in vars(tokens[holder]):
-            type.__delattr__(tokens[holder], name)
+            _classes.setter_of(tokens[holder]).__delattr__(tokens[holder], name)
