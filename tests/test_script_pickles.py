@@ -401,6 +401,14 @@ LATER_CHANGES = {
         MARKET["rate"] = 1
         assert call(lambda it: MARKET and tenure.get(task.remote(it[0])), [handle]) == bond.price()
         """,
+    "but not a copy of the value itself": """
+        class Desk:
+            peers = []
+            def price(self): return sum(it is not self for it in self.peers)
+        handle = tenure.put(desk := Desk())
+        Desk.peers.append(desk)
+        agree(handle, desk)
+        """,
     "but not a lock": """
         import threading
         Bond.lock = threading.Lock()
@@ -686,7 +694,8 @@ MODELS = {
         quote = Quote(b"ab", 3, 2, Value(real=1.5))
         for Quote.rate in (1, 2):
             check(lambda it: (bytes(it), it.worth(), ctypes.sizeof(Quote)), quote, has_pool=True)
-            assert call(lambda it: it.worth(), tenure.put(quote)) == call(lambda: quote).worth() == quote.worth()
+            assert call(lambda it: it.worth(), tenure.put(quote)) == quote.worth()
+            assert bytes(call(lambda: quote)) == bytes(quote)
         """,
     "msgspec, with a base, defaults, names and a check": """
         import msgspec, typing
@@ -709,7 +718,8 @@ MODELS = {
         """,
     "W215-ctypes, with a pointer": """
         import ctypes
-        class Quote(ctypes.Structure): _fields_ = [("size", ctypes.c_int), ("next", ctypes.POINTER(ctypes.c_int))]
+        class Quote(ctypes.Structure):
+            _fields_ = [("size", ctypes.c_int), ("next", ctypes.POINTER(ctypes.c_int))]
         """,
     "W215-ctypes, with a byte order": """
         import ctypes

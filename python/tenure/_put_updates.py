@@ -53,6 +53,7 @@ class Record(NamedTuple):
     """The names of all the attributes and globals that its code writes."""
     classes: frozenset[str]
     tokens: frozenset[object]
+    """For its classes, sentinels and keys that new contents may refer to."""
 
 
 class Putting:
@@ -114,14 +115,16 @@ def ending_of(value: object, handles: list[ObjectRef[Any]]) -> tuple[Any, ...] |
     if not classes and not values:
         return None
     tokens: dict[object, object] = {}
-    fixed, written = _fixed_places(own, values, tokens)
+    parts = _parts_of(value, (), {})
+    fixed, written = _fixed_places(own, parts.keys(), values, tokens)
+    # An instance of one of the value's own classes may be a part of it, and a copy would be counted twice.
+    kinds = set(map(type, parts.values()))
+    usable = frozenset(tokens).union(key for key, cls in classes.items() if cls not in kinds)
     marks = {
         place: versions[place[1]] if place[0] == GLOBALS else mark_of(it, is_fixed=place in fixed)
         for place, it in values.items()
     }
-    own.records.add(
-        Record(frozenset(marks.items()), fixed, written, frozenset(classes), frozenset(tokens | classes))
-    )
+    own.records.add(Record(frozenset(marks.items()), fixed, written, frozenset(classes), usable))
     marks |= dict.fromkeys(fixed)
     return marks, tokens | classes, own.functions[:1], range(own.start, _classes.now())
 
@@ -150,7 +153,7 @@ def is_definition(value: object) -> bool:
 
 
 def _fixed_places(
-    own: Putting, values: dict[Place, object], tokens: dict[object, object]
+    own: Putting, of_value: Iterable[int], values: dict[Place, object], tokens: dict[object, object]
 ) -> tuple[frozenset[Place], frozenset[str]]:
     codes = {it.__code__ for it in own.functions}
     bases = {base for cls in own.classes for base in cls.__mro__[1:-1]}
@@ -167,10 +170,10 @@ def _fixed_places(
             fixed.add(place)
         if type(value) not in _ATOMS and not is_definition(value):
             tokens |= (keys := keys_of(value))
-            parts[place] = _parts_of(value, set(map(id, keys.values())), tokens)
+            parts[place] = set(_parts_of(value, set(map(id, keys.values())), tokens))
     if any(it for place, it in parts.items() if place not in fixed):
         owners = Counter(part for it in parts.values() for part in it)
-        shared = _parts_of(own.value, (), {}) | {part for part, count in owners.items() if count > 1}
+        shared = {part for part, count in owners.items() if count > 1}.union(of_value)
         fixed.update(place for place, it in parts.items() if not shared.isdisjoint(it))
     return frozenset(fixed), frozenset(attributes | variables)
 
@@ -204,8 +207,8 @@ def token_of_sentinel(sentinel: object) -> object:
     return "sentinel", id(sentinel)
 
 
-def _parts_of(value: object, left_out: Collection[int], sentinels: dict[object, object]) -> set[int]:
-    """The ids of the objects in it for which a copy would not do."""
+def _parts_of(value: object, left_out: Collection[int], sentinels: dict[object, object]) -> dict[int, object]:
+    """By their ids, the objects in it for which a copy would not do."""
     found, level = dict[int, object](), [value]
     while level:
         kinds = {it: _has_identity(it) for it in set(map(type, level))}
@@ -214,7 +217,7 @@ def _parts_of(value: object, left_out: Collection[int], sentinels: dict[object, 
         found |= new
         level = gc.get_referents(*new.values())
     sentinels.update((token_of_sentinel(it), it) for it in found.values() if type(it) is object)
-    return {key for key, it in found.items() if type(it) not in (frozenset, object, tuple)}
+    return {key: it for key, it in found.items() if type(it) not in (frozenset, object, tuple)}
 
 
 def _has_identity(kind: type) -> bool:
