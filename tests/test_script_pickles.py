@@ -352,7 +352,25 @@ LATER_CHANGES = {
         Bond.price = lambda self: 1
         agree(handle, bond)
         """,
-    "W164-setter": """
+    "a setter": """
+        class Swap:
+            spread = 0
+            def price(self): return self.spread
+            @classmethod
+            def set_spread(cls, spread): cls.spread = spread
+        handle = tenure.put(swap := Swap())
+        Swap.set_spread(1)
+        agree(handle, swap)
+        """,
+    "W164-instance": """
+        class Swap:
+            peers = []
+            def price(self): return len(self.peers)
+        handle = tenure.put(swap := Swap())
+        Swap.peers.append(Swap())
+        agree(handle, swap)
+        """,
+    "W164-written": """
         class Swap:
             spread = 0
             def price(self): return self.spread

@@ -1071,6 +1071,11 @@ AS_IN_ONE_PROCESS = {
         "def read(): return int(BOOK['pid'] == os.getpid())",
         "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy()",
     ),
+    "W120-tuple": (
+        "import os\nROWS = [1]\nBOOK = {'rows': (ROWS, os.getpid())}\n"
+        "def read(): return int(BOOK['rows'][1] == os.getpid())",
+        "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy(), BOOK['rows'][1]",
+    ),
     "W120-import": (
         "import package.config as config  # The script imports the copier.\n"
         "def read():\n config.FIRST.insert(0, 1)\n return len(config.TABLE) + 1",

@@ -100,7 +100,7 @@ def _make_struct(
     return cloudpickle._lookup_class_or_track(tracking_id, cls)
 
 
-def _refuse_subclass(cls: type, **_: object) -> None:
+def _refuse_subclass(cls: type, /, **_: object) -> None:
     """The rules that would name its fields and its tag cannot be read from the original."""
     raise TypeError(
         f"a task cannot derive {cls.__name__} from the script's Struct, so define that in a module"

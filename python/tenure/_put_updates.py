@@ -29,6 +29,10 @@ Place = tuple[str, str]
 
 _ATOMS = {bool, bytes, float, int, str, type(None)}
 _CONSTRUCTORS = {"__init__", "__new__", "__post_init__"}
+_OF_A_SETTER = {
+    *("LOAD_CONST", "LOAD_FAST", "LOAD_FAST_LOAD_FAST", "LOAD_GLOBAL"),
+    *("RESUME", "RETURN_CONST", "RETURN_VALUE", "STORE_ATTR"),
+}
 _MOST_KEYS = 1000
 
 
@@ -190,7 +194,11 @@ def _written_by(codes: Iterable[CodeType]) -> tuple[set[str], set[str]]:
 
 @functools.lru_cache(maxsize=4096)
 def _attributes_written_by(code: CodeType) -> frozenset[str]:
-    stored = (it.argval for it in dis.get_instructions(code) if it.opname == "STORE_ATTR")
+    """None for a plain setter, which only does what its caller says."""
+    steps = list(dis.get_instructions(code))
+    if code.co_argcount > 1 and all(it.opname in _OF_A_SETTER for it in steps):
+        return frozenset()
+    stored = (it.argval for it in steps if it.opname == "STORE_ATTR")
     quoted = (it for it in code.co_consts if type(it) is str and "setattr" in code.co_names)
     return frozenset(uses_in(code).attributes).union(stored, quoted)
 
