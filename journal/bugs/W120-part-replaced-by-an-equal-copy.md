@@ -32,6 +32,12 @@ worker then replaced it again, so a later `from config import TABLE` had another
 
 **Still open:** that, and `config.NOW = config.OTHER` where the two are equal: the worker does not make them one object (`W120-other`).
 
-One regression stays. The variable now travels whole, as one with any other change does. So a process id in it is the driver's (`W120-sibling`), a part that only another variable's
-part shares becomes a copy, and it must fit the store ([W220](W220-large-tables-that-seem-changed.md)). Each of these takes the old bug's program and something rare besides.
-The old bug took only a later change to the original, which is why a program makes a copy.
+The fix had a regression. The variable travelled whole, so a process id in it was the driver's, and a part that only another variable's part shares became a copy.
+
+## Only the copy travels
+
+If the variable's contents are as its import left them, only the replaced parts are sent, and the worker puts them into its own variable (`_pack_copies` in `_changes.py`).
+The tests are the five that have "a copy" and "beside" in their names. By reasoning, such a variable is read once more at each change.
+
+A tuple or an object with slots still travels whole, and so does the copy itself, so a process id in one is the driver's (`W120-tuple`). The whole variable travels if it shares a part with another that has changed,
+or if its module's import followed a change, since those must arrive in one pickle. Having the worker copy its own part is left to try. The old bug was worse: it took only a later change to the original, which is why a program makes a copy.

@@ -23,7 +23,7 @@ A class that neither the function nor an argument mentions has not been sent, so
 
 ## Tests
 
-`finds_the_scripts_definitions_by_name` and `an_enum_may_derive_from` in `tests/test_script_pickles.py`. The case `W172` there is expected to fail.
+`finds_the_scripts_definitions_by_name` and `an_enum_may_derive_from` in `tests/test_script_pickles.py`. The cases `W172` and `W172-spawn` there are expected to fail.
 
 ## Cost
 

@@ -21,7 +21,7 @@ So is an object whose hash needs the circle itself, or whose way back to the set
 
 ## Tests
 
-`keys_may_be_in_a_circle_with` in `tests/test_script_pickles.py`, whose case `W174` is expected to fail, and `if_the_function_mentions_them` in `tests/test_script_classes.py`.
+`keys_may_be_in_a_circle_with` in `tests/test_script_pickles.py`, whose `W174` cases are expected to fail, and `if_the_function_mentions_them` in `tests/test_script_classes.py`.
 
 ## Cost
 

@@ -48,7 +48,7 @@ An assignment to the global itself is still not seen, since a function cannot be
 ## Tests
 
 `the_method_of_a_tasks_input_sees` in `tests/test_script_pickles.py`, and the three cases after "a result's method sees a change" in `tests/test_one_process.py`.
-`W39-function` and `W39-name` there are expected to fail.
+The `W39-` cases there, one for each that the README names, are expected to fail.
 `test_a_known_difference_from_one_process_is_gone[W39]` sets the value back, and is expected to fail.
 `a_results_method_has_missed_its_change` has three programs that must raise, and six that must not.
 
