@@ -1576,37 +1576,6 @@ PROGRAMS = {
         fault()
         see(describe(get(result)))
     """,
-    "a table that has changed since a put, whose handle is in a list": """
-        MARKET = {"rate": 0}
-        class Bond:
-            def price(self): return MARKET["rate"]
-        book = put(Bond())
-        MARKET["rate"] = 1
-        see(call(lambda books: get(books[0]).price(), [book]))
-    """,
-    "a rate that has changed since a put, beside a list of the instances": """
-        RATE, DESKS = 0, []
-        class Desk:
-            def __init__(self): DESKS.append(self)
-            def read(self): return [RATE, self in DESKS]
-        desks = [put(Desk()), put(Desk())]
-        RATE = 1
-        see(call(lambda desks: get(desks[0]).read(), desks))
-    """,
-    "a class's attribute that has changed since a put": """
-        class Bond: spread = 0
-        book = put(Bond())
-        Bond.spread = 1
-        see(call(lambda bond: bond.spread, book))
-    """,
-    "a table that has changed since a put, and has the value as a key": """
-        class Desk:
-            def limit(self): return LIMITS[self]
-        LIMITS = {(desk := Desk()): 1}
-        handle = put(desk)
-        LIMITS[desk] = 2
-        see(call(lambda desk: desk.limit(), handle))
-    """,
 }
 
 
@@ -1792,6 +1761,7 @@ STILL_DIFFERENT = {
 
 
 ALWAYS_DIFFERENT = {
+    "W164-beside-a-list",
     "W106-attribute",
     "W106-global",
     "W106-script",
@@ -1959,6 +1929,37 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
 
 
 NOT_SENT_WITH_A_CALL = {
+    "W164-inside": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def price(self): return MARKET["rate"]
+        book = put(Bond())
+        MARKET["rate"] = 1
+        see(call(lambda books: get(books[0]).price(), [book]))
+    """,
+    "W164-beside-a-list": """
+        RATE, DESKS = 0, []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def read(self): return [RATE, self in DESKS]
+        desks = [put(Desk()), put(Desk())]
+        RATE = 1
+        see(call(lambda desks: get(desks[0]).read(), desks))
+    """,
+    "W164-attribute": """
+        class Bond: spread = 0
+        book = put(Bond())
+        Bond.spread = 1
+        see(call(lambda bond: bond.spread, book))
+    """,
+    "W164-keys": """
+        class Desk:
+            def limit(self): return LIMITS[self]
+        LIMITS = {(desk := Desk()): 1}
+        handle = put(desk)
+        LIMITS[desk] = 2
+        see(call(lambda desk: desk.limit(), handle))
+    """,
     "W39-refused": """
         RATE = 0
         class Bond:

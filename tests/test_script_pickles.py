@@ -224,219 +224,72 @@ def test_a_put_value_is_still_in_the_scripts_tables_after(script, change):
 
 
 BOND = """
-        import types
+        import mimetypes, threading, types
         MARKET, MISSING = {"rate": 0}, object()
         class Bond:
-            spread, made = 0, 0
-            def __init__(self): self.cap, Bond.made = MISSING, Bond.made + 1
-            def price(self):
-                return self.spread, MARKET["rate"], self.cap is MISSING, getattr(self, "fee", None)
-        bond = Bond()
-        handle = tenure.put(bond)
-        task = tenure.remote(lambda it: it.price())
-        in_a_list = tenure.remote(lambda handles: tenure.get(handles[0]).price())
-        def agree(handle, value):
-            found = tenure.get([task.remote(handle), in_a_list.remote([handle])], timeout=60)
-            assert found == [value.price()] * 2, (found, value.price())
+            def price(self): return MARKET["rate"], MARKET.get("cap", MISSING) is MISSING
+        handle = tenure.put(bond := Bond())
+        def agree(handle, value): assert call(lambda it: it.price(), handle) == value.price()
         """
 
 LATER_CHANGES = {
-    "scenarios in an attribute and a table": """
-        for Bond.spread, MARKET["rate"] in [(1, 0), (2, 1), (0, 1), (0, 0)]:
-            agree(handle, bond)
-            agree(tenure.put(Bond()), bond)
-        """,
-    "an attribute that is added, changed in place and deleted": """
-        import numpy
-        Bond.fee = [1]; agree(handle, bond)
-        other = tenure.put(bond)
-        Bond.fee.append(2); agree(handle, bond); agree(other, bond)
-        del Bond.fee; agree(handle, bond); agree(other, bond)
-        Bond.fee = numpy.ones(1); agree(handle, bond)
-        """,
-    "a base, an enum and a dataclass": """
-        Mode = enum.Enum("Mode", "BASE STRESS")
-        @dataclasses.dataclass
-        class Terms: rate: int
-        class Swap(Bond):
-            mode, terms = Mode.BASE, Terms(1)
-            def price(self): return super().price(), self.mode is Mode.STRESS, self.terms == Terms(2)
-        handle = tenure.put(swap := Swap())
-        Bond.spread, Swap.mode, Swap.terms.rate = 1, Mode.STRESS, 2
-        agree(handle, swap)
-        """,
-    "a handle in an object, a global, another put or a child's call": """
-        Bond.spread = MARKET["rate"] = 1
-        deep = types.SimpleNamespace(books=[[[[handle]]]])
-        assert call(lambda it: tenure.get(it.books[0][0][0][0]).price(), deep) == bond.price()
-        assert call(lambda: tenure.get(handle).price()) == bond.price()
-        assert call(lambda it: tenure.get(it[0]).price(), tenure.put([handle])) == bond.price()
-        assert call(lambda it: tenure.get(task.remote(it[0])), [handle]) == bond.price()
-        """,
-    "keys that equal only themselves, and a sentinel": """
-        class Desk:
-            def price(self): return LIMITS[self], LIMITS["other"] is MISSING
-        LIMITS = {(desk := Desk()): 1, "other": MISSING}
-        handle = tenure.put(desk)
-        LIMITS[desk] = 2
-        agree(handle, desk)
-        """,
-    "what the task has set itself": """
-        Bond.spread = MARKET["rate"] = 1
-        def stress(handles):
-            type(tenure.get(handles[0])).spread = 0
-            MARKET["rate"] = 0
-            return tenure.get(handles[0]).price()[:2]
-        assert call(stress, [handle]) == (0, 0)
-        """,
-    "but not in a result whose maker has set it": """
-        Bond.spread = 1
-        made = tenure.remote(lambda: setattr(Bond, "spread", 5) or Bond()).remote()
-        agree(handle, bond)
-        assert tenure.get(task.remote(made))[0] == 5
-        """,
-    "but not a list of the instances": """
-        class Desk:
-            all, count = [], 0
-            def __init__(self): Desk.all.append(self); Desk.count += 1
-            def price(self): return self in self.all, len(self.all) == self.count
-        handle = tenure.put(desk := Desk())
-        Desk()
-        agree(handle, desk)
-        """,
-    "but not a table that the value keeps": """
-        class Swap:
-            terms = {}
-            def __init__(self): self.own = self.terms
-            def price(self): return self.own is self.terms
-        handle = tenure.put(swap := Swap())
-        Swap.terms["name"] = "base"
-        agree(handle, swap)
-        """,
-    "but not a flag that notes a set-up": """
-        import mimetypes
+    "a flag that notes a set-up, set through a setter": """
         class Model:
             is_ready = False
+            @classmethod
+            def set_ready(cls, is_ready): cls.is_ready = is_ready
             def price(self):
-                if not Model.is_ready:
+                if not self.is_ready:
                     mimetypes.add_type("text/risk", ".risk")
-                    Model.is_ready = True
+                    self.set_ready(True)
                 return mimetypes.guess_type("a.risk")[0]
         handle = tenure.put(model := Model())
         model.price()
         agree(handle, model)
         """,
-    "but not such a flag of a module's base class": """
-        import importlib, pathlib
-        pathlib.Path(__file__).with_name("models.py").write_text(
-            "import mimetypes\\nclass Base:\\n def price(self):\\n  cls = type(self)\\n"
-            "  if not cls.is_ready: cls.is_ready = not mimetypes.add_type('text/risk', '.risk')\\n"
-            "  return mimetypes.guess_type('a.risk')[0]"
-        )
-        importlib.invalidate_caches()
-        import models
-        class Model(models.Base): is_ready = False
+    "a set that notes a set-up, filled through a local name": """
+        class Model:
+            loaded = set()
+            def price(self):
+                if "risk" not in (done := self.loaded):
+                    mimetypes.add_type("text/risk", ".risk")
+                    done.add("risk")
+                return mimetypes.guess_type("a.risk")[0]
         handle = tenure.put(model := Model())
         model.price()
         agree(handle, model)
         """,
-    "a cache that the driver has filled": """
-        class Swap(Bond):
-            cache = {}
-            def price(self): return self.cache.setdefault(self.spread, self.spread * 2)
-        handle = tenure.put(swap := Swap())
-        for Bond.spread in (1, 2):
-            agree(handle, swap)
+    "an attribute that is given a part of the value": """
+        class Book:
+            active = None
+            def __init__(self): self.rows = [1]
+            def price(self): return self.active is None or self.active is self.rows
+        handle = tenure.put(book := Book())
+        Book.active = book.rows
+        agree(handle, book)
         """,
-    "W164-method": """
-        Bond.price = lambda self: 1
-        agree(handle, bond)
-        """,
-    "a setter": """
-        class Swap:
-            spread = 0
-            def price(self): return self.spread
-            @classmethod
-            def set_spread(cls, spread): cls.spread = spread
-        handle = tenure.put(swap := Swap())
-        Swap.set_spread(1)
-        agree(handle, swap)
-        """,
-    "W164-instance": """
-        class Swap:
-            peers = []
-            def price(self): return len(self.peers)
-        handle = tenure.put(swap := Swap())
-        Swap.peers.append(Swap())
-        agree(handle, swap)
-        """,
-    "W164-written": """
-        class Swap:
-            spread = 0
-            def price(self): return self.spread
-            def widen(self): Swap.spread = 1
-        handle = tenure.put(swap := Swap())
-        swap.widen()
-        agree(handle, swap)
-        """,
-    "W164-shared": """
-        class Swap:
-            terms = {}
-            def __init__(self): self.own = self.terms
-            def price(self): return len(self.terms)
-        handle = tenure.put(swap := Swap())
-        Swap.terms["name"] = "base"
-        agree(handle, swap)
+    "W164-object": """
+        MARKET["rate"] = 1
+        job = types.SimpleNamespace(book=handle)
+        assert call(lambda it: tenure.get(it.book).price(), job) == bond.price()
         """,
     "W164-lock": """
-        import threading
         MARKET.update(rate=1, lock=threading.Lock())
+        agree(handle, bond)
+        """,
+    "W164-sentinel": """
+        MARKET.update(rate=1, cap=MISSING)
         agree(handle, bond)
         """,
     "W164-handles": """
         MARKET.update(rate=1, curve=tenure.put(1))
         agree(handle, bond)
         """,
-    "W164-class": """
-        class Fee(int): pass
-        Bond.fee = Fee(1)
-        agree(handle, bond)
-        """,
-    "W164-key": """
-        class Desk:
-            def price(self): return LIMITS[self]
-        LIMITS = {(desk := Desk()): 1}
-        handle = tenure.put(desk)
-        LIMITS.update({desk: 2, Desk(): 3})
-        agree(handle, desk)
-        """,
-    "W164-result": """
-        returned = tenure.remote(lambda handles: handles).remote([handle])
-        Bond.spread = 1
-        assert tenure.get(in_a_list.remote(returned)) == bond.price()
-        """,
-    "W164-child": """
-        MARKET["rate"] = 1
-        assert call(lambda it: MARKET and tenure.get(task.remote(it[0])), [handle]) == bond.price()
-        """,
-    "but not a copy of the value itself": """
-        class Desk:
-            peers = []
-            def price(self): return sum(it is not self for it in self.peers)
-        handle = tenure.put(desk := Desk())
-        Desk.peers.append(desk)
-        agree(handle, desk)
-        """,
-    "but not a lock": """
-        import threading
-        Bond.lock = threading.Lock()
-        agree(handle, bond)
-        """,
 }
 
 
 @pytest.mark.parametrize("change", cases(LATER_CHANGES))
-def test_a_put_value_has_the_scripts_later_changes_with(script, change):
+def test_a_put_value_agrees_with_the_script_after(script, change):
     succeed(script, BOND + LATER_CHANGES[change].lstrip())
 
 

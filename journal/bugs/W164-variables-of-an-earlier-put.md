@@ -14,31 +14,18 @@ Every scenario had the first rate, with no error.
 The driver's `put` notes which of the script's variables its code mentions (`_put_globals.py`). It watches them. Once one has changed, a function that gets the handle as an argument, or has it
 among its own variables, is from then on pickled and watched as if it mentioned that one too.
 
-## Attributes, and handles inside arguments
-
-A class that arrived only in the `put` had its old attributes. So had tables, if the handle was inside an argument. Sending the class with the function would bring all the globals of its methods, and part them from the value (see Review).
-
-So only what has changed is sent (`_put_updates.py`). The value's pickle ends with a mark for each attribute and each global. The call's handles are found as its arguments are pickled, and its function carries the new contents.
-The task that loads the value puts them in place. They refer to the value's own classes and sentinels, and to its copies of a dict's keys, if that has up to 1,000. A child gets its parent's.
-
 ## Still open
 
-Such a change stays behind, with no error, in these cases. Each has a test, named `W164-` and the word in brackets.
-
-- It is a method or a helper (`method`). No fix was built. One is left to try: load the new function into the value's namespace, with the globals that it adds.
-- The value's code writes it too, other than in a plain setter or a constructor's count (`written`). It may be a flag that notes a set-up, which the worker would then skip ([W106](W106-set-ups-in-other-forms.md)).
-- It shared objects with the value or with another variable (`shared`). No copy can be right then ([W175](W175-variables-parted-from-a-put.md#still-open)).
-- It has an instance of one of the value's own classes (`instance`). We built that and took it out: after `Desk.peers.append(desk)`, a desk counted its own copy as another, where it had been right.
-  Left to try: a serial number for each object of the value, at a cost in memory.
-- It has a lock (`lock`), which cannot be sent, or handles (`handles`), where the methods may still want the value. Or it has a class (`class`) or a key (`key`) that the value lacks. Sending those along is left to try.
-- The handle reaches the task in another task's result (`result`), which the call cannot see. Or a parent hands it on, and mentions the global itself (`child`). Sending every change with every call is left to try.
-
-The other changes stay behind with it, since they may make sense only together. But what the value's code writes, such as a cache, holds back only flags.
-A global still travels by the first fix in most of these cases, if the handle is itself an argument.
+- For a handle up to three levels inside lists, tuples and dicts, variables are sent only if all that its methods read are constants, such as numbers and dates. Sending a table too would part it from the value in more programs
+  ([W175](W175-variables-parted-from-a-put.md)). A handle inside any other argument is not seen.
+- A variable stays as it was at the `put`, with no error, while it cannot be pickled, or has the job's sentinels or keys that equal only themselves. So it does if it has
+  been given handles, unless it had some, or was `None` or an empty dict.
+- A class that arrives only in the `put` has the attributes that it had then ([W19](W19-old-class-attributes.md)), and so has the code of a helper that was replaced since. Sending the class with the function was not built:
+  it would bring all the globals of its methods, as the first fix did (see Review).
 
 ## Tests
 
-"the methods of an earlier put" and the four "since a put" in `tests/test_one_process.py`. `inside_an_argument` and `later_changes_with` in `tests/test_script_pickles.py`, whose `W164` cases are expected to fail.
+"the methods of an earlier put" in `tests/test_one_process.py`. The three `W164` cases there are expected to fail. `inside_an_argument` and `agrees_with_the_script_after` in `tests/test_script_pickles.py`, whose `W164` cases are expected to fail too.
 
 ## Cost
 
@@ -48,10 +35,7 @@ With an array of 80 MB, 100 calls were measured at 1.2 s, where they had taken 0
 A variable that has changed is a copy apart from the value, so it no longer shares objects with it ([W175](W175-variables-parted-from-a-put.md)). Methods also see it if the script
 sets one to `None` to free its memory. Each change pickles the variable once more as a trial: with a dict of 100,000 entries, a call after a change took 80 ms in all. One that stays behind is tried at every call.
 
-A `put` with the script's classes walks its objects once: 100,000 trades took 1.0 to 1.4 s of CPU in place of 0.7 s, on a busy machine. Each call with the handle reads those classes' attributes, which took 5 ms for a dict
-of 100,000 entries. The first call after a change pickles its arguments twice, and its function again.
-
-The driver keeps a few hundred bytes for each such `put`, or more for a class with many attributes, until it exits, and a replaced variable's old value for up to 5 s. Once it has made one, each call looks through its arguments, and the lists and dicts in them.
+The driver keeps a few hundred bytes for each such `put` until it exits, and a replaced variable's old value for up to 5 s. Once it has made one, each call looks through its arguments, and the lists and dicts in them.
 
 ## Review
 
@@ -67,3 +51,18 @@ It is right that the methods see later globals: the guide says that they share t
 
 For a handle inside a list, a flag that says a table is loaded was sent without the table, and a method that had been right returned 0. Constants no longer travel if the methods read a table too.
 The test is "a flag that says a table is loaded".
+
+## Sending only what has changed: built and undone
+
+The value's pickle ended with a mark for each attribute of its classes and each global of its methods. A call found its handles as its arguments were pickled, and its function carried the new contents of what had changed.
+What the value's own code writes stayed behind. That put right a changed attribute, a table with the handle anywhere, sentinels and keys.
+
+A reviewer ran 18 programs in one process, before the fix and with it. Ten that had been right were now wrong or failed, and two were far slower.
+
+- Five had a set-up that the driver had run, noted through a setter, a local name, a helper, or an object with a flag of its own. The note travelled, so the worker skipped the set-up and gave a wrong answer with no error.
+- Three lost an identity, with no error: `Book.active = book.rows`, `Book.a = Book.b = []`, and a module's constant that the value has too.
+- Two failed because a worker could not load a new attribute that the task never read.
+- Each call read the unchanged attributes and tables. A hundred calls took 0.86 s of CPU in place of 0.004 s with an array of 80 MB in the class, and 3.6 s in place of 0.006 s with a global dict of 100,000 entries and the handle in a list.
+
+The old bug is likelier than any one of these, but it has a simple remedy and these have none, so the fix was undone. Three of the programs are now tests, in `agrees_with_the_script_after`.
+Left to try: send only those attributes that are numbers or strings, and that the script's own top level assigns.

@@ -13,8 +13,8 @@ A function is pickled at its first call, and reading changes no class that a tas
 ## Fix
 
 The caller pickles a function again when it has changed an attribute of one of its classes, as part of
-[W30](W30-variables-of-the-first-call.md). Reading still changes no class. A class that arrives only in an old `put` is the
-subject of [W164](W164-variables-of-an-earlier-put.md).
+[W30](W30-variables-of-the-first-call.md). Reading still changes no class. A class that arrives only in an old `put` has the
+attributes that it had then, as it did at d808c23: that value is as it was sent.
 
 ## Tests
 

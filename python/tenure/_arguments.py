@@ -162,12 +162,6 @@ class Script:
         if not is_given or (time > self._times[name] and not is_running):
             self.namespace[name], self._times[name] = value, time
 
-    def take_over(self, name: str, times: range) -> bool:
-        """Whether the global has just come with a pickle of those times. It then counts as newer."""
-        if is_taken := name not in self._names and times.start <= self._times.get(name, -1) < times.stop:
-            self._times[name] = times.stop
-        return is_taken
-
     def _differs(self, name: str, value: object) -> bool:
         """The caller pickles the function again after an assignment, but cannot see inside every object."""
         if value is self.namespace[name] or not has_identity(value) or _globals.is_code(value):

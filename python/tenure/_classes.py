@@ -77,10 +77,6 @@ class Task:
         """Those that have this task's attributes, each with the time from which a pickle may replace them."""
         self.functions = weakref.WeakValueDictionary[str, FunctionType]()
         """Those of the script's that came with its arguments and inputs."""
-        self.taken: dict[type, int] = {}
-        """Those that have just been given a pickle's attributes, with its time."""
-        self.updates: dict[Any, Any] = {}
-        """Those of its function, for the values of `put`s (`_put_updates`)."""
         self.has_started = False
         self.time = 0
         """Later than that of any class that it has loaded."""
@@ -386,7 +382,6 @@ def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> No
     _run_missed_hooks(cls)
     if task is not None:
         task.settled[cls], task.time = time, max(task.time, time)
-        task.taken[cls] = time
 
 
 def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:

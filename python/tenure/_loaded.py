@@ -36,7 +36,7 @@ class Loaded:
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert _classes.running is not None and _globals.loading is not None
-        self._function, self._updates = function, _classes.running.updates
+        self._function = function
         self._generators, _torch.loading = _torch.loading, []
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
         overlays, _globals.loading = _globals.loading.values(), None
@@ -56,7 +56,6 @@ class Loaded:
         assert _classes.running is not None
         _globals.note_imports()
         _classes.running.settled.clear()
-        _classes.running.updates = self._updates
         _classes.running.time = self._time = time
         _entered, self._in_use = self, []
         for cls, attributes in self._classes.items():

@@ -27,7 +27,6 @@ from tenure import (
     _globals,
     _mappings,
     _originals,
-    _put_updates,
     _quoted,
     _torch,
     _ufuncs,
@@ -81,8 +80,6 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduced = _classes.reduce(obj, self.dates_classes) if is_class else super().reducer_override(obj)
             if reach is not None:
                 reach.note(obj, is_by_value=reduced is not NotImplemented)
-            if type(self) is ValuePickler and reduced is not NotImplemented:
-                _put_updates.note_code(obj)
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
                 return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
             return reduced
@@ -157,30 +154,10 @@ MakePickler = Callable[..., ValuePickler]
 def dump_value(value: object, pickler: MakePickler = ValuePickler) -> Pickled:
     file = io.BytesIO()
     buffers: list[pickle.PickleBuffer] = []
-    handles = dump(writer := pickler(file, protocol=5, buffer_callback=buffers.append), value)
-    if pickler is ValuePickler and (ending := _put_updates.ending_of(value, handles)) is not None:
-        _replace_stop(file, pickle.DUP)  # It is in a frame, so it cannot just be removed.
-        writer.dump(Loads(_put_updates.apply, *ending))
-        _replace_stop(file, pickle.POP + pickle.POP + pickle.STOP)
-        handles = list(writer.handles)
+    handles = dump(pickler(file, protocol=5, buffer_callback=buffers.append), value)
     if (code := sender.current) is not None:
         code.note_value()
     return file.getvalue(), [buffer.raw() for buffer in buffers], handles
-
-
-def _replace_stop(file: io.BytesIO, steps: bytes) -> None:
-    file.seek(-len(pickle.STOP), io.SEEK_CUR)
-    file.write(steps)
-
-
-class Loads:
-    """Is loaded as what the function returns."""
-
-    def __init__(self, function: Callable[..., object], *args: object) -> None:
-        self.function, self.args = function, args
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return self.function, self.args
 
 
 def is_generator(value: object) -> bool:

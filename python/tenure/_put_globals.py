@@ -44,38 +44,29 @@ _watches: dict[str, tuple[int, Watch]] = {}
 """By name, the version that the latest `put` had, until the script is seen to have changed it."""
 _versions = itertools.count()
 _value = contextvars.ContextVar[object]("value")
-_mentioned = contextvars.ContextVar[dict[str, Mention] | None]("mentioned", default=None)
+_mentioned = contextvars.ContextVar[set[tuple[str, bool]] | None]("mentioned", default=None)
 
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
-    found: dict[str, Mention] = {}
+    found: set[tuple[str, bool]] = set()
     token, value_token = _mentioned.set(found), _value.set(value)
     try:
         handle = store(value)
     finally:
         _mentioned.reset(token)
         _value.reset(value_token)
-    if mentions := Mentions(found.values()):
+    if found and _classes.running is None:
+        mentions = Mentions(Mention(*it, _watch(it[0])) for it in found)
         by_handle[hash(handle)] = _shared.setdefault(mentions, mentions)
     return handle
 
 
 def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     """One of the script's functions is being pickled with these globals."""
-    if (found := _mentioned.get()) is None or _classes.running is not None:
+    if (found := _mentioned.get()) is None:
         return {}
-    for name, it in values.items():
-        if name not in found and not _globals.is_code(it):
-            found[name] = Mention(name, _is_for_handles(it), _watch(name))
-    return _put_members.of_a_put(code, values, _value.get())
-
-
-def versions_of_the_put() -> dict[str, int]:
-    return {name: it.version for name, it in (_mentioned.get() or {}).items()}
-
-
-def version_now(name: str, was_just_read: bool) -> int:
-    return known[0] if was_just_read and (known := _watches.get(name)) is not None else _watch(name)
+    found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
+    return _put_members.of_a_put(code, values, _value.get()) if _classes.running is None else {}
 
 
 def _is_for_handles(value: object) -> bool:

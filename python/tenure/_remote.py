@@ -15,22 +15,12 @@ from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, 
 
 from cloudpickle import cloudpickle
 
-from tenure import (
-    _changes,
-    _classes,
-    _globals,
-    _lacking,
-    _loaded,
-    _modules,
-    _put_globals,
-    _put_updates,
-    _session,
-)
+from tenure import _changes, _classes, _globals, _lacking, _loaded, _modules, _put_globals, _session
 from tenure._code import reloads, sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import GroupedOptions, Options, TaskOptions
-from tenure._put_trial import that_can_travel, updates_for
+from tenure._put_trial import that_can_travel
 from tenure._sending import Sending
 from tenure._watch import Watch
 
@@ -59,7 +49,6 @@ class _Function:
             function.__globals__[_globals.HOME] = home
         self.given = _put_globals.Names()
         """The variables that the script has changed since it `put` a value that mentions them."""
-        self.updates: _put_updates.Updates = {}
         self.accepted_shapes: set[object] = set()
         self._pickled_in: str | None = None
         self._pickled: _Pickled | None = None
@@ -114,11 +103,6 @@ class _Function:
         ):
             self.given, self.sending = self.given | names, None
 
-    def use(self, updates: _put_updates.Updates) -> None:
-        if (sending := self.sending) is not None and sending.has_changes and sending.updates != updates:
-            self.sending = None
-        self.updates = updates
-
     def look_for_changes(self) -> None:
         if _changes.caller is None and _classes.running is not None and _modules.records:
             _changes.set_caller(_changes.Caller(is_task=True))
@@ -141,7 +125,6 @@ class _Function:
         if (known := self._pickled) is None or known.sending is not self.sending:
             self.given = that_can_travel(self.given)
             sending = Sending(self.function, self.given)
-            sending.updates = self.updates
             code = Code(sending, self.name, self._identity, _classes.now())
             if sending.may_be_reset:
                 # Setting it to the value that it has cannot be seen, and must undo what earlier children did.
@@ -197,32 +180,6 @@ def _is_kept_by_a_worker(template: Template) -> bool:
     return template.is_stored and _loaded.is_worker
 
 
-class _CallWithPuts:
-    """Only pickling its arguments shows all their handles. If those need other updates, it starts again."""
-
-    def __init__(self, values: tuple[object, ...]) -> None:
-        self._values = values
-        self._inner: list[ObjectRef[Any]] = []
-        self.updates = None if (task := _classes.running) is None else task.updates
-        """A child has its parent's, who may hand a handle on."""
-
-    def submit(self, client: Client, template: Template, sending: Sending, args: Any, kwargs: Any) -> Any:
-        token = _put_updates.pickled_handles.set(self._inner)
-        try:
-            return client.submit(template, args, kwargs, functools.partial(self._is_current, sending))
-        finally:
-            _put_updates.pickled_handles.reset(token)
-
-    def _is_current(self, sending: Sending) -> bool:
-        if not sending.has_changes:
-            return sending.is_current()
-        if self.updates is None:
-            records = sending.puts | _put_updates.records_among([*self._values, *self._inner])
-            read = {it.name for it in sending.mentions | _put_globals.among(self._values)}
-            self.updates = updates_for(records, sending.updates, sending.names, read)
-        return self.updates == sending.updates and sending.is_current()
-
-
 class RemoteFunction(Generic[Handles_co]):
     """A function that runs as a task. The type parameter is what `remote` returns."""
 
@@ -246,12 +203,7 @@ class RemoteFunction(Generic[Handles_co]):
         if _put_globals.by_handle:
             self._function.note_arguments((*args, *kwargs.values()))
         handles: Handles_co = NotImplemented
-        task = _classes.running
-        has_puts = _put_updates.by_handle or self._function.updates or (task is not None and task.updates)
-        call = _CallWithPuts((*args, *kwargs.values())) if has_puts else None
         while handles is NotImplemented:
-            if call is not None and call.updates is not None:
-                self._function.use(call.updates)
             self._function.look_for_changes()
             known = self._template
             if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
@@ -259,10 +211,7 @@ class RemoteFunction(Generic[Handles_co]):
                 self._template = None if _is_kept_by_a_worker(known[0]) else known
                 if self._function.expires and _classes.running is not None:
                     _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-            if call is None:
-                handles = client.submit(known[0], args, kwargs, known[1].is_current)
-            else:
-                handles = call.submit(client, *known, args, kwargs)
+            handles = client.submit(known[0], args, kwargs, known[1].is_current)
         return handles
 
     @overload

@@ -27,13 +27,12 @@ from tenure import (
     _originals,
     _put_globals,
     _put_members,
-    _put_updates,
     _registrations,
     _wrappers,
 )
 from tenure._code import sender
 from tenure._native import ObjectRef, checksum
-from tenure._pickling import FunctionPickler, Loads, Pickled, despite_threads, dump
+from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._put_trial import that_can_travel
 from tenure._watch import Watch, let_go_soon
 
@@ -50,7 +49,6 @@ class _TaskPickler(FunctionPickler):
         super().__init__(*args, **kwargs)
         self._watch = watch
         self.script_code: set[CodeType] = set()
-        self.script_names: set[str] = set()
         self.script_modules: set[str] = set()
         """The names by which that code refers to modules."""
         self._homes: dict[int, str | None] = {}
@@ -81,7 +79,6 @@ class _TaskPickler(FunctionPickler):
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
-            self.script_names.update(names)
             self.script_values += map(obj.__globals__.get, names)
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
@@ -127,11 +124,6 @@ class Sending:
         self.function, self.given = function, given
         self.mentions = _put_globals.Mentions()
         """Those of the `put` values whose handles it has among its own variables."""
-        self.puts: set[_put_updates.Record] = set()
-        """Likewise."""
-        self.updates: _put_updates.Updates = {}
-        self.names: set[str] = set()
-        """The script's globals that it mentions."""
         self.watch = Watch()
         self.changes: _changes.Changes | None = None
         self.caller: Callable[[], _changes.Caller | None] = lambda: None
@@ -176,6 +168,16 @@ class Sending:
         return self.caller() is caller and caller.is_explored() and self.changes is caller.changes
 
 
+class _Loads:
+    """Is loaded as what the function returns."""
+
+    def __init__(self, function: Callable[..., object], *args: object) -> None:
+        self.function, self.args = function, args
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.function, self.args
+
+
 @despite_threads
 def dump_function(sending: object) -> Pickled:
     """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
@@ -188,12 +190,11 @@ def dump_function(sending: object) -> Pickled:
     if sending.given and sending.has_changes:
         mention: Any = _put_globals.function_that_mentions(sending.given)
         members = _put_members.of_a_function(mention.__globals__, (name for name, _ in sending.given))
-        function = Loads(operator.getitem, (Loads(_put_members.note, mention, members), function), 1)
+        function = _Loads(operator.getitem, (_Loads(_put_members.note, mention, members), function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
-        function = Loads(operator.getitem, (function, Loads(_library_options.apply, options)), 0)
+        function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
     handles = dump(pickler, function)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
-    sending.puts, sending.names = _put_updates.records_among(handles), pickler.script_names
     if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):
         sending.given |= names
         return dump_function(sending)
@@ -241,21 +242,19 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (settings := sending.settings) is not None:
         settings = sending.settings = settings.without_set_ups(code)
     if (history := sending.surroundings.choose(code)) is not None:
-        steps.append(Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
+        steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
-        steps.append(Loads(_call_settings.enter, settings, settings.of_imports()))
+        steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
     if imported := _call_settings.imported_already(reach, pickler.script_code):
-        steps.append(Loads(_call_settings.note_imports_of_driver, imported))
+        steps.append(_Loads(_call_settings.note_imports_of_driver, imported))
     if assigned := sending.surroundings.assigned:
-        steps.append(Loads(_assigned.expect, assigned, _assigned.at_imports(assigned)))
+        steps.append(_Loads(_assigned.expect, assigned, _assigned.at_imports(assigned)))
     if registered := sending.surroundings.registered:
-        steps.append(Loads(_registrations.repeat, registered))
+        steps.append(_Loads(_registrations.repeat, registered))
     if clearings := sending.surroundings.clearings:
-        steps.append(Loads(_caches.repeat, clearings))
-    if sending.updates:
-        steps.append(Loads(_put_updates.note, sending.updates))
+        steps.append(_Loads(_caches.repeat, clearings))
     if (changes := _changes.current()) is not None:
-        steps.append(Loads(_changes.enter_group, *changes))
+        steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
     subclasses = [] if reach is None else reach.subclasses()
     sending.subclasses.update({id(it): it for it in subclasses})
@@ -263,7 +262,7 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     pickled = pickler.memo.copy() if pickler.script_code and _classes.modules_of_the_job() else {}
     for key, variables in _globals.objects_of_modules(pickled).items() if pickled else ():
         if reach is None or any(reach.is_reached(it.module) for it in variables):
-            steps.append(Loads(_globals.unite, pickled[key][1], variables[0]))
+            steps.append(_Loads(_globals.unite, pickled[key][1], variables[0]))
         else:
             sending.unreached.update(it.module for it in variables)
     return steps
@@ -282,7 +281,7 @@ def _dump_after(
     # Wherever the function has one of these objects, it is to get what `unite` has returned.
     memo = pickler.memo.copy()
     for step in steps:
-        if type(step) is Loads and step.function is _globals.unite:
+        if type(step) is _Loads and step.function is _globals.unite:
             memo[id(step.args[0])] = memo[id(step)][0], step.args[0]
     pickler.memo = memo
     pickler.dump(function)
