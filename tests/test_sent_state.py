@@ -1046,35 +1046,15 @@ AS_IN_ONE_PROCESS = {
         "def read():\n TABLE.insert(0, 1)\n return len(config.TABLE)",
         "from case import read",
     ),
-    "a copy beside a part that another variable's part shares": (
-        "ROWS = [1]\nBOOK = {'desk': {'rows': ROWS, 'fees': []}}\nALL = [BOOK['desk']['fees']]\n"
-        "def read():\n ROWS[0] = 2\n ALL[0].insert(0, 0)\n"
-        " return len(BOOK['desk']['fees']) * BOOK['desk']['rows'][0]",
-        "from case import BOOK, ROWS, read; BOOK['desk']['rows'] = ROWS.copy()",
+    "a shallow copy that shares a part with its neighbour": (
+        "ROWS = {'fees': []}\nBOOK = {'rows': ROWS, 'fees': ROWS['fees']}\n"
+        "def read(): return int(BOOK['rows']['fees'] is BOOK['fees'])",
+        "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy()",
     ),
-    "a copy beside a part that the driver has given a name": (
-        "ROWS, NOW = [1], None\nBOOK = {'rows': ROWS, 'fees': []}\n"
-        "def read():\n NOW.insert(0, 0)\n return len(BOOK['fees'])",
-        "import case; from case import *; BOOK['rows'] = ROWS.copy(); case.NOW = BOOK['fees']",
-    ),
-    "a copy beside a value that is changed after a call": (
-        "ROWS = [1]\nBOOK = {'rows': ROWS, 'rate': 0}\ndef read(): return BOOK['rate']",
-        "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy(); run(read); BOOK['rate'] = 1",
-    ),
-    "a copy in a list, beside a process id": (
-        "import os\nROWS = [1]\nBOOK = [ROWS, os.getpid()]\n"
-        "def read():\n ROWS[0] = 0\n return BOOK[0][0] * (BOOK[1] == os.getpid())",
-        "from case import BOOK, ROWS, read; BOOK[0] = ROWS.copy()",
-    ),
-    "a copy beside a process id": (
+    "W120-sibling": (
         "import os\nROWS = [1]\nBOOK = {'rows': ROWS, 'pid': os.getpid()}\n"
         "def read(): return int(BOOK['pid'] == os.getpid())",
         "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy()",
-    ),
-    "W120-tuple": (
-        "import os\nROWS = [1]\nBOOK = {'rows': (ROWS, os.getpid())}\n"
-        "def read(): return int(BOOK['rows'][1] == os.getpid())",
-        "from case import BOOK, ROWS, read; BOOK['rows'] = ROWS.copy(), BOOK['rows'][1]",
     ),
     "W120-import": (
         "import package.config as config  # The script imports the copier.\n"

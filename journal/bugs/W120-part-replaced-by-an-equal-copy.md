@@ -32,12 +32,13 @@ worker then replaced it again, so a later `from config import TABLE` had another
 
 **Still open:** that, and `config.NOW = config.OTHER` where the two are equal: the worker does not make them one object (`W120-other`).
 
-The fix had a regression. The variable travelled whole, so a process id in it was the driver's, and a part that only another variable's part shares became a copy.
+One regression stays. The variable now travels whole, as one with any other change does. So a process id in it is the driver's (`W120-sibling`), a part that only another variable's
+part shares becomes a copy, and it must fit the store ([W220](W220-large-tables-that-seem-changed.md)). Each of these takes the old bug's program and something rare besides.
+The old bug took only a later change to the original, which is why a program makes a copy.
 
-## Only the copy travels
+## Sending only the copy: built and undone
 
-If the variable's contents are as its import left them, only the replaced parts are sent, and the worker puts them into its own variable (`_pack_copies` in `_changes.py`).
-The tests are the five that have "a copy" and "beside" in their names. By reasoning, such a variable is read once more at each change.
-
-A tuple or an object with slots still travels whole, and so does the copy itself, so a process id in one is the driver's (`W120-tuple`). The whole variable travels if it shares a part with another that has changed,
-or if its module's import followed a change, since those must arrive in one pickle. Having the worker copy its own part is left to try. The old bug was worse: it took only a later change to the original, which is why a program makes a copy.
+If the variable's contents were as its import had left them, only the replaced parts were sent, and the worker put them into its own variable. That put a process id beside the copy right.
+A reviewer ran seven programs. In one, a shallow copy shared a list with another entry of the same variable. Sent apart, it had a list of its own, with no error, where the whole variable had kept them one.
+Sharing parts is what a shallow copy does, so that seems no rarer than the process id, and the fix was undone. The test is "a shallow copy that shares a part with its neighbour".
+Left to try: have the worker copy its own part.

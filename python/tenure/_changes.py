@@ -251,8 +251,6 @@ class Caller:
         homes = {it.module for it in packed}
         if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
-        for variable in (it for it in packed if it.module not in stale and _is_only_parted(it)):
-            packed[variable] = _pack_copies(variable, packed.keys() - {variable}) or packed[variable]
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
         self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
         tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
@@ -373,40 +371,6 @@ def _is_changed(variable: Variable, is_thorough: bool) -> bool:
     if variable.path in record.changes or _parts.is_parted(variable):
         return True
     return (is_thorough or summary.is_small) and summary_of(variable.read(), _modules.records) != summary
-
-
-def _is_only_parted(variable: Variable) -> bool:
-    """Whether its contents are still those that its import gave it."""
-    if not _parts.is_parted(variable) or not _is_original(variable):
-        return False
-    record = _modules.records[variable.module]
-    if record.marks is None or variable.path in record.changes:
-        return False
-    return summary_of(variable.read(), _modules.records) == record.marks[variable.path].summary
-
-
-def _pack_copies(variable: Variable, others: Iterable[Variable]) -> _Packed | None:
-    """Only the parts that were replaced. The worker keeps the rest, such as the id of its process."""
-    own = {id(it) for _, it in _parts.parts_of(variable) if _reach.has_identity(it)}
-    if any(id(it) in own for other in others for _, it in _parts.parts_of(other) if not _globals.is_code(it)):
-        return None  # They must arrive in one pickle.
-    copies = _entries_at(variable.read(), list(_parts.parted_places(variable)))
-    return _pack_value(copies) if type(copies) is _Entries else None
-
-
-def _entries_or_items_of(value: object) -> dict[Any, Any] | None:
-    return dict(enumerate(value)) if type(value) is list else _inheritance._entries_of(value)
-
-
-def _entries_at(value: object, places: list[tuple[Any, ...]]) -> object:
-    if () in places or (entries := _entries_or_items_of(value)) is None:
-        return value
-    keys = dict.fromkeys(it[0] for it in places)
-    if not keys.keys() <= entries.keys():  # It has slots too.
-        return value
-    return _Entries(
-        {key: _entries_at(entries[key], [it[1:] for it in places if it[0] == key]) for key in keys}
-    )
 
 
 def _is_original(variable: Variable) -> bool:
@@ -716,7 +680,7 @@ def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
     if sent.is_needed and (own is _Deleted or is_incomplete):
         kind = _Incomplete if is_incomplete else _inheritance._Unusable
         return kind(name, "it has a part such as a lock or a random generator", "the task")
-    if own is not _Deleted and (entries := _entries_or_items_of(own)) is not None:
+    if own is not _Deleted and (entries := _inheritance._entries_of(own)) is not None:
         for key, value in sent.entries.items():
             if type(value) is not _Entries:
                 entries[key] = value
@@ -724,6 +688,4 @@ def _assign_entries(own: Any, sent: _Entries, name: str) -> object:
             unusable = _assign_entries(entries.get(key, _Deleted), value, f"{name}[{key!r}]")
             if unusable is not None:
                 entries[key] = unusable
-        for at in sent.entries.keys() & range(len(own)) if type(own) is list else ():
-            own[at] = entries[at]
     return None

@@ -98,10 +98,6 @@ def _may_be_shared(value: object) -> bool:
 
 def is_parted(variable: Variable) -> bool:
     """Whether it, or a part of it, was also another's and has been replaced."""
-    return next(parted_places(variable), None) is not None
-
-
-def parted_places(variable: Variable) -> Iterator[tuple[Any, ...]]:
     record = _modules.records.get(variable.module)
     for keys, known in (record.shared.get(variable.path, {}) if record else {}).copy().items():
         with contextlib.suppress(LookupError, TypeError):  # Its contents show that.
@@ -109,7 +105,8 @@ def parted_places(variable: Variable) -> Iterator[tuple[Any, ...]]:
             for key in keys:
                 part = part[key] if type(part) in (dict, list, tuple) else dict(_entries_of(part))[key]
             if id(part) != known:
-                yield keys
+                return True
+    return False
 
 
 def restore(link: Link) -> None:
