@@ -890,3 +890,8 @@ Its script with a cut of 14 s loses the value without the rule. No rule of the o
 
 In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
 with the same comparison against one process. The reviewer found them as strict as before.
+
+## The tests of W120, W164 and W215
+
+Checked by somebody who did not write them. The later fixes for all three were undone, and their expected failures are as they were. The tests of what those fixes did went with them.
+The case `W174` became `W174-del`, with the same program and mark.

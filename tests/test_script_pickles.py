@@ -554,54 +554,7 @@ MODELS = {
         import msgspec
         class Quote(msgspec.Struct): size: int
         """,
-    "ctypes, with a base, an array, bits and a union": """
-        import ctypes
-        class Value(ctypes.Union): _fields_ = [("whole", ctypes.c_long), ("real", ctypes.c_double)]
-        class Head(ctypes.Structure):
-            _pack_, _fields_ = 1, [("name", ctypes.c_char * 3), ("kind", ctypes.c_int, 4)]
-        class Quote(Head):
-            _pack_, _anonymous_, _fields_ = 1, ["value"], [("size", ctypes.c_int), ("value", Value)]
-            def worth(self): return self.size * self.real * self.rate
-        quote = Quote(b"ab", 3, 2, Value(real=1.5))
-        for Quote.rate in (1, 2):
-            check(lambda it: (bytes(it), it.worth(), ctypes.sizeof(Quote)), quote, has_pool=True)
-            assert call(lambda it: it.worth(), tenure.put(quote)) == quote.worth()
-            assert bytes(call(lambda: quote)) == bytes(quote)
-        """,
-    "msgspec, with a base, defaults, names and a check": """
-        import msgspec, typing
-        class Head(msgspec.Struct, rename="upper", tag=True, frozen=True, order=True):
-            size: int
-            def __post_init__(self):
-                if self.size < 0: raise ValueError
-        class Quote(Head, kw_only=True):
-            rate: typing.ClassVar[int] = 1
-            legs: list[Head] = []
-            note: str = msgspec.field(default_factory=lambda: "none")
-            def worth(self): return self.size * self.rate
-        def read(it):
-            try: Quote(-1)
-            except ValueError: text = msgspec.json.encode([it, Quote(3)])
-            return text, msgspec.json.decode(text, type=list[Quote]), it.worth(), {Head(1)}, Head(1) < Head(2)
-        for Quote.rate in (1, 2):
-            check(read, Quote(2, legs=[Head(1)]), has_pool=True)
-            assert call(lambda it: it.worth(), tenure.put(Quote(2))) == Quote(2).worth()
-        """,
-    "W215-ctypes, with a pointer": """
-        import ctypes
-        class Quote(ctypes.Structure):
-            _fields_ = [("size", ctypes.c_int), ("next", ctypes.POINTER(ctypes.c_int))]
-        """,
-    "W215-ctypes, with a byte order": """
-        import ctypes
-        class Quote(ctypes.BigEndianStructure): _fields_ = [("size", ctypes.c_int)]
-        """,
-    "W215-msgspec, as the base of a task's class": """
-        import msgspec
-        class Quote(msgspec.Struct): size: int
-        check(lambda: msgspec.defstruct("Firm", [], bases=(Quote,))(1).size)
-        """,
-    "W215-sqlalchemy": """
+    "sqlalchemy": """
         from sqlalchemy.orm import DeclarativeBase, Mapped, mapped_column
         class Base(DeclarativeBase): pass
         class Quote(Base):
@@ -611,9 +564,10 @@ MODELS = {
 }
 
 
-@pytest.mark.parametrize("library", cases(MODELS))
+@pytest.mark.xfail(reason="W215", strict=True)
+@pytest.mark.parametrize("library", MODELS)
 def test_a_task_can_use_the_scripts_model_of(script, library):
-    pytest.importorskip(library.removeprefix("W215-").partition(",")[0])
+    pytest.importorskip(library)
     succeed(script, MODELS[library] + "check(lambda: Quote(size=1).size)")
 
 

@@ -1,4 +1,4 @@
-# W215: a script's models of SQLAlchemy, msgspec and ctypes fail in a task (partly open)
+# W215: a script's models of SQLAlchemy, msgspec and ctypes fail in a task (open)
 
 ## How it showed
 
@@ -11,21 +11,25 @@ A script's class is made empty in the worker, and then gets its attributes. Thes
 
 ## Fix
 
-A structure of ctypes or msgspec is now made with its fields (`_models.py`). Those of msgspec are read back from the class, with their defaults, encoded names and options, and the worker checks that it has got the same ones.
-
-## Still open
-
-Each of these raises. Define such a class in a module, which the worker imports.
-
-- SQLAlchemy. We tried a copy that is mapped to the original's pickled table. It was made, but lacked a listener of the original's, and so had a size of 3 in place of 6, with no error.
-  Listeners and the mapper's options are not in the class, so the error is the lesser evil. Left to try: run the class's source again in the worker.
-- A structure with a pointer, which may lead back to the class that is being made, or with a byte order, whose fields' types have no names. Reducers for those types were not built, and are left to try.
-- A class that a task derives from the script's `Struct`. msgspec does not show a base's rules for names and tags, so the subclass would be encoded wrongly.
+None is kept (see Review). The body is gone by the time that the class is sent, so each library needs code of its own to work it out again. Define such a class in a module, which the worker imports.
 
 ## Tests
 
-`the_scripts_model_of` in `tests/test_script_pickles.py`, whose `W215` cases are expected to fail. The cases of msgspec and SQLAlchemy are skipped unless those are installed. They were run with msgspec 0.23 and SQLAlchemy 2.1.
+`the_scripts_model_of` in `tests/test_script_pickles.py` is expected to fail. The cases of msgspec and SQLAlchemy are skipped unless those are installed.
 
 ## Cost
 
-None was measured.
+None.
+
+## Review
+
+A fix made a structure of ctypes or msgspec with its fields, defaults and options, which it read back from the class. A reviewer ran 32 programs in one process, before the fix and with it.
+Most now worked, but in several the error had become a wrong number. That is worse, so the fix was undone.
+
+- A worker makes the class once, so a `Struct` kept the first call's defaults. `field(default_factory=lambda: RATE)` gave the first rate in every scenario. A default object missed its changes, and a default sentinel was another object from the second call on.
+- A structure of ctypes that got its `_fields_` after a call had a size of 0.
+- The script's arrays of ctypes could now be sent too, and were parted from NumPy's views of them.
+
+For SQLAlchemy we tried a copy that is mapped to the original's pickled table. It lacked a listener of the original's, and so had a size of 3 in place of 6, with no error. Listeners and the mapper's options are not in the class.
+
+Left to try: run the class's source again in the worker, whenever the class arrives.

@@ -24,7 +24,7 @@ from weakref import WeakSet
 
 from cloudpickle import cloudpickle
 
-from tenure import _hooks, _keys, _models, _native
+from tenure import _hooks, _keys, _native
 from tenure._code import local
 
 Attributes = dict[str, Any]
@@ -105,8 +105,6 @@ def now() -> int:
 
 def reduce(cls: type, is_dated: bool) -> Any:
     """As cloudpickle does, but with an id that lasts, and to be loaded by the rules above."""
-    if (reduced := _models.reduce_unnamed(cls)) is not None:
-        return reduced
     identify(cls, running)
     reduced = cloudpickle._class_reduce(cls)
     if reduced is NotImplemented or len(reduced) == 2:
@@ -118,9 +116,6 @@ def reduce(cls: type, is_dated: bool) -> Any:
         arguments[3]["__slots__"] = body["__slots__"]
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
         arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
-    make, arguments = _models.with_fields(cls, make, arguments)
-    for name in _models.derived_names(cls):
-        body.pop(name, None)
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
@@ -427,24 +422,16 @@ def _may_replace(task: Task, cls: type, time: int) -> bool:
 def _delete_all_but(cls: type, sent: Attributes) -> None:
     get_state = cloudpickle._enum_getstate if issubclass(cls, enum.Enum) else cloudpickle._class_getstate
     # A pickle leaves out a `__module__` that is its base's too. Deleting it would change the class's digest.
-    kept = {"__module__", *vars(cls).get("_member_map_", ()), *_models.derived_names(cls)}
-    for name in get_state(cls)[0].keys() - sent.keys() - kept:
+    for name in get_state(cls)[0].keys() - sent.keys() - {"__module__", *vars(cls).get("_member_map_", ())}:
         with contextlib.suppress(AttributeError, TypeError):
-            setter_of(cls).__delattr__(cls, name)
-
-
-def setter_of(cls: type) -> Any:
-    """It runs no metaclass's code, but ctypes allows only its own."""
-    if type(cls) is type or not _models.is_of_ctypes(cls):
-        return type
-    return next(it for it in inspect.getmro(type(cls)) if it.__module__ == "_ctypes")
+            type.__delattr__(cls, name)
 
 
 def restore(cls: type, attributes: Attributes) -> None:
     """Makes `vars(cls)` what it was."""
     current = vars(cls)
     for name in current.keys() - attributes.keys():
-        setter_of(cls).__delattr__(cls, name)
+        type.__delattr__(cls, name)
     for name, value in attributes.items():
         if name not in current or current[name] is not value:
-            setter_of(cls).__setattr__(cls, name, value)
+            type.__setattr__(cls, name, value)
