@@ -64,5 +64,5 @@ A reviewer ran 18 programs in one process, before the fix and with it. Ten that 
 - Two failed because a worker could not load a new attribute that the task never read.
 - Each call read the unchanged attributes and tables. A hundred calls took 0.86 s of CPU in place of 0.004 s with an array of 80 MB in the class, and 3.6 s in place of 0.006 s with a global dict of 100,000 entries and the handle in a list.
 
-The old bug is likelier than any one of these, but it has a simple remedy and these have none, so the fix was undone. Three of the programs are now tests, in `agrees_with_the_script_after`.
+The old bug may be likelier than any one of these. But it has a simple remedy, and these were right programs, so the fix was undone. Three of the programs are now tests, in `agrees_with_the_script_after`.
 Left to try: send only those attributes that are numbers or strings, and that the script's own top level assigns.

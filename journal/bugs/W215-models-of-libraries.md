@@ -23,8 +23,8 @@ None.
 
 ## Review
 
-A fix made a structure of ctypes or msgspec with its fields, defaults and options, which it read back from the class. A reviewer ran 32 programs in one process, before the fix and with it.
-Most now worked, but in several the error had become a wrong number. That is worse, so the fix was undone.
+A fix made a structure of ctypes or msgspec with its fields, defaults and options, which it read back from the class. A reviewer ran 33 programs in one process, before the fix and with it.
+Many now worked, but in several the error had become a wrong number. That is worse, so the fix was undone.
 
 - A worker makes the class once, so a `Struct` kept the first call's defaults. `field(default_factory=lambda: RATE)` gave the first rate in every scenario. A default object missed its changes, and a default sentinel was another object from the second call on.
 - A structure of ctypes that got its `_fields_` after a call had a size of 0.
