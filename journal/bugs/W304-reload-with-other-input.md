@@ -1,0 +1,18 @@
+# W304: tasks miss a reload that has read other input (open)
+
+## How it showed
+
+In a review of [W152](W152-command-line-of-tasks.md). A module reads the command line or a file as it is imported. The script changes that for each scenario, and calls `importlib.reload`.
+A worker that has imported the module gives the first scenario's numbers for all, with no error. With a file, it did so before W152's fix too. Each new pool was right with the command line.
+
+## Cause
+
+What a reload has made counts as the module's state at import, so no variable seems changed. The source is the same, so there is no warning either.
+
+## What was tried
+
+Nothing was built. A fix is left to try: give calls other workers after each reload of a module that they can reach.
+
+## Tests
+
+`reloaded_for_each_command_line_has_it[W304]` in `tests/test_files_of_imports.py` is expected to fail.

@@ -1,0 +1,18 @@
+# W305: a worker drops a formatter of pandas (open)
+
+## How it showed
+
+In a review of [W169](W169-surroundings-of-the-driver.md). The script set `display.float_format` to a function of a module that imports pandas. A task imported that module inside its function, and formatted without it,
+with no error. So did the worker's later tasks. Before W169's fix no task had the formatter.
+
+## Cause
+
+A worker makes the options as pandas is imported. That is inside the module's own import here, so the function does not exist yet, and the option is passed over.
+
+## What was tried
+
+Nothing was built. A fix is left to try: make the option when that module's import has ended, unless the import has set it.
+
+## Tests
+
+The case `W305` in `tests/test_drivers_surroundings.py` is expected to fail.
