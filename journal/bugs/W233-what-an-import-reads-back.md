@@ -26,3 +26,9 @@ A SQLite database is not hidden, since the import would find its tables there an
 
 After such a removal, each `stat` of that import resolves its path. An import that finds its removed file missing, and writes it in native code, overwrites the caller's,
 as it did before W200's fix ([W91](W91-imports-that-no-call-needs.md)).
+
+## Review
+
+Somebody else ran 24 imports that remove or empty a file or a folder, in tasks and pools. After `unlink` and `Path.touch`, the import read the driver's contents, with no error: the new time made the file pass for a new one.
+`os.utime` now takes it for absent too ("what it has touched"). What native code makes again without writing is [W302](W302-what-native-code-makes-again.md).
+Two imports lost the driver's rows, as in W91. One had Polars write the removed file if it was missing, which is the cost above. The other made it again with a command.

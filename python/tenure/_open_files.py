@@ -312,6 +312,7 @@ class _Opened:
             self._removed.add(real_path)
             self.stand_in_for({(os, "stat"): self.look, (os, "lstat"): self.look})
             self.stand_in_for({(os, "listdir"): self.list_names, (os, "scandir"): self.list_entries})
+            self.stand_in_for({(os, "utime"): self.set_times})
         self._begin_scratch_file(real_path)
 
     def make_folder(self, real: Any, path: Any, *args: Any, **options: Any) -> None:
@@ -333,6 +334,11 @@ class _Opened:
             return real(path)
         with real(path) as entries:
             return _Entries([it for it in entries if os.fsdecode(it.name) not in gone])
+
+    def set_times(self, real: Any, path: Any, *args: Any, **options: Any) -> None:
+        """`Path.touch` tries this first. A new time would make the caller's file pass for a new one."""
+        self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
+        real(path, *args, **options)
 
     def rename(self, real: Any, src: Any, dst: Any, **options: Any) -> None:
         old = _real_path(src, options.get("src_dir_fd"), follows_link=False)
