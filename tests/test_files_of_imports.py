@@ -243,6 +243,10 @@ READS = "\nFOUND = open(OUT).read()"
 READS_BACK = {
     "a file that it did not close": "open(OUT, 'w').write('1')" + READS,
     "what it makes if it is missing": REMOVES + "os.path.exists(OUT) or open(OUT, 'a').write('1')" + READS,
+    "what it has touched": REMOVES
+    + "pathlib.Path(OUT).touch(); FOUND = open(OUT).read() + '1'; open(OUT, 'w').write('old')",
+    "W302": CLEARS
+    + "import pyarrow.fs; pyarrow.fs.LocalFileSystem().create_dir(OUT)\nFOUND = str(int(os.path.isdir(OUT)))",
     "what it makes after an error": REMOVES
     + "try: open(OUT)\nexcept FileNotFoundError: pathlib.Path(OUT).write_text('1')"
     + READS,
@@ -284,6 +288,29 @@ tenure.init(); import cli
 with tenure.Executor(1) as pool: report(pool.submit(cli.read).result(60))"""
     driver = start(site, "SIZE = sys.argv.pop()\ndef read(): return SIZE", program, ["5"])
     assert driver.read() == "5", driver.output()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        pytest.param("tenure.Executor(1).submit(cli.read).result(60)", id="pool"),
+        pytest.param(
+            "run(cli.read)",
+            id="W304",
+            marks=pytest.mark.xfail(reason="W304", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_a_module_that_is_reloaded_for_each_command_line_has_it(site, call):
+    program = f"""
+import importlib, cli
+tenure.init()
+seen = []
+for sys.argv[-1] in "678":
+    importlib.reload(cli), seen.append({call})
+report(seen)"""
+    driver = start(site, "SIZE = sys.argv[-1]\ndef read(): return SIZE", program, ["5"])
+    assert driver.read() == ["6", "7", "8"], driver.output()
 
 
 def test_an_import_writes_in_its_nodes_copy_of_the_working_dir(site):

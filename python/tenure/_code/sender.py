@@ -99,6 +99,8 @@ class Sender:
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
                 self._offer_command_lines()
+            elif reloads.suspects:  # A reload adds no module, but may have had another command line.
+                self._offer_command_lines()
             if len(self._names) != len(self._names_offered):
                 self._check_not_too_late(self._names - self._names_offered)
                 self._client.offer("names", json.dumps(sorted(self._names)).encode())
