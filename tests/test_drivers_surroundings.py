@@ -36,7 +36,27 @@ for rate in "012":
 tenure.shutdown(), tenure.init()
 """
 
+SIGNALS = "import os; hasattr(os, 'during_import') and os.during_import()"
+
+BESIDE_A_THREAD = (
+    IN_A_SHARED_FOLDER
+    + """
+import concurrent.futures, MODULE
+def load():
+    found = []
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        thread.submit(int)
+        os.during_import = lambda: found.append(thread.submit(lambda: open("rate").read()).result())
+        __import__("MODULE")
+    return found
+os.chdir("..")
+seen += call(load)
+"""
+)
+
 MODULES = {
+    "own_signals": SIGNALS,
+    "money": "import pandas\ndef dollars(number): return f'${number}'",
     "set_up": SET_UP,
     "helper": "import os\ndef choose(name): os.environ['SCENARIO'] = name",
     "early": "import os; SEEN = os.environ.get('SCENARIO', 'base')",
@@ -307,6 +327,48 @@ PROGRAMS = {
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
         ["2"],
     ),
+    "a thread beside the import of a package that came before a move": (
+        BESIDE_A_THREAD.replace("MODULE", "signals"),
+        ["1"],
+    ),
+    "W300": (
+        IN_A_SHARED_FOLDER
+        + "import parts.rated; os.chdir('..'); seen.append(call(lambda: parts.rated.RATE))",
+        ["2"],
+    ),
+    "W300-thread": (
+        IN_A_SHARED_FOLDER
+        + """
+import rated, threading
+def load():
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+    return __import__("rated").RATE
+os.chdir("..")
+seen.append(call(load))
+""",
+        ["2"],
+    ),
+    "W300-pool": (
+        IN_A_SHARED_FOLDER
+        + "import rated; os.chdir('..')\ndef rate(): return rated.RATE\n"
+        + "with tenure.Executor(1) as pool: seen.append(pool.submit(rate).result(60))",
+        ["2"],
+    ),
+    "W300-init": (
+        IN_A_SHARED_FOLDER
+        + "import rated; os.chdir('..'); tenure.shutdown(), tenure.init()\n"
+        + "seen.append(call(lambda: rated.RATE))",
+        ["2"],
+    ),
+    "W305": (
+        """
+        import money, pandas
+        pandas.options.display.float_format = money.dollars
+        seen.append(call(lambda: __import__("money").pandas.Series([1.0]).to_string(index=False)))
+        """,
+        ["$1.0"],
+    ),
+    "W301": (BESIDE_A_THREAD.replace("MODULE", "own_signals"), ["1"]),
     "W223-cache": (
         """
         import functools, pathlib, tempfile
@@ -410,6 +472,9 @@ def test_tasks_follow_the_driver(site, name):
         site.write(f"{side}/site-packages/library.py", SET_UP)
         site.write(f"{side}/site-packages/tables.py", TABLES)
         site.write(f"{side}/site-packages/rated.py", "RATE = open('rate').read()")
+        site.write(f"{side}/site-packages/parts/__init__.py")
+        site.write(f"{side}/site-packages/parts/rated.py", "RATE = open('rate').read()")
+        site.write(f"{side}/site-packages/signals.py", SIGNALS)
     site.add_nodes()
     program, expected = PROGRAMS[name]
     driver = site.start(START + textwrap.dedent(program) + "\nreport(seen)")

@@ -80,3 +80,11 @@ Forty parents that each called a child from a temporary directory took 1.8 s, ag
 Moves were tried together with files and arguments that imports read, write and remove. Two programs had been right and were silently wrong. One is [W232](W232-modules-that-move.md).
 In the other, an installed package read a relative path as it was imported, and the script moved later. Such a package is now imported where the worker started
 ("a package that was imported before a move"). Its modules that are imported later, and a package that was imported between two moves, have the present directory.
+
+## Third review
+
+Twenty-three programs attacked those mends. Renamed, removed and linked directories were right. The import of an installed package where the worker started moved the task's other threads too. With two threads that imported
+Polars and pandas, the worker never moved back, and later tasks read the wrong files with no error. Beside threads, such an import no longer moves ("a thread beside the import").
+What is left is [W300](W300-packages-imported-before-a-move.md) and [W301](W301-threads-beside-an-import.md).
+
+A formatter that the script sets can still be dropped: see [W305](W305-formatter-from-a-module.md).

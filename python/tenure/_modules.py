@@ -223,6 +223,8 @@ def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
     vars(loader).pop("exec_module", None)
     context = _import_context.of_installed(loader.name)
     assert context is not None
+    if threading.active_count() > 1:  # The others would move too, and two such imports might never move back.
+        context = context._replace(parts={part: it for part, it in context.parts.items() if part != "folder"})
     with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
         loader.exec_module(module)
 
