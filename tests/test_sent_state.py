@@ -1181,6 +1181,21 @@ def test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to(script, t
     driver.succeed()
 
 
+def test_a_task_sees_a_change_to_a_large_copy_of_a_mapped_file(script, tmp_path):
+    (tmp_path / "data.py").write_text(
+        "import numpy\nTABLE = None\ndef table():\n global TABLE\n"
+        " if TABLE is None: TABLE = numpy.memmap(__file__ + '.bin', mode='r').astype(float)\n return TABLE"
+    )
+    (tmp_path / "data.py.bin").write_bytes(bytes(3 << 20))
+    driver = script("""
+        import data, tenure
+        tenure.init(num_cpus=1)
+        data.table()[0] = 5
+        assert tenure.get(tenure.remote(lambda: data.table()[0]).remote()) == 5
+        """)
+    driver.succeed()
+
+
 @pytest.mark.xfail(reason="W220", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     "change", ["mine = data.table()\nif False: mine[0] = 1", "data.BOOK['base'] = data.BASE.copy()"]

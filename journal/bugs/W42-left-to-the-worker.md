@@ -54,3 +54,6 @@ own. Nothing tells that statement from one that sets a stressed table.
 
 A third review tried the rule about a loader's result and the script's own names. A `numpy.memmap` that the script had written to travelled as a copy, so a task's writes missed the file.
 That is mended (`mapped_file_that_the_script_has_written_to`). The cost above now also meets a write that never runs: see [W220](W220-large-tables-that-seem-changed.md).
+
+A fourth review found that this mend also left behind a large copy of a map, as from `astype` or `copy`, which has the type `memmap` and no file. Tasks missed the script's change to it, with no error.
+That is mended (`large_copy_of_a_mapped_file`). Maps with the modes `r+` and `c` were right.

@@ -26,7 +26,8 @@ def script_sets(variable: Variable, getters: Iterable[str] = ()) -> bool:
     names.add(holder.__name__.rpartition(".")[2])
     spellings = {(it, name) for it in names}
     value: Any = variable.read()
-    is_a_file = type(value).__name__ == "memmap" and value.mode != "c"  # A copy would not write to it.
+    # A copy would not write to the file. What `astype` makes of a map has that type too, but no mode.
+    is_a_file = type(value).__name__ == "memmap" and value.mode not in ("c", None)
     for getter in () if is_a_file else getters:
         spellings.update((it, f"{getter}()") for it in names)
         if namespace.get(getter) is vars(holder).get(getter):
