@@ -128,6 +128,24 @@ def test_a_task_that_sets_the_seed_which_pytorch_has_already_does_not_draw_from_
     assert driver.read() is True, driver.output()
 
 
+@pytest.mark.xfail(reason="W303", raises=AssertionError, strict=True)
+def test_a_task_that_seeds_pytorch_only_for_a_while_may_draw_from_a_copy(site):
+    """It puts the generator back, as `torch.random.fork_rng` does."""
+    install_torch(site)
+    site.add_nodes()
+    driver = site.start("""
+        import torch
+        kept = torch.manual_seed(0)
+        def draw():
+            before = torch.default_generator.initial_seed()
+            torch.manual_seed(5)
+            torch.default_generator.manual_seed(before)
+            return kept.draw()
+        report(outcome(lambda: tenure.get(tenure.remote(draw).remote(), timeout=60)))
+        """)
+    assert driver.read() == 1, driver.output()
+
+
 @pytest.mark.xfail(reason="W2", raises=AssertionError, strict=True)
 def test_a_task_that_seeds_another_library_draws_from_its_global_generator(site):
     for machine in ("driver", "node"):

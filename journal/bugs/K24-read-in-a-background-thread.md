@@ -61,3 +61,5 @@ A third review attacked the lending at half a timeout. A task held the only lice
 The child took the licence after 0.5 s, so there were two holders, where there had been one. Now only a task that holds nothing but CPUs lends in that way.
 Test: `a_licence_that_is_in_use`. A holder's thread times out as it did before, and `keeps_the_only_cpu` has that case, which is expected to fail. A task whose thread polls
 with a timeout of over 0.4 s still shares its CPU sooner than it did.
+
+A fourth review ran nine programs on one CPU. A parent held a CPU, a licence or memory that its four children needed too, and waited for threads with `get(timeout=3)` by `result`, by polling or in `asyncio`. None timed out.

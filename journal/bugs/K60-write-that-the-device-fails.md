@@ -45,3 +45,5 @@ Somebody who did not write the fix found two faults, on real processes. Both are
 - **A sandbox that refused the call with `EINVAL` or `EOPNOTSUPP` counted as a failing disk**, so a `put` that used to succeed waited for it.
 
 These found nothing: a spill file on tmpfs, `ENOSYS`, and a wait of 4 s for each call, which only made `put` slower. The test leaves no loop device behind. NFS was not tried, nor two processes whose waits fail at once.
+
+A second reviewer attacked those mends, on the failing thin volume with and without an overlay. Six threads put 24 values of 3 MB, 8 of up to 15 MB, or 2,000 of 30 KB. All read right after the cache was dropped.

@@ -26,3 +26,6 @@ The refusal says whether the disk is at fault (`StoreFull`), and the error for s
 ## Review
 
 Each place that makes a `StoreFull` was read. The one whose meaning changed besides, a restore from disk, has its refusal dropped unread. No new program was run, and the fix was kept.
+
+A second reviewer filled a driver's store with views of freed values, with a limit on its spill file's size. `put` raised the new error after 3 s, the views stayed right, and `put` worked once they were dropped.
+With a disk full of held results, the error named their holder.

@@ -27,3 +27,5 @@ None that shows. A worker parses such a module once more.
 ## Review
 
 A reviewer tried a check beside a real read, which still raises. A module with a sum of 400 terms had been right and raised `RecursionError`. That is mended (`may_have_a_long_expression`).
+
+A second reviewer tried checks that do leave something behind, with `:=` and with an `else`. Both still raise, and neither gives the later value.

@@ -56,3 +56,5 @@ read its zeros, which is worse. `native_code_does_not_get_a_wrong_size` is expec
 
 `copytree`, `rmtree`, `os.walk`, `os.fwalk`, `Path.glob`, paths in bytes and `os.supports_fd` gave what they gave before. A placeholder's entry failed `isinstance(entry, os.DirEntry)`,
 which is mended. The test is `may_walk_and_list`.
+
+Another reviewer used such an entry in `match`, `Path`, `getsize`, `copytree` and fsspec's listing. All agreed with one process.

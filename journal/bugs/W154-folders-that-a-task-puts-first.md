@@ -43,3 +43,5 @@ imported `model` from one folder and then from another got the first twice, with
 
 A module is now sent only if the node's folder lacks it and the driver has another of that name. The test is `folders_of_an_equal_checkout`.
 So a node's old checkout still wins, and that case of `folder_beside_a_module` is expected to fail.
+
+Another reviewer ran three tasks on one machine: a `vendor` folder with a data file, one name from two folders in turn, and a relative entry beside a module that the driver had imported. All agreed with one process.

@@ -30,3 +30,6 @@ The protocol has a new message, which is sent once for each such ancestor that a
 ## Review
 
 The test fails without the fix. The fix was otherwise only read, and nothing was changed.
+
+A second reviewer put three tasks between the sleeping ancestor and the task with `backup=False`, on real processes. It ran once, also when a thread had submitted it, when those between had returned, and when each held a CPU.
+Without `backup=False` the ancestor was still stopped and run again.

@@ -39,3 +39,6 @@ In a second review, quoted text in a query, as in `owner == '@desk'`, still coun
 
 Every string in a function that uses `eval` counted at first. So `return {"results": eval(text)}` made each call carry the script's list of handles: 1,500 calls took 16 s in place of 0.9 s.
 Only the strings that are given directly count now. The test is "names a global by chance".
+
+Another reviewer tried thirteen forms. These are still missed, as before the fix: `"price_%s" % kind`, `"price_{}".format(kind)`, `f"{x} * LIMIT"`, `g = globals()`, names from a tuple, and `"LIMIT" in globals()` alone.
+The first three raise, and the others may take the name for absent. None of them gives the string directly.

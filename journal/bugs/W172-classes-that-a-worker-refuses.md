@@ -33,3 +33,5 @@ None was measured. In a task, the `repr` of a nested class or of its dataclass i
 
 `pickle` could save a lambda by its name, so a fallback on cloudpickle was not taken, and another task loaded its own lambda in that place. Lambdas are no longer found ("a lambda, which is not found").
 dill, joblib, Dask and a forked pool inside a task were right. So were enums with mixins, aliases and a `__new__`, as arguments, results and keys.
+
+A second reviewer ran lambdas in attributes and classes through `deepcopy`, a fallback on cloudpickle, joblib and a forked pool. All agreed with one process.

@@ -31,3 +31,5 @@ By reasoning: a pool's start walks each changed variable up to twice, and a work
 Only some of 3,000 trades got the module's curve, so trades that had shared one copy no longer did. The same happened to an entry under a tuple key.
 Now all places are linked or none. And the curve was compared once for each trade, which took 8 s. It is compared once.
 The tests are "thousands of trades" and "a piece of it". Frames and arrays in dicts and tuples were right.
+
+A second reviewer tried dataclasses with dates, enums and decimals, which were linked. A frame beside its own `copy()`, and an object beside its own `Timestamp` or array, were not: the variable has a piece of it too. They were not before the fix either.

@@ -62,3 +62,6 @@ A second reviewer read the mend for a pool's call that raised, ran its tests, an
 ## A later review
 
 The count of seedings was only read, and its test run with the stand-in. It can only add the error, for a task that both seeds PyTorch and draws from a copy.
+
+It was then run with PyTorch 2.16. Seeding with a copy at hand, `DataLoader`, `torch.compile` and pickling `manual_seed` were right, and a seed that a copy ignores raised twice in a row.
+A seed inside `fork_rng` is now refused: see [W303](W303-a-seed-that-is-taken-back.md). A task that has a copy and returns `torch.manual_seed` itself returns the counting wrapper.
