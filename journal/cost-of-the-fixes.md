@@ -78,3 +78,17 @@ The host kept the machine waiting for about 30 CPU seconds in the first run of e
 
 **Empty tasks are three times slower**, which is 7 µs more for each, and a call takes 17% longer. Which fix costs what was not measured.
 The main job is 3% slower by the medians, and its ranges overlap.
+
+## At 1c5f3fdb (seed 8)
+
+`nights.py` was not run. The host kept the machine waiting for 30 CPU seconds in the first run of d808c23, and for 6 to 17 in the others.
+
+| | d808c23 | 1c5f3fdb |
+|---|---|---|
+| `nightly`: million tasks an hour | 25.9, 31.2, 30.0 | 29.7, 29.0, 27.5 |
+| the same, as a share of the limit | 0.81, 0.91, 0.87 | 0.90, 0.83, 0.86 |
+| `tasks`: thousand a second | 199, 277, 230 | 71, 63, 76 |
+| `latency` p50, ms | 0.30, 0.29, 0.32 | 0.34, 0.39, 0.36 |
+| `latency` p99, ms | 0.70, 0.55, 0.69 | 0.62, 0.71, 0.64 |
+
+Empty tasks are 3.2 times slower, which is 10 µs more for each, and a call takes 19% longer. The main job is 3% slower by the medians, and its ranges overlap.

@@ -36,6 +36,7 @@ JOB = f"""
         try:
             return digest(tenure.get(handles[0]))
         except tenure.exceptions.OwnerLostError:
+            trace.note("gave up")
             return "lost"
 
     results = [make.options(scheduling_strategy="SPREAD").remote(trace, seed) for seed in range({RESULTS})]
@@ -101,7 +102,7 @@ def test_two_stalls_of_fifteen_seconds_cost_no_finished_work_and_no_handle(
     assert "returned handle: True" in finish_job(driver, trace)
     assert trace.count("make") == RESULTS + 1
     # A reader that gives up on the driver is void, and runs again. That can happen to each once in a stall.
-    assert 6 <= trace.count("in flight") <= 3 * 6
+    assert trace.count("in flight") == 6 + trace.count("gave up") <= 3 * 6
 
 
 def test_finished_results_wait_on_disk_through_two_verdicts(cluster, driver, trace):

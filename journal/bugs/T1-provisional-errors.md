@@ -46,6 +46,8 @@ keeps or returns a silent owner's handle, since its outcome is held back until i
 - Replaced, since they required that nothing ran again. Each now allows only the attempts that gave up to do so, once for each silence:
   `two_stalls_of_fifteen_seconds`, `cut_off_gets_the_right_answer[15]`, and the simulator's `a_silence_of_fifteen_seconds`, `a_second_silence`,
   `the_grace_period_outlasts`, `tasks_of_other_jobs_fail_in_time` and `a_task_that_raises_because_it_read_a_paused_drivers_value`.
+  `two_stalls_of_fifteen_seconds` at first only bounded the number of runs. It now counts the attempts that gave up, and requires exactly one more run for each.
+  The old count of six cannot be kept, since the contract now requires those runs.
 
 ## Independent review
 
