@@ -27,6 +27,14 @@ def rate():
     return RATE
 """
 
+LOADER = """
+import functools
+@functools.lru_cache(maxsize=8)
+def load(name="rate", *, tag=None): return open(name).read()
+@functools.cache
+def log(): return open("log", "w")
+"""
+
 IN_A_SHARED_FOLDER = """
 import tempfile
 shared = tempfile.TemporaryDirectory()
@@ -45,6 +53,7 @@ MODULES = {
     "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
     "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
+    "loader": LOADER,
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
 
@@ -307,7 +316,7 @@ PROGRAMS = {
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
         ["2"],
     ),
-    "W223-cache": (
+    "a cache that was filled before a move": (
         """
         import functools, pathlib, tempfile
         load = functools.cache(lambda: pathlib.Path("rate").read_text())
@@ -319,7 +328,59 @@ PROGRAMS = {
         """,
         ["1"],
     ),
-    "W223-removed": (
+    "a module's cache has an entry from each directory, also in a child": (
+        IN_A_SHARED_FOLDER
+        + """
+from loader import load
+def read_all(): return [load(), load("rate", tag=1), load("rate"), open("rate").read()]
+load(), os.chdir(".."), load("rate", tag=1), os.chdir("..")
+seen += [call(read_all), call(lambda: call(read_all)), read_all()]
+""",
+        [["2", "1", "0", "0"]] * 3,
+    ),
+    "a cache that is cleared after a move": (
+        IN_A_SHARED_FOLDER
+        + """
+from loader import load
+load(), os.chdir("..")
+seen += [call(load), call(lambda: load.cache_clear() or load())]
+load.cache_clear(), load()
+seen.append(call(load))
+""",
+        ["2", "1", "1"],
+    ),
+    "a cached function's file is taken along, or is the driver's log": (
+        IN_A_SHARED_FOLDER
+        + """
+from loader import load, log
+load(), print("row", file=log(), flush=True), os.rename("rate", "../rate"), os.chdir("..")
+seen += [call(lambda: log() and load()), open("down/log").read()]
+""",
+        ["2", "row\n"],
+    ),
+    "W223-method": (
+        IN_A_SHARED_FOLDER
+        + """
+import functools
+class Market:
+    @staticmethod
+    @functools.cache
+    def rate(): return open("rate").read()
+Market.rate(), os.chdir("..")
+seen.append(call(lambda: Market.rate()))
+""",
+        ["2"],
+    ),
+    "W223-gone": (
+        IN_A_SHARED_FOLDER
+        + """
+from loader import load
+load(), os.chdir(".."), __import__("shutil").rmtree("down")
+seen.append(call(load))
+""",
+        ["2"],
+    ),
+    "a directory that is removed under a task": (
         """
         import contextlib, tempfile, time
         def wait(path):

@@ -11,6 +11,7 @@ import importlib
 import itertools
 import os
 import pickle
+import posix
 import random
 import re
 import sys
@@ -212,7 +213,7 @@ def within(context: Context) -> Iterator[None]:
                 stack.callback(write, {name: os.environb.get(name) for name in value})
             elif part == "folder":
                 with contextlib.suppress(OSError):  # It has been removed.
-                    stack.callback(os.chdir, os.getcwd())
+                    stack.callback(os.chdir, posix.getcwd())
             else:
                 importlib.import_module(part)
                 before = read()

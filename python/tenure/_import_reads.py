@@ -10,6 +10,7 @@ from itertools import pairwise
 from types import CodeType, FunctionType
 
 from tenure import _modules, _reach
+from tenure._wrappers import Cached
 
 _MOST_DECORATORS = 8
 _CHECKING = {"abs", "all", "any", "isinstance", "len", "max", "min", "sum"}
@@ -144,7 +145,7 @@ def _functions_in(value: object) -> Iterator[FunctionType]:
     for _ in range(_MOST_DECORATORS):
         if type(value) is FunctionType:
             yield value
-        elif not any(type(value) is it for it in (classmethod, staticmethod, functools._lru_cache_wrapper)):
+        elif not any(type(value) is it for it in (classmethod, staticmethod, Cached)):
             return
         value = getattr(value, "__wrapped__", None)
 

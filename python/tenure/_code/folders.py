@@ -6,6 +6,7 @@ An equal path proves nothing. On another machine it may be an old checkout, or a
 import contextlib
 import functools
 import os
+import posix
 
 _NETWORK_FILE_SYSTEMS = {"beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "nfs4", "smb3", "wekafs"}
 
@@ -16,7 +17,7 @@ Current = tuple[str, int, str | None]
 
 def current() -> Current | None:
     with contextlib.suppress(OSError):
-        return os.getcwd(), os.stat(".").st_uid, identity(".")
+        return posix.getcwd(), os.stat(".").st_uid, identity(".")
     return None
 
 

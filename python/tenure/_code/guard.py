@@ -13,6 +13,7 @@ import importlib.machinery as machinery
 import importlib.util
 import marshal
 import os
+import posix
 import sys
 from collections.abc import Callable
 from types import CodeType
@@ -132,7 +133,7 @@ def _with_retries(action: Callable[[], T]) -> T:
 
 def _has_cwd() -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return bool(os.getcwd())
+        return bool(posix.getcwd())
     return False
 
 
