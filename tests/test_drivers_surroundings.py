@@ -53,6 +53,7 @@ MODULES = {
     "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
     "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
+    "twice": "import os, climbs; BETWEEN = climbs.read(); os.chdir('..')",
     "loader": LOADER,
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
@@ -307,10 +308,21 @@ PROGRAMS = {
         """,
         ["down"],
     ),
-    "W232-pool": (
+    "a pool's module that moves": (
         IN_A_SHARED_FOLDER
         + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
         ["1"],
+    ),
+    "modules that moved before init": (
+        IN_A_SHARED_FOLDER
+        + """
+import twice
+tenure.shutdown(), tenure.init()
+def look(): return [twice.climbs.read(), twice.BETWEEN]
+seen += [call(look), call(lambda: call(look))]
+with tenure.Executor(1) as pool: seen.append(pool.submit(look).result(60))
+""",
+        [["0", "1"]] * 3,
     ),
     "a package that was imported before a move": (
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
@@ -490,3 +502,20 @@ def test_a_local_cluster_follows_variables_that_it_has_inherited(script):
         print(before, tenure.get(task.remote()))
         """)
     assert "['1', '2'] [None, None]" in program.succeed()
+
+
+@pytest.mark.parametrize(
+    "read", ["read()", pytest.param("RATE", marks=pytest.mark.xfail(reason="W232", strict=True), id="W232")]
+)
+def test_a_module_that_moved_before_the_import_of_tenure_does_not_move_again(script, tmp_path, read):
+    (tmp_path / "climbs.py").write_text(MODULES["climbs"] + "\nRATE = read()")
+    (tmp_path / "a/b").mkdir(parents=True)
+    (tmp_path / "rate").write_text("0"), (tmp_path / "a/rate").write_text("1")
+    program = script(f"""
+        import os
+        os.chdir({str(tmp_path / "a/b")!r})
+        import climbs, tenure
+        tenure.init("local", num_cpus=1)
+        print("rate", tenure.get(tenure.remote(lambda: climbs.{read}).remote()))
+        """)
+    assert "rate 1" in program.succeed()

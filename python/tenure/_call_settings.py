@@ -137,6 +137,32 @@ def _folders_of_imports() -> Iterator[tuple[str, Any]]:
             yield name, _surroundings.as_found_elsewhere(start.parts.get("folder"))
 
 
+def moving_imports() -> tuple[Any, dict[str, Any]] | None:
+    """The arguments of `expect_moves`. The caller's directory has these modules' moves in it already."""
+    found = _import_context.moving.copy()
+    for name, record in _modules.records.copy().items():
+        if len(edges := record.snapshots) == 2 and edges[0].parts.get("folder") != edges[1].parts.get(
+            "folder"
+        ):
+            own = _import_context._edges(edges[0], edges[1], _imports().values())
+            folders = [it.parts.get("folder") for it in own]
+            if starts := [
+                one for one, other in zip(folders[::2], folders[1::2], strict=True) if one != other
+            ]:
+                found.setdefault(name, _surroundings.as_found_elsewhere(starts[0]))
+        elif not edges and record.may_move:  # Nobody saw its import.
+            found.setdefault(name, None)
+    here = _surroundings.this_folder() if found else None
+    is_left = _surroundings._start.working_dir is not None and not isinstance(here, str)
+    return None if here is None or is_left else (here, found)
+
+
+def expect_moves(callers: Any, moving: dict[str, Any]) -> None:
+    """In a worker. If its machine lacks the caller's directory, an import's own move must last."""
+    if _surroundings.is_here(callers):
+        _import_context.moving.update(moving)
+
+
 def _imported_with(installed: str) -> dict[str, Any]:
     return _import_context.of_packages.get(installed, _first.parts)
 

@@ -190,6 +190,10 @@ of_the_caller: dict[str, Context] = {}
 """By module or `package.*`, in a worker whose tasks have come with their caller's settings."""
 
 
+moving: dict[str, folders.Current | str | None] = {}
+"""The caller's modules that moved as they were imported, each with where it began if that is known."""
+
+
 def of_installed(name: str) -> Context | None:
     return of_the_caller.get(name) or of_the_caller.get(f"{name.partition('.')[0]}.*")
 

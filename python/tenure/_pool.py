@@ -21,6 +21,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from tenure import (
+    _call_settings,
     _classes,
     _inheritance,
     _late_imports,
@@ -68,6 +69,7 @@ class Start(NamedTuple):
     load_inheritance: Any = None
     """A `Deferred` of the arguments of `_inherit`."""
     has_one_worker: bool = False
+    moving_imports: Any = None
 
 
 # The caller's side
@@ -147,6 +149,7 @@ class Pool:
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
         inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
+        start = start._replace(moving_imports=_call_settings.moving_imports())
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
@@ -228,6 +231,8 @@ def prepare(start: Start, state: State | None) -> None:
     global _started
     if _started is None:
         start.changes.apply()
+        if start.moving_imports is not None:
+            _call_settings.expect_moves(*start.moving_imports)
         _script_copy.current.has_callers_modules = start.inherits
         _script_copy.current.is_only_worker = start.has_one_worker
         if start.load_inheritance is not None:

@@ -250,6 +250,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
+    if moving := _call_settings.moving_imports():
+        steps.append(_Loads(_call_settings.expect_moves, *moving))
     if filled := sending.surroundings.filled:
         steps.append(_Loads(_moves.expect, filled))
     if imported := _call_settings.imported_already(reach, pickler.script_code):
