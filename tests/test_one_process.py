@@ -1809,7 +1809,6 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
 
 
-@pytest.mark.xfail(reason="W141", strict=True, raises=AssertionError)
 def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site):
     for machine in ("driver", "node"):
         site.write(f"{machine}/site-packages/wide/__init__.py", "")
@@ -1851,8 +1850,15 @@ def test_each_module_of_an_installed_package_is_imported_with_the_settings_of_it
     assert driver.read() == [28, 28, 4], driver.output()
 
 
-@pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("case", ["before tenure", "inner module"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param(
+            "before tenure", marks=pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
+        ),
+        "inner module",
+    ],
+)
 def test_an_installed_module_misses_a_setting_that_came_after_its_import(site, case):
     for name in ("lib/__init__", "lib/early"):
         for machine in ("driver", "node"):

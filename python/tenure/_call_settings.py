@@ -70,7 +70,7 @@ class Settings(NamedTuple):
     def of_imports(self) -> dict[str, Context]:
         """What the caller's modules were imported with, where that differs from these."""
         now, found = _import_context.arithmetic(), dict[str, Context]()
-        for name, (span, parts, _) in _import_context.contexts_of(
+        for name, (span, parts, *_) in _import_context.contexts_of(
             _imports(), lambda _: b"", is_fork=True
         ).items():
             kept: dict[str, Any] = {part: parts[part] for part in now if part in parts}
@@ -80,29 +80,38 @@ class Settings(NamedTuple):
                 kept["folder"] = _surroundings.unless_at_start(parts["folder"])
             if kept:
                 found[name] = Context(span, kept)
-        for name in sys.modules.copy().keys() - _modules.records.keys():
-            if (package := name.partition(".")[0]) in _modules._ALWAYS_IMPORTED_ALIKE:
-                continue
-            if package not in _modules.records and not _import_context.of_installed(name):
-                then, latest = _imported_with(name), _imported_with(f"{package}.*")
-                if name != package and then == latest:
-                    continue
-                if name == package and (kept := self._unlike(now, latest, None)):
-                    found[f"{package}.*"] = Context(range(0), kept)
-                kept = self._unlike(now, then, then.get("environment") if name == package else None)
-                if kept != self._unlike(now, latest, None):
-                    found[name] = Context(range(0), kept)
+        for package, names in _installed_modules().items():
+            found |= self._of_package(package, names, now)
         for name, folder in _folders_of_imports() if self.move else ():
-            span, parts, _ = found.get(name) or found.get(f"{name}.*") or Context(range(0), {})
+            span, parts, *_ = found.get(name) or found.get(f"{name}.*") or Context(range(0), {})
             found[name] = Context(span, parts | {"folder": _surroundings.unless_at_start(folder)})
         found |= _import_context.of_the_caller
-        for name, (span, parts, _) in _of_the_driver.copy().items():
+        for name, (span, parts, *_) in _of_the_driver.copy().items():
             kept = self._unlike(now, parts, _base)
             kept |= {"folder": parts["folder"]} if self.move and "folder" in parts else {}
             if kept and name not in sys.modules:
                 known = found.get(name, Context(span, {})).parts
                 variables = kept.get("environment", {}) | known.get("environment", {})
                 found[name] = Context(span, kept | known | ({"environment": variables} if variables else {}))
+        return found
+
+    def _of_package(self, package: str, names: list[str], now: dict[str, Any]) -> dict[str, Context]:
+        """`package.*` stands for those of its modules that are like the latest. Most are."""
+        found, latest, rest = dict[str, Context](), _imported_with(f"{package}.*"), dict[str, Any]()
+        if package in names and (rest := self._unlike(now, latest, None)):
+            # A parent does not know which of them the driver has imported.
+            modules = _import_context.compress(frozenset(names)) if _classes.running is None else None
+            found[f"{package}.*"] = Context(range(0), rest, modules=modules)
+        usual = Context(range(0), self._unlike(now, latest, latest.get("environment")))
+        for name in names:
+            then = _imported_with(name)
+            it = (
+                usual
+                if then == latest
+                else Context(range(0), self._unlike(now, then, then.get("environment")))
+            )
+            if it.parts != rest:
+                found[name] = it
         return found
 
     def _unlike(
@@ -113,6 +122,17 @@ class Settings(NamedTuple):
             variables = {k: environment.get(k) for k, v in self.variables.items() if environment.get(k) != v}
             kept |= {"environment": variables} if variables else {}
         return kept
+
+
+def _installed_modules() -> dict[str, list[str]]:
+    """By package, those that this process has imported with no word from a caller."""
+    found: dict[str, list[str]] = {}
+    for name in sys.modules.copy().keys() - _modules.records.keys():
+        package = name.partition(".")[0]
+        is_installed = package not in _modules._ALWAYS_IMPORTED_ALIKE and package not in _modules.records
+        if is_installed and not _import_context.of_installed(name):
+            found.setdefault(package, []).append(name)
+    return found
 
 
 def _imports() -> dict[str, list[_import_context.Snapshot]]:
@@ -203,11 +223,11 @@ def enter(settings: Settings, of_imports: dict[str, Context]) -> None:
     if not _has_entered:
         _has_entered = _has_differed = True
         _apply(settings)
-    for name, (span, parts, _) in of_imports.items():
+    for name, (span, parts, _, modules) in of_imports.items():
         usable = {part: it for part, it in parts.items() if part != "numpy" or _has_numpy()}
         if "folder" in usable and not _surroundings.is_for_an_import(usable["folder"]):
             del usable["folder"]
-        _import_context.of_the_caller[name] = Context(span, usable)
+        _import_context.of_the_caller[name] = Context(span, usable, modules=modules)
 
 
 def note_imports_of_driver(contexts: dict[str, Context]) -> None:

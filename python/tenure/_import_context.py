@@ -7,6 +7,7 @@ later one: a module's `seed(0)` would undo the initializer's, and all workers wo
 
 import contextlib
 import contextvars
+import functools
 import importlib
 import itertools
 import os
@@ -16,6 +17,7 @@ import random
 import re
 import sys
 import threading
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -46,6 +48,8 @@ class Context(NamedTuple):
     """What it began with. It has only those that the worker may have otherwise."""
     variables: tuple["_Variable", ...] = ()
     """Those of the environment that it has set."""
+    modules: bytes | None = None
+    """For `package.*`, the compressed names of the modules that it stands for, unless that is all."""
 
 
 class _Variable(NamedTuple):
@@ -83,9 +87,9 @@ def note_installed(name: str) -> None:
     package = name.partition(".")[0]
     if name == package and _surroundings.move() is not None:
         imported_after_a_move.add(name)
-    of_packages[name] = of_packages[f"{package}.*"] = arithmetic()
-    if name == package:
-        of_packages[name] = of_packages[name] | {"environment": _PARTS["environment"][0]()}
+    if _last.get("environment") != (environment := _PARTS["environment"][0]()):
+        _last["environment"] = environment
+    of_packages[name] = of_packages[f"{package}.*"] = arithmetic() | {"environment": _last["environment"]}
 
 
 def arithmetic() -> dict[str, Any]:
@@ -195,7 +199,20 @@ moving: dict[str, folders.Current | str | None] = {}
 
 
 def of_installed(name: str) -> Context | None:
-    return of_the_caller.get(name) or of_the_caller.get(f"{name.partition('.')[0]}.*")
+    """A module that the caller has not imported has none, as one process would import it only now."""
+    rest = of_the_caller.get(f"{name.partition('.')[0]}.*")
+    is_among = rest is not None and (rest.modules is None or name in _names_in(rest.modules))
+    return of_the_caller.get(name) or (rest if is_among else None)
+
+
+@functools.lru_cache(maxsize=256)
+def compress(names: frozenset[str]) -> bytes:
+    return zlib.compress(" ".join(sorted(names)).encode(errors="replace"), 1)
+
+
+@functools.lru_cache(maxsize=256)
+def _names_in(compressed: bytes) -> frozenset[str]:
+    return frozenset(zlib.decompress(compressed).decode().split())
 
 
 def is_within_one() -> bool:
