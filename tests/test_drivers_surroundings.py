@@ -54,6 +54,7 @@ MODULES = {
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
     "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
     "twice": "import os, climbs; BETWEEN = climbs.read(); os.chdir('..')",
+    "around": "import os; os.chdir('..'); import climbs; AFTER = climbs.read()",
     "loader": LOADER,
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
@@ -323,6 +324,15 @@ seen += [call(look), call(lambda: call(look))]
 with tenure.Executor(1) as pool: seen.append(pool.submit(look).result(60))
 """,
         [["0", "1"]] * 3,
+    ),
+    "an import goes on from an inner one's move": (
+        IN_A_SHARED_FOLDER
+        + """
+import around
+os.chdir("down"), tenure.shutdown(), tenure.init()
+seen += call(lambda: [around.AFTER, around.climbs.read()])
+""",
+        ["0", "1"],
     ),
     "a package that was imported before a move": (
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",

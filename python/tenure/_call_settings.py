@@ -166,10 +166,8 @@ def moving_imports() -> tuple[Any, dict[str, Any]] | None:
         ):
             own = _import_context._edges(edges[0], edges[1], _imports().values())
             folders = [it.parts.get("folder") for it in own]
-            if starts := [
-                one for one, other in zip(folders[::2], folders[1::2], strict=True) if one != other
-            ]:
-                found.setdefault(name, _surroundings.as_found_elsewhere(starts[0]))
+            starts = (one for one, other in zip(folders[::2], folders[1::2], strict=True) if one != other)
+            found.setdefault(name, _surroundings.as_found_elsewhere(next(starts, None)))
         elif not edges and record.may_move:  # Nobody saw its import.
             found.setdefault(name, None)
     here = _surroundings.this_folder() if found else None

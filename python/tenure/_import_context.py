@@ -195,7 +195,18 @@ of_the_caller: dict[str, Context] = {}
 
 
 moving: dict[str, folders.Current | str | None] = {}
-"""The caller's modules that moved as they were imported, each with where it began if that is known."""
+"""The caller's modules that moved as they were imported, each with where its own first move began."""
+
+
+@contextlib.contextmanager
+def moving_once(name: str) -> Iterator[None]:
+    """An outer import that the caller made too goes on from an inner one's move."""
+    is_inner, _importing.is_moving = vars(_importing).get("is_moving", False), True
+    try:
+        with _surroundings.visiting(moving[name], returns=not is_inner):
+            yield
+    finally:
+        _importing.is_moving = is_inner
 
 
 def of_installed(name: str) -> Context | None:

@@ -194,12 +194,13 @@ def _getcwd() -> str:
 
 
 @contextlib.contextmanager
-def visiting(folder: folders.Current | str | None) -> Iterator[None]:
-    """It stays where it is if this machine lacks that folder. It returns here in any case."""
+def visiting(folder: folders.Current | str | None, *, returns: bool = True) -> Iterator[None]:
+    """It stays where it is if this machine lacks that folder."""
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):
-            stack.callback(os.close, here := os.open(".", os.O_PATH))
-            stack.callback(os.fchdir, here)
+            if returns:
+                stack.callback(os.close, here := os.open(".", os.O_PATH))
+                stack.callback(os.fchdir, here)
             if folder is not None and is_here(folder):
                 Changes(folder=folder).apply()
         yield
