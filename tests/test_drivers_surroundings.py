@@ -25,6 +25,10 @@ def rate():
     global is_loaded, RATE
     if not is_loaded: is_loaded, RATE = True, 1
     return RATE
+level = 3
+def choose(new):
+    global level
+    if level != new: level = new
 """
 
 LOADER = """
@@ -425,10 +429,27 @@ seen.append(call(load))
         """,
         [1, 1],
     ),
+    "also with 0 or None, while an option that was reset and chosen travels": (
+        """
+        import tables
+        tables.is_loaded = None
+        tables.is_loaded, tables.level = 0, 0
+        seen += [tables.rate(), tables.choose(1), *call(lambda: [tables.rate(), tables.level])]
+        """,
+        [1, None, 1, 1],
+    ),
+    "a library's flag that the script has set to skip the loading": (
+        """
+        import tables
+        tables.is_loaded, tables.RATE = bool(sys.argv), 5
+        seen.append(call(tables.rate))
+        """,
+        [5],
+    ),
     "W224": (
         """
         import tables
-        tables.is_loaded = 0
+        tables.is_loaded = not sys.argv
         seen += [tables.rate(), call(tables.rate)]
         """,
         [1, 1],
