@@ -354,15 +354,16 @@ seen += call(lambda: [around.AFTER, around.climbs.read()])
         """,
         ["1"],
     ),
-    "a module's cache has an entry from each directory, also in a child": (
+    "a module's cache has an entry from each directory, also in a child and a pool": (
         IN_A_SHARED_FOLDER
         + """
 from loader import load
 def read_all(): return [load(), load("rate", tag=1), load("rate"), open("rate").read()]
 load(), os.chdir(".."), load("rate", tag=1), os.chdir("..")
-seen += [call(read_all), call(lambda: call(read_all)), read_all()]
+seen += [call(read_all), call(lambda: call(read_all))]
+with tenure.Executor(1) as pool: seen += [pool.submit(read_all).result(60), read_all()]
 """,
-        [["2", "1", "0", "0"]] * 3,
+        [["2", "1", "0", "0"]] * 4,
     ),
     "a cache that is cleared after a move": (
         IN_A_SHARED_FOLDER
@@ -383,6 +384,19 @@ load(), print("row", file=log(), flush=True), os.rename("rate", "../rate"), os.c
 seen += [call(lambda: log() and load()), open("down/log").read()]
 """,
         ["2", "row\n"],
+    ),
+    "a cache that evicts, and one that recurses": (
+        IN_A_SHARED_FOLDER
+        + """
+import functools
+@functools.lru_cache(1)
+def load(name): return open(name).read()
+@functools.cache
+def count(n): return n and count(n - 1) + 1
+load("rate"), count(400), os.chdir("..")
+seen += call(lambda: [load("rate"), load("./rate"), load("rate"), count(400)])
+""",
+        ["2", "1", "1", 400],
     ),
     "W223-method": (
         IN_A_SHARED_FOLDER

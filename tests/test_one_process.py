@@ -1809,18 +1809,27 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
 
 
-def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site):
+@pytest.mark.parametrize(
+    "setter",
+    [
+        "driver",
+        pytest.param("parent", marks=pytest.mark.xfail(reason="W141", strict=True, raises=AssertionError)),
+    ],
+)
+def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site, setter):
     for machine in ("driver", "node"):
         site.write(f"{machine}/site-packages/wide/__init__.py", "")
         site.write(f"{machine}/site-packages/wide/table.py", "import decimal\nTHIRD = decimal.Decimal(1) / 3")
     site.add_nodes()
-    driver = site.start("""
+    driver = site.start(f"""
         import decimal, wide
-        decimal.getcontext().prec = 4
         def third():
             import wide.table
             return str(wide.table.THIRD)
-        report(run(third))
+        def parent():
+            decimal.getcontext().prec = wide and 4
+            return tenure.get(tenure.remote(third).remote())
+        report({"parent()" if setter == "driver" else "run(parent)"})
         """)
     assert driver.read() == "0.3333", driver.output()
 

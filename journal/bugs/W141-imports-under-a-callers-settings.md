@@ -14,8 +14,8 @@ A worker had the caller's settings before it imported what the caller had import
 
 A function that is sent with settings also says what each of its caller's modules was imported with, where that differs (`of_imports` in `_call_settings.py`).
 The worker imports it with those, as a pool's worker does. A parent passes on what it was told.
-Each module of an installed package gets the decimal context and NumPy's error modes of its import in the caller. One that the caller has not imported gets those of the package's latest.
-The package's own import also gets the variables that a parent had then.
+Each module of an installed package gets the decimal context and NumPy's error modes of its import in the caller. One that the driver has not imported gets the present ones,
+since the names of the package's imported modules travel too. Each module also gets the variables that a parent had at its import.
 
 If tasks' code may make a setting, and imports inside a function, the driver tells them which of those modules it has imported, and with what (`imported_already`).
 A parent passes that on, so its child's import of such a module ignores the parent's settings. A module that nobody has imported gets them.
@@ -23,18 +23,21 @@ A parent passes that on, so its child's import of such a module ignores the pare
 ## What is left
 
 - A module that was imported before tenure has the record of tenure's import. So it gets a setting that came between the two. Nobody saw their order, and the opposite order needs the opposite answer.
-- A module of an installed package gets a parent's later variables, unless the package's own import imports it. To send the names of all such modules would add thousands to each child's pickle. That was not built.
+- A parent makes a setting after it has imported a package, and its child imports an inner module that the parent has not. That gets the settings of the package's latest import.
+  The parent does not know whether the driver has imported it, and then those are right. To send every task the driver's list is left to try.
 
 W112's fix stays, since it was worse that no task had the precision which its script had set.
 
 ## Tests
 
 In `tests/test_one_process.py`: "A module is not imported with", twice, "that only a child imports", "nor with its parent's variables" and `the_settings_of_its_time`.
-"A child's first import" is a guard. The two cases of `came_after_its_import` are expected to fail.
+"A child's first import" is a guard. `inner_module_that_only` and `came_after_its_import` each have a case that passes, and one that is expected to fail.
 
 ## Cost
 
 By reasoning: a pass over the caller's modules each time that a function is pickled with settings. A function that may make a setting, and that imports one of the driver's modules inside its code, is pickled twice.
+A function with settings has the compressed names of the installed modules that were imported with others. After a parent's change to a variable, a child's pickle has those names uncompressed,
+which may be thousands. Each import of an installed module copies the environment.
 
 ## Review
 
@@ -46,5 +49,5 @@ pandas, SciPy and scikit-learn gave what one process gives. Each import of an in
 Children that import the job's modules, pandas and SciPy inside their code, under a parent's precision, error modes, variable and directory, agreed with one process.
 With pandas, SciPy, scikit-learn and Dask imported, pickling a function with a setting took 11 ms, against 3 ms before the fix. It takes 9 ms now that modules like the rest of their package are passed over sooner.
 
-A later review found one more case, which is open. An installed package's inner module that only a task imports gets the settings that the package's import had,
-and not the caller's present ones. No fix was tried. `inner_module_that_only` in `tests/test_one_process.py` is expected to fail.
+A later review found one more case. An installed package's inner module that only a task imports got the settings that the package's import had,
+and not the caller's present ones. That is fixed for the driver's settings.

@@ -14,7 +14,7 @@ Nothing tells these from `os.environ["SCENARIO"] = "up"`, which tasks must see.
 
 ## Fix
 
-None. Four changes were built, run and taken out. Each turned a right answer into a wrong one, with no error:
+None. Five changes were built, run and taken out. Each turned a right answer into a wrong one, with no error:
 
 | What was built | What it broke |
 |---|---|
@@ -22,9 +22,10 @@ None. Four changes were built, run and taken out. Each turned a right answer int
 | Send only the variables that the tasks' code names. That would keep secrets in the driver. | A task ignored `TZ`, and missed a variable whose name a module puts together. Native code and subprocesses name none, and that is how libraries usually find credentials. |
 | Send all, but let only the named ones select a worker. Three values then took one worker. | A module kept the first value of such a variable in a closure, which the driver had reset. The second task had the first one's rate. |
 | Leave a path behind if the node lacks it. | A task took its default file for the scenario's, where it now fails to open that. |
+| Keep a variable whose name looks like a secret's in the driver, and let a worker ask for it when Python reads it or starts a process. `W182-secret` passed, and so did a subprocess. | Native code's `getenv("PGPASSWORD")` found nothing, and the task went on with its default. A worker cannot see that read. |
 
 No rule can mend a mark that the script sets itself. `os.environ["READY"] = "yes"` after a set-up and `os.environ["CURVE"] = "stress"` are the same statement, and a task
-may test either in the same way. One must be hidden and the other must not.
+may test either in the same way. One must be hidden and the other must not. The same goes for a path, and for a secret or a count, which native code may read unseen. We know of no fix that is left to try.
 
 We kept W169's fix, since a scenario that tasks miss is a wrong number with no error in a more common program. Give the nodes their own value, or set it in `env_vars`.
 Keep a secret that only the driver needs out of the environment, or set it before the script starts. What the driver has inherited is never sent.

@@ -1,4 +1,4 @@
-# W223: tasks follow a move that the script meant for itself (open)
+# W223: tasks follow a move that the script meant for itself (partly open)
 
 ## How it showed
 
@@ -13,16 +13,28 @@ A worker fills its own copy of a cache, and does so in the caller's present dire
 
 ## Fix
 
-None has been tried. W169's fix stays. Without it, every task that reads a relative path after a move reads the old folder's file, with no error. That needs no cache, and is far more common.
+At each `os.chdir`, the driver notes which entries the cached functions of the script and of its modules have (`_moves.py`). A worker still runs the function, since it may be a set-up.
+But for such an entry it does so in the directory in which the driver did, and then returns. That ends once either has cleared the cache, or the entry may have been evicted.
+If the file is no longer there, the function runs again in the present directory. Children and an Executor's calls do the same.
+
+In a worker that has followed its caller, `os.getcwd` still gives that directory's path once it has been removed. Native code and subprocesses are told that it is gone.
+
+## What is left
+
+The entry is filled in the present directory, as before, in these cases:
+
+- The old directory has been removed, or the node lacks it. Only the driver's value could help, and a cached set-up must not get that.
+- The cache is in a class, a closure, a library or a preloaded module, or is written by hand. Or it has over 1,000 entries, or arguments other than numbers, strings, paths and tuples.
+- The function calls itself, or its own code may write a file. The first version wrapped these too, and a recursion 400 deep overflowed the stack. A writer could empty the driver's file.
+- The task has other threads, which would move too. Or the driver moved without `os.chdir`, or a parent filled the cache.
+
+A fix is left to try for caches in classes, and for a parent's. W169's fix stays. Without it, every task that reads a relative path after a move reads the old folder's file, which is far more common.
 
 ## Tests
 
-The `W223` cases in `tests/test_drivers_surroundings.py` are expected to fail.
+In `tests/test_drivers_surroundings.py`: the cases with "cache" in their names, and "a directory that is removed under a task". The `W223` cases there are expected to fail.
 
 ## Cost
 
-None.
-
-## Review
-
-A module's cached function has the same fault. No small narrowing was found: the driver does not know what a cached function has read, and a task that stays behind is W169 again.
+By reasoning: each `os.chdir` of the driver looks through the globals of the job's modules. If a cache has gained entries by then, functions are pickled again.
+Tasks get new workers when the set of such functions changes. `os.chdir` is a Python function once tenure is imported, and so is `os.getcwd` in a worker that has moved.

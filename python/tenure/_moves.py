@@ -5,6 +5,7 @@ runs in the worker, since it may be a set-up. Only the driver's moves with `os.c
 """
 
 import contextlib
+import dis
 import functools
 import gc
 import os
@@ -13,7 +14,7 @@ import posix
 import sys
 import threading
 import weakref
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from tenure import _caches, _modules, _open_files, _surroundings
@@ -96,7 +97,14 @@ def _is_a_reader(cached: Any) -> bool:
     """One of the job's. One that writes could destroy what the driver has left in the old directory."""
     module, function = vars(cached).get("__module__"), vars(cached).get("__wrapped__")
     is_the_jobs = module == "__main__" or module in _modules.records
-    return is_the_jobs and type(function) is FunctionType and not _may_write(function.__code__)
+    if not is_the_jobs or type(function) is not FunctionType:
+        return False
+    return not _calls_itself(function.__code__) and not _may_write(function.__code__)
+
+
+def _calls_itself(code: CodeType) -> bool:
+    """A further frame for each call could overflow the stack."""
+    return any(it.opname == "LOAD_GLOBAL" and it.argval == code.co_name for it in dis.get_instructions(code))
 
 
 def _may_write(code: CodeType) -> bool:
@@ -154,31 +162,42 @@ class _OfTheNativeType(type):
 
 
 class _Maker(metaclass=_OfTheNativeType):
-    def __new__(cls, function: Any, *parameters: Any) -> Any:
+    def __new__(cls, function: Any, size: int | None, *parameters: Any) -> Any:
         make: Any = Cached
-        code = getattr(function, "__code__", None)
-        module, qualified = (str(getattr(function, it, None)) for it in ("__module__", "__qualname__"))
-        if (name := (module, qualified, getattr(code, "co_firstlineno", 0))) not in _filled:
-            return make(function, *parameters)
-        is_cleared = False
-
-        def fill(*args: Any, **kwargs: Any) -> object:
-            keywords = (..., *(it for pair in kwargs.items() for it in pair)) if kwargs else ()
-            key = (*args, *keywords)
-            is_plain = all(it is ... or _is_plain(it) for it in key)
-            folder = _filled.get(name, {}).get(key) if is_plain and not is_cleared else None
-            if folder is not None and threading.active_count() == 1:  # The others would move too.
-                # The program may have taken the file along.
-                with contextlib.suppress(FileNotFoundError), _surroundings.visiting(folder):
-                    return function(*args, **kwargs)
-            return function(*args, **kwargs)
-
-        def clear() -> None:
-            nonlocal is_cleared
-            is_cleared = True
-            _filled.pop(name, None)
-            Cached.cache_clear(cached)
-
-        cached = make(fill, *parameters)
-        vars(cached)["cache_clear"] = clear
+        inner = function.args[0] if type(function) is functools.partial and function.args else function
+        name = _caches._name_of(SimpleNamespace(__wrapped__=inner, **_names_of(function)))
+        if name not in _filled:
+            return make(function, size, *parameters)
+        filler = _Filler(function, name, size)
+        cached = make(filler, size, *parameters)
+        vars(cached)["cache_clear"] = functools.partial(filler.clear, cached)
         return cached
+
+
+def _names_of(function: object) -> dict[str, object]:
+    return {it: getattr(function, it, None) for it in ("__module__", "__qualname__")}
+
+
+class _Filler:
+    """Is called for the entries that the worker's cache lacks."""
+
+    def __init__(self, function: Any, name: _caches.Name, size: int | None) -> None:
+        self._function, self._name, self._size = function, name, size
+        self._new_entries, self._is_cleared = 0, False
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> object:
+        drivers = {} if self._is_cleared else _filled.get(self._name, {})
+        key = (*args, ..., *(it for pair in kwargs.items() for it in pair)) if kwargs else args
+        folder = drivers.get(key) if all(it is ... or _is_plain(it) for it in key) else None
+        self._new_entries += folder is None
+        may_be_evicted = self._size is not None and self._new_entries + len(drivers) > self._size
+        if folder is not None and not may_be_evicted and threading.active_count() == 1:  # All would move.
+            # The program may have taken the file along.
+            with contextlib.suppress(FileNotFoundError), _surroundings.visiting(folder):
+                return self._function(*args, **kwargs)
+        return self._function(*args, **kwargs)
+
+    def clear(self, cached: Any) -> None:
+        self._is_cleared = True
+        _filled.pop(self._name, None)
+        Cached.cache_clear(cached)

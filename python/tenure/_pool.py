@@ -27,6 +27,7 @@ from tenure import (
     _late_imports,
     _library_values,
     _modules,
+    _moves,
     _native,
     _registrations,
     _script,
@@ -143,6 +144,8 @@ class Pool:
         settings = _settings.of_this_process() + _library_values.of_this_process() if self._inherits else []
         if self._inherits and (registered := _registrations.of_this_process()):
             settings.append(functools.partial(_registrations.repeat, registered))
+        if self._is_fork and (filled := _moves.filled_elsewhere()):
+            settings.append(functools.partial(_moves.expect, filled))
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
         is_watched = self._inherits and start.is_stateful
