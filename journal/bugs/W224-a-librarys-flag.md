@@ -12,19 +12,21 @@ The script's source says which places it assigns. What travels is the value that
 ## Fix
 
 A place that the script only ever gives `False` is not sent while it is `True`, since somebody else has set it. Workers then have the library's default, as before W5g's fix.
-So it is after a reset to `0`, `None` or another empty constant, if a function of that module tests the place, and sets it to `True` or 1 as it does other work (`_flags_of`).
-Without that condition, tasks would miss an option that the script resets and then chooses through the library's function.
-
-A computed reset is still open. `is_loaded = keep` may be meant to make the library skip its loading, and the source does not say which value it had. To watch the assignment itself is left to try.
-It would change the class of the library's module. A flag that one function tests and another sets is open too, unless it is reset with `False`.
-Sending only the constant that the script assigns would lose `with mpmath.workdps(10)`, and any value that is computed.
+A reset to `0`, `None` or a computed value is still open. Sending only the constant that the script assigns would lose `with mpmath.workdps(10)`, and any value that is computed.
+One more rule was built and taken out: see the review. To watch the assignment itself is left to try. It would tell who has set the value, but not whether that is a flag or an option.
 W5g's fix stays. A task that ignores `mpmath.mp.dps = 50` is silent too, and far more scripts make a setting than reset a library's flag.
 
 ## Tests
 
-"a library's flag that the script has reset" in `tests/test_drivers_surroundings.py`. "Also with 0 or None" is the second fix's. The case `W224` there computes the reset, and is expected to fail.
+"a library's flag that the script has reset" in `tests/test_drivers_surroundings.py`. The case `W224` there resets it with `0`, and is expected to fail.
 
 ## Cost
 
 If the script assigns `False`, and then has the library set that option to `True`, tasks miss that, as they did before.
-So they do after `0` or `None`, if that function looks like a loader.
+
+## Review
+
+The rule left a place behind after a reset to `0` or `None` too, if a function of its module tests it, and sets it to `True` or 1 as it does other work. `W224` passed.
+But an option's setter has the same shape: `if not antithetic: antithetic = True; paths.clear()`. After `lib.antithetic = None` and a call of that setter, tasks and a pool's calls
+computed without the option, with no error. So did tasks when a function of the script set it to 1. Both programs are right without the rule, and seem no rarer than the bug, so it was undone.
+"An option that was reset" in `tests/test_drivers_surroundings.py` is a guard, which fails with the rule.

@@ -55,64 +55,18 @@ def now() -> Values:
     """Every call asks, and most scripts assign nothing."""
     values: Values = {}
     assigned = _assigned_by_script(getattr(sys.modules.get("__main__"), "__file__", None))
-    for path, resets in assigned.items():
+    for path, is_only_reset in assigned.items():
         module, rest = place = _split(path)
         is_own = module == "__main__" or module in _modules.records
         is_left_out = is_own or module.partition(".")[0] in _LEFT_OUT
         if rest and (module == "__main__" if _CALL in rest else not is_left_out):
             with contextlib.suppress(Exception):  # That assignment has not been made.
                 # A property that is never the same would keep a call from being sent.
-                if (
-                    (value := read(place))
-                    and resets
-                    and _CALL not in rest
-                    and _is_a_flag(place, value, resets)
-                ):
+                if (value := read(place)) is True and is_only_reset and _CALL not in rest:
                     continue  # The library has set its flag again, and a worker must do that work too.
                 if _is_plain(value) and repr(value) == repr(read(place)):
                     values[place] = copy.deepcopy(value)
     return values
-
-
-def _is_a_flag(place: Place, value: object, resets: set[str]) -> bool:
-    """An option may be reset to `0` or `None` too, and then be chosen through a function of the library's."""
-    if value is True and resets == {"False"}:
-        return True
-    file = getattr(sys.modules[place[0]], "__file__", None)
-    return type(value) in (bool, int) and value == 1 and place[1][-1] in _flags_in(file)
-
-
-@functools.lru_cache(maxsize=64)
-def _flags_in(file: str | None) -> set[object]:
-    with (
-        contextlib.suppress(Exception),
-        open(file or "", "rb") as source,
-        warnings.catch_warnings(action="ignore"),
-    ):
-        functions = (it for it in ast.walk(ast.parse(source.read())) if isinstance(it, ast.FunctionDef))
-        return {flag for it in functions for flag in _flags_of(list(ast.walk(it)))}
-    return set()
-
-
-def _flags_of(function: list[ast.AST]) -> Iterator[object]:
-    """The names and keys that it tests, and sets to `True` or 1 as it does other work."""
-    tests = (it.test for it in function if isinstance(it, ast.If))
-    tested = {ast.unparse(it) for test in tests for it in ast.walk(test)}
-    stored = {ast.unparse(it) for it in function if type(getattr(it, "ctx", None)) is ast.Store}
-    if len(stored) > 1 or any(isinstance(it, ast.Expr) and isinstance(it.value, ast.Call) for it in function):
-        for target, value in (it for node in function for it in _assignments(node)):
-            if isinstance(value, ast.Constant) and value.value == 1 and ast.unparse(target) in tested:
-                if isinstance(target, ast.Subscript):
-                    yield _Key(getattr(target.slice, "value", None))
-                else:
-                    yield getattr(target, "id", None) or getattr(target, "attr", None)
-
-
-def _assignments(node: ast.AST) -> Iterator[tuple[ast.expr, ast.expr]]:
-    for target in node.targets if isinstance(node, ast.Assign) else ():
-        value = vars(node)["value"]
-        are_tuples = isinstance(target, ast.Tuple) and isinstance(value, ast.Tuple)
-        yield from zip(vars(target)["elts"], value.elts, strict=False) if are_tuples else [(target, value)]
 
 
 def read(place: Place) -> object:
@@ -127,7 +81,7 @@ def inside(cached: object) -> list[tuple[_Path, object]]:
 
 
 @functools.lru_cache(maxsize=1)
-def _assigned_by_script(file: object) -> dict[_Path, set[str]]:
+def _assigned_by_script(file: object) -> dict[_Path, bool]:
     with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
         paths = _assigned_by(_inheritance._record_of_main().source())
     return {it: paths[it] for it in paths if _CALL in it or it[0] not in _LEFT_OUT}
@@ -158,8 +112,8 @@ def _outside_functions(source: bytes, other_than: str | None = None) -> list[ast
     return nodes
 
 
-def _assigned_by(source: bytes) -> dict[_Path, set[str]]:
-    """Each with the constants that it is given, such as `False` and `0`, if it is only ever reset.
+def _assigned_by(source: bytes) -> dict[_Path, bool]:
+    """Each with whether it is only ever given `False`.
 
     A function's are left out. A worker may run it too, and a flag would tell it that its work is done.
     """
@@ -173,15 +127,13 @@ def _assigned_by(source: bytes) -> dict[_Path, set[str]]:
     targets = (
         it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store
     )
-    given = dict(it for node in nodes for it in _assignments(node))
-    resets = {
-        target: repr(it.value) for target, it in given.items() if type(it) is ast.Constant and not it.value
-    }
-    found: dict[_Path, set[str]] = {}
+    constants = (it for it in nodes if isinstance(it, ast.Assign) and isinstance(it.value, ast.Constant))
+    resets = {target for it in constants if vars(it.value)["value"] is False for target in it.targets}
+    found: dict[_Path, bool] = {}
     for target in targets:
         if path := _path_of(target, imported):
-            found.setdefault(path, set()).add(resets.get(target, ""))
-    return {path: set() if "" in it else it for path, it in found.items()}
+            found[path] = found.get(path, True) and target in resets
+    return found
 
 
 def _names_bound_by(node: ast.AST) -> Iterator[tuple[str, _Path]]:
