@@ -25,18 +25,17 @@ def rate():
     global is_loaded, RATE
     if not is_loaded: is_loaded, RATE = True, 1
     return RATE
-level = 3
-def choose(new):
-    global level
-    if level != new: level = new
+antithetic, paths = None, {}
+def use_antithetic():
+    global antithetic
+    if not antithetic: antithetic = True; paths.clear()
 """
 
-LOADER = """
+LOG = """
 import functools
-@functools.lru_cache(maxsize=8)
-def load(name="rate", *, tag=None): return open(name).read()
+def begin(name): open(name, "w").close()
 @functools.cache
-def log(): return open("log", "w")
+def set_up(): return begin("log")
 """
 
 IN_A_SHARED_FOLDER = """
@@ -58,8 +57,10 @@ MODULES = {
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
     "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
     "twice": "import os, climbs; BETWEEN = climbs.read(); os.chdir('..')",
-    "around": "import os; os.chdir('..'); import climbs; AFTER = climbs.read()",
-    "loader": LOADER,
+    "around": "import climbs; AFTER = climbs.read()",
+    "goes_up": "import os; os.chdir(os.environ['UP'])",
+    "reads": "import goes_up; RATE = open('rate').read()",
+    "log": LOG,
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
 
@@ -318,31 +319,79 @@ PROGRAMS = {
         + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
         ["1"],
     ),
-    "modules that moved before init": (
+    "W232-two-modules": (
         IN_A_SHARED_FOLDER
         + """
 import twice
-tenure.shutdown(), tenure.init()
 def look(): return [twice.climbs.read(), twice.BETWEEN]
-seen += [call(look), call(lambda: call(look))]
-with tenure.Executor(1) as pool: seen.append(pool.submit(look).result(60))
+with tenure.Executor(1) as pool: seen += pool.submit(look).result(60)
 """,
-        [["0", "1"]] * 3,
+        ["0", "1"],
     ),
-    "an import goes on from an inner one's move": (
+    "a pool's module reads where an inner one has moved to": (
         IN_A_SHARED_FOLDER
         + """
 import around
-os.chdir("down"), tenure.shutdown(), tenure.init()
-seen += call(lambda: [around.AFTER, around.climbs.read()])
+os.chdir("..")
+def look(): return [around.AFTER, around.climbs.read()]
+with tenure.Executor(1) as pool: seen += pool.submit(look).result(60)
 """,
-        ["0", "1"],
+        ["1", "0"],
+    ),
+    "a module reads where another has moved to before init": (
+        IN_A_SHARED_FOLDER
+        + """
+os.environ["UP"] = os.path.abspath("..")
+import goes_up, reads
+os.chdir(".."), tenure.shutdown(), tenure.init()
+seen.append(call(lambda: reads.RATE))
+""",
+        ["1"],
+    ),
+    "W232-joblib": (
+        IN_A_SHARED_FOLDER
+        + """
+import climbs, joblib
+with joblib.parallel_config("tenure"): seen += joblib.Parallel(2)([joblib.delayed(climbs.read)()])
+""",
+        ["1"],
+    ),
+    "W232-dask": (
+        IN_A_SHARED_FOLDER
+        + """
+import climbs, dask, tenure.dask
+seen.append(dask.delayed(climbs.read)().compute(scheduler=tenure.dask.get))
+""",
+        ["1"],
+    ),
+    "W141-directory": (
+        IN_A_SHARED_FOLDER
+        + """
+import rated
+os.chdir("..")
+with tenure.Executor(1) as pool: seen.append(pool.submit(lambda: rated.RATE).result(60))
+""",
+        ["2"],
+    ),
+    "W232-init": (
+        IN_A_SHARED_FOLDER
+        + "import climbs; tenure.shutdown(), tenure.init(); seen.append(call(climbs.read))",
+        ["1"],
+    ),
+    "a cached set-up leaves the log in the driver's old directory alone": (
+        IN_A_SHARED_FOLDER
+        + """
+import log, pathlib
+log.set_up(), pathlib.Path("log").write_text("row"), os.chdir("..")
+seen += [call(lambda: log.set_up()), open("down/log").read()]
+""",
+        [None, "row"],
     ),
     "a package that was imported before a move": (
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
         ["2"],
     ),
-    "a cache that was filled before a move": (
+    "W223-cache": (
         """
         import functools, pathlib, tempfile
         load = functools.cache(lambda: pathlib.Path("rate").read_text())
@@ -354,73 +403,7 @@ seen += call(lambda: [around.AFTER, around.climbs.read()])
         """,
         ["1"],
     ),
-    "a module's cache has an entry from each directory, also in a child and a pool": (
-        IN_A_SHARED_FOLDER
-        + """
-from loader import load
-def read_all(): return [load(), load("rate", tag=1), load("rate"), open("rate").read()]
-load(), os.chdir(".."), load("rate", tag=1), os.chdir("..")
-seen += [call(read_all), call(lambda: call(read_all))]
-with tenure.Executor(1) as pool: seen += [pool.submit(read_all).result(60), read_all()]
-""",
-        [["2", "1", "0", "0"]] * 4,
-    ),
-    "a cache that is cleared after a move": (
-        IN_A_SHARED_FOLDER
-        + """
-from loader import load
-load(), os.chdir("..")
-seen += [call(load), call(lambda: load.cache_clear() or load())]
-load.cache_clear(), load()
-seen.append(call(load))
-""",
-        ["2", "1", "1"],
-    ),
-    "a cached function's file is taken along, or is the driver's log": (
-        IN_A_SHARED_FOLDER
-        + """
-from loader import load, log
-load(), print("row", file=log(), flush=True), os.rename("rate", "../rate"), os.chdir("..")
-seen += [call(lambda: log() and load()), open("down/log").read()]
-""",
-        ["2", "row\n"],
-    ),
-    "a cache that evicts, and one that recurses": (
-        IN_A_SHARED_FOLDER
-        + """
-import functools
-@functools.lru_cache(1)
-def load(name): return open(name).read()
-@functools.cache
-def count(n): return n and count(n - 1) + 1
-load("rate"), count(400), os.chdir("..")
-seen += call(lambda: [load("rate"), load("./rate"), load("rate"), count(400)])
-""",
-        ["2", "1", "1", 400],
-    ),
-    "W223-method": (
-        IN_A_SHARED_FOLDER
-        + """
-import functools
-class Market:
-    @staticmethod
-    @functools.cache
-    def rate(): return open("rate").read()
-Market.rate(), os.chdir("..")
-seen.append(call(lambda: Market.rate()))
-""",
-        ["2"],
-    ),
-    "W223-gone": (
-        IN_A_SHARED_FOLDER
-        + """
-from loader import load
-load(), os.chdir(".."), __import__("shutil").rmtree("down")
-seen.append(call(load))
-""",
-        ["2"],
-    ),
-    "a directory that is removed under a task": (
+    "W223-removed": (
         """
         import contextlib, tempfile, time
         def wait(path):
@@ -443,27 +426,19 @@ seen.append(call(load))
         """,
         [1, 1],
     ),
-    "also with 0 or None, while an option that was reset and chosen travels": (
+    "an option that was reset, and then chosen through the library": (
         """
         import tables
-        tables.is_loaded = None
-        tables.is_loaded, tables.level = 0, 0
-        seen += [tables.rate(), tables.choose(1), *call(lambda: [tables.rate(), tables.level])]
+        tables.antithetic = None
+        tables.use_antithetic()
+        seen.append(call(lambda: tables.antithetic))
         """,
-        [1, None, 1, 1],
-    ),
-    "a library's flag that the script has set to skip the loading": (
-        """
-        import tables
-        tables.is_loaded, tables.RATE = bool(sys.argv), 5
-        seen.append(call(tables.rate))
-        """,
-        [5],
+        [True],
     ),
     "W224": (
         """
         import tables
-        tables.is_loaded = not sys.argv
+        tables.is_loaded = 0
         seen += [tables.rate(), call(tables.rate)]
         """,
         [1, 1],
@@ -549,11 +524,9 @@ def test_a_local_cluster_follows_variables_that_it_has_inherited(script):
     assert "['1', '2'] [None, None]" in program.succeed()
 
 
-@pytest.mark.parametrize(
-    "read", ["read()", pytest.param("RATE", marks=pytest.mark.xfail(reason="W232", strict=True), id="W232")]
-)
-def test_a_module_that_moved_before_the_import_of_tenure_does_not_move_again(script, tmp_path, read):
-    (tmp_path / "climbs.py").write_text(MODULES["climbs"] + "\nRATE = read()")
+@pytest.mark.xfail(reason="W232", strict=True, raises=AssertionError)
+def test_a_pool_does_not_repeat_a_move_that_came_before_the_import_of_tenure(script, tmp_path):
+    (tmp_path / "climbs.py").write_text(MODULES["climbs"])
     (tmp_path / "a/b").mkdir(parents=True)
     (tmp_path / "rate").write_text("0"), (tmp_path / "a/rate").write_text("1")
     program = script(f"""
@@ -561,6 +534,7 @@ def test_a_module_that_moved_before_the_import_of_tenure_does_not_move_again(scr
         os.chdir({str(tmp_path / "a/b")!r})
         import climbs, tenure
         tenure.init("local", num_cpus=1)
-        print("rate", tenure.get(tenure.remote(lambda: climbs.{read}).remote()))
+        with tenure.Executor(1) as pool:
+            print("rate", pool.submit(climbs.read).result(60))
         """)
     assert "rate 1" in program.succeed()

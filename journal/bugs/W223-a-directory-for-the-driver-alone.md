@@ -1,4 +1,4 @@
-# W223: tasks follow a move that the script meant for itself (partly open)
+# W223: tasks follow a move that the script meant for itself (open)
 
 ## How it showed
 
@@ -13,28 +13,33 @@ A worker fills its own copy of a cache, and does so in the caller's present dire
 
 ## Fix
 
-At each `os.chdir`, the driver notes which entries the cached functions of the script and of its modules have (`_moves.py`). A worker still runs the function, since it may be a set-up.
-But for such an entry it does so in the directory in which the driver did, and then returns. That ends once either has cleared the cache, or the entry may have been evicted.
-If the file is no longer there, the function runs again in the present directory. Children and an Executor's calls do the same.
+None. Two were built, reviewed and taken out.
 
-In a worker that has followed its caller, `os.getcwd` still gives that directory's path once it has been removed. Native code and subprocesses are told that it is gone.
+**Fill a cache's entry in the directory in which the driver filled it.** A wrapper of `os.chdir` noted the entries of the `functools` caches at the top of the job's modules.
+A worker replaced the maker of such caches, and went back to that directory for each entry. It left out functions whose own code writes or calls itself. `W223-cache` passed, but three right programs broke:
 
-## What is left
+- A cached set-up began a file through a helper. The worker ran it in the old directory, and **emptied the driver's results**, with no error.
+- Two cached functions that call each other, 400 deep, raised `RecursionError`.
+- `os.chdir` as a class's attribute became a method, and raised `TypeError`.
 
-The entry is filled in the present directory, as before, in these cases:
+**Let `os.getcwd` give the path of a directory that has been removed.** `W223-removed` passed. But if the script made the next scenario's folder at that path, the running task
+read that scenario's file through `os.path.abspath`, with no error. It now fails. `os.getcwd` as a class's attribute broke too.
 
-- The old directory has been removed, or the node lacks it. Only the driver's value could help, and a cached set-up must not get that.
-- The cache is in a class, a closure, a library or a preloaded module, or is written by hand. Or it has over 1,000 entries, or arguments other than numbers, strings, paths and tuples.
-- The function calls itself, or its own code may write a file. The first version wrapped these too, and a recursion 400 deep overflowed the stack. A writer could empty the driver's file.
-- The task has other threads, which would move too. Or the driver moved without `os.chdir`, or a parent filled the cache.
+A worker must run the function, since it may be a set-up, and cannot know beforehand that it only reads. Left to try: run it in the present directory, and redirect only the files that it opens for reading.
+That would miss native code.
 
-A fix is left to try for caches in classes, and for a parent's. W169's fix stays. Without it, every task that reads a relative path after a move reads the old folder's file, which is far more common.
+W169's fix stays. Without it, every task that reads a relative path after a move reads the old folder's file, with no error. That needs no cache, and is far more common.
 
 ## Tests
 
-In `tests/test_drivers_surroundings.py`: the cases with "cache" in their names, and "a directory that is removed under a task". The `W223` cases there are expected to fail.
+The `W223` cases in `tests/test_drivers_surroundings.py` are expected to fail. "A cached set-up leaves the log" there is a guard, which fails with the first attempt.
 
 ## Cost
 
-By reasoning: each `os.chdir` of the driver looks through the globals of the job's modules. If a cache has gained entries by then, functions are pickled again.
-Tasks get new workers when the set of such functions changes. `os.chdir` is a Python function once tenure is imported, and so is `os.getcwd` in a worker that has moved.
+None.
+
+## Review
+
+A module's cached function has the same fault. No small narrowing was found: the driver does not know what a cached function has read, and a task that stays behind is W169 again.
+
+A second review compared one process, the version before and both attempts. It found the programs above, and undid the attempts. To destroy results is worse than the bug.

@@ -14,18 +14,33 @@ The worker follows its caller to the new directory, and then imports the module,
 A task's worker imports such a module in the directory in which the caller's import began, and then returns to the caller's present one.
 If its machine lacks the caller's directory, the module's own move lasts, as before.
 
-The same now holds in a pool, and for an import that came before `init` (`moving_imports` in `_call_settings.py`). An outer import goes on from an inner one's move.
-After a module that was imported before tenure, and whose source has `chdir`, the worker returns to where it was.
+The same holds for an Executor's calls, if just one module has moved, and its import came after tenure's (`moving_imports` in `_call_settings.py`).
 
 ## What is left
 
-Nobody saw where an import began that came before tenure's. In a worker it begins in the present directory, so what it reads itself is from another one, or its move fails. Earlier versions did that too.
-Two ideas were not built. To ignore its relative moves would break a module that moves, reads and moves back. `PWD` is not kept up by programs that start others.
+For tasks, an import that came before `init`. For an Executor, one that came before tenure's, which repeats an absolute move too, or two modules that move. For joblib and Dask, any.
+These are older than W169's fix.
+A fix for these was built and taken out: see the review. Left to try for tasks: give every import before `init` its own directory, as an Executor does. The same goes for joblib and Dask.
+For two modules: let an outer import keep an inner one's move, though that has its own directory. Nobody saw where an import before tenure's began.
 
 ## Tests
 
-The cases about modules that move in `tests/test_drivers_surroundings.py`. `W232` there is expected to fail.
+The cases about modules that move in `tests/test_drivers_surroundings.py`. The `W232` cases and `does_not_repeat_a_move` there are expected to fail.
 
 ## Cost
 
-By reasoning: a pass over the job's modules each time that a function is pickled, and one reading of the source of each that was imported before tenure.
+One pass over the job's modules as an Executor starts: 0.2 ms for 300. Tasks pay nothing more.
+
+## Review
+
+The fix at first also covered tasks, and any module from before tenure's import whose source has `chdir`. Six programs that were right then read another folder's file, with no error.
+In each a module moves to an absolute path beside its own file, which is what the README advises.
+
+- With a `working_dir`, tasks do not follow the driver, so they need the module's own move to last. It was taken back.
+- A second module reads a relative path after the first has moved, and the script then moves on. The worker returned from the first one's move before the second had read.
+
+In a pool, a module that moved and then imported another that moved read the wrong file, where it had failed.
+
+So the fix was narrowed to an Executor, whose other imports have their own directories, and to a single move that tenure has seen. "A module reads where another has moved to" is the guard.
+Then 34 programs with pools were compared: relative and absolute moves, nested and sibling imports, a later move, a `working_dir`, an initializer, children and a pool in a task.
+None was worse than before, and nine that had failed or been wrong were right.

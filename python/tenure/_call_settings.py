@@ -158,19 +158,14 @@ def _folders_of_imports() -> Iterator[tuple[str, Any]]:
 
 
 def moving_imports() -> tuple[Any, dict[str, Any]] | None:
-    """The arguments of `expect_moves`. The caller's directory has these modules' moves in it already."""
-    found = _import_context.moving.copy()
-    for name, record in _modules.records.copy().items():
-        if len(edges := record.snapshots) == 2 and edges[0].parts.get("folder") != edges[1].parts.get(
-            "folder"
-        ):
-            own = _import_context._edges(edges[0], edges[1], _imports().values())
-            folders = [it.parts.get("folder") for it in own]
-            starts = (one for one, other in zip(folders[::2], folders[1::2], strict=True) if one != other)
-            found.setdefault(name, _surroundings.as_found_elsewhere(next(starts, None)))
-        elif not edges and record.may_move:  # Nobody saw its import.
-            found.setdefault(name, None)
-    here = _surroundings.this_folder() if found else None
+    """For `expect_moves`, if just one module has moved. A second may have gone on from the first."""
+    imports, found = _imports(), dict[str, Any]()
+    for name, (start, end) in imports.items():
+        if start.parts.get("folder") != end.parts.get("folder"):
+            folders = [it.parts.get("folder") for it in _import_context._edges(start, end, imports.values())]
+            if folders[::2] != folders[1::2]:  # Its own statements have moved.
+                found[name] = _surroundings.as_found_elsewhere(folders[0])
+    here = _surroundings.this_folder() if len(found) == 1 else None
     is_left = _surroundings._start.working_dir is not None and not isinstance(here, str)
     return None if here is None or is_left else (here, found)
 

@@ -12,7 +12,6 @@ import importlib
 import itertools
 import os
 import pickle
-import posix
 import random
 import re
 import sys
@@ -195,18 +194,7 @@ of_the_caller: dict[str, Context] = {}
 
 
 moving: dict[str, folders.Current | str | None] = {}
-"""The caller's modules that moved as they were imported, each with where its own first move began."""
-
-
-@contextlib.contextmanager
-def moving_once(name: str) -> Iterator[None]:
-    """An outer import that the caller made too goes on from an inner one's move."""
-    is_inner, _importing.is_moving = vars(_importing).get("is_moving", False), True
-    try:
-        with _surroundings.visiting(moving[name], returns=not is_inner):
-            yield
-    finally:
-        _importing.is_moving = is_inner
+"""In a pool's worker, the module that moved as the caller imported it, with where that import began."""
 
 
 def of_installed(name: str) -> Context | None:
@@ -245,7 +233,7 @@ def within(context: Context) -> Iterator[None]:
                 stack.callback(write, {name: os.environb.get(name) for name in value})
             elif part == "folder":
                 with contextlib.suppress(OSError):  # It has been removed.
-                    stack.callback(os.chdir, posix.getcwd())
+                    stack.callback(os.chdir, os.getcwd())
             else:
                 importlib.import_module(part)
                 before = read()

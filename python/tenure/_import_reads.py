@@ -10,7 +10,6 @@ from itertools import pairwise
 from types import CodeType, FunctionType
 
 from tenure import _modules, _reach
-from tenure._wrappers import Cached
 
 _MOST_DECORATORS = 8
 _CHECKING = {"abs", "all", "any", "isinstance", "len", "max", "min", "sum"}
@@ -145,7 +144,7 @@ def _functions_in(value: object) -> Iterator[FunctionType]:
     for _ in range(_MOST_DECORATORS):
         if type(value) is FunctionType:
             yield value
-        elif not any(type(value) is it for it in (classmethod, staticmethod, Cached)):
+        elif not any(type(value) is it for it in (classmethod, staticmethod, functools._lru_cache_wrapper)):
             return
         value = getattr(value, "__wrapped__", None)
 

@@ -20,7 +20,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _command_line, _copies, _import_context, _open_files
+from tenure import _command_line, _copies, _import_context, _open_files, _surroundings
 from tenure._code import local
 from tenure._summaries import Summary, cut_short, serial_of, summary_of
 
@@ -104,10 +104,6 @@ class Record:
     @functools.cached_property
     def may_empty_a_file(self) -> bool:
         return bool(_open_files.MAY_EMPTY_A_FILE.search(self.source()))
-
-    @functools.cached_property
-    def may_move(self) -> bool:
-        return b"chdir" in self.source()
 
     def imported_names(self) -> list[str]:
         """What its import statements name, in full. Some are no modules."""
@@ -246,7 +242,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     try:
         with (
             _import_context.within(context) if context else contextlib.nullcontext(),
-            _import_context.moving_once(name) if has_moved else contextlib.nullcontext(),
+            _surroundings.visiting(_import_context.moving[name]) if has_moved else contextlib.nullcontext(),
             _command_line.around_import(name, functools.partial(_sources_of, name), is_first=old is None),
             _open_files.protecting_the_drivers(name) if old is None else contextlib.nullcontext(),
         ):

@@ -27,7 +27,6 @@ from tenure import (
     _late_imports,
     _library_values,
     _modules,
-    _moves,
     _native,
     _registrations,
     _script,
@@ -144,15 +143,14 @@ class Pool:
         settings = _settings.of_this_process() + _library_values.of_this_process() if self._inherits else []
         if self._inherits and (registered := _registrations.of_this_process()):
             settings.append(functools.partial(_registrations.repeat, registered))
-        if self._is_fork and (filled := _moves.filled_elsewhere()):
-            settings.append(functools.partial(_moves.expect, filled))
         if self._has_one_worker:  # Several that went on from one seed would repeat each other's draws.
             settings += _settings.seed_of_this_process()
         is_watched = self._inherits and start.is_stateful
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
         inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
-        start = start._replace(moving_imports=_call_settings.moving_imports())
+        if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
+            start = start._replace(moving_imports=_call_settings.moving_imports())
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])

@@ -24,7 +24,6 @@ from tenure import (
     _globals,
     _library_options,
     _loaded,
-    _moves,
     _originals,
     _put_globals,
     _put_members,
@@ -94,7 +93,6 @@ class _Surroundings:
         self.options = _library_options.of_this_thread()
         self._version, self.registered = _registrations.version, _registrations.of_this_process()
         self.clearings = _caches.clearings.copy()
-        self._moves, self.filled = _moves.version, _moves.filled_elsewhere()
         self._values = _assigned.now()
         self.assigned = _assigned.to_send(self._values)
         self.group, self.sent = 0, self.history
@@ -107,15 +105,12 @@ class _Surroundings:
             sorted(self.options.items()),
             _registrations.of_modules(self.registered),
             self.assigned,
-            sorted(self.filled),
         )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
 
     def is_current(self) -> bool:
         if self._version != _registrations.version or self.clearings != _caches.clearings:
-            return False
-        if self._moves != _moves.version:
             return False
         if (values := _assigned.now()) != self._values and repr(values) != repr(self._values):  # As with NaN.
             return False
@@ -250,10 +245,6 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
-    if moving := _call_settings.moving_imports():
-        steps.append(_Loads(_call_settings.expect_moves, *moving))
-    if filled := sending.surroundings.filled:
-        steps.append(_Loads(_moves.expect, filled))
     if imported := _call_settings.imported_already(reach, pickler.script_code):
         steps.append(_Loads(_call_settings.note_imports_of_driver, imported))
     if assigned := sending.surroundings.assigned:

@@ -7,7 +7,6 @@ A task's worker follows its caller to another directory if its machine has that.
 
 import contextlib
 import os
-import posix
 import sys
 import time
 from collections.abc import Iterable, Iterator
@@ -136,7 +135,7 @@ _followed: tuple[Move, str | None] | None = None
 
 def current_path() -> str | None:
     try:
-        return posix.getcwd()
+        return os.getcwd()
     except OSError:
         return None
 
@@ -178,29 +177,15 @@ def follow(moved: Move) -> None:
         if not isinstance(moved.folder, str):
             unsent.note_move(moved.folder[0])
     _followed = moved, current_path()
-    if os.getcwd is posix.getcwd:
-        os.getcwd = _getcwd
-
-
-def _getcwd() -> str:
-    """A caller may remove its temporary directory while a task that it has submitted there still runs."""
-    try:
-        return posix.getcwd()
-    except FileNotFoundError:
-        with contextlib.suppress(OSError):
-            if _followed and _followed[1] and os.readlink("/proc/self/cwd") == f"{_followed[1]} (deleted)":
-                return _followed[1]
-        raise
 
 
 @contextlib.contextmanager
-def visiting(folder: folders.Current | str | None, *, returns: bool = True) -> Iterator[None]:
+def visiting(folder: folders.Current | str | None) -> Iterator[None]:
     """It stays where it is if this machine lacks that folder."""
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):
-            if returns:
-                stack.callback(os.close, here := os.open(".", os.O_PATH))
-                stack.callback(os.fchdir, here)
+            stack.callback(os.close, here := os.open(".", os.O_PATH))
+            stack.callback(os.fchdir, here)
             if folder is not None and is_here(folder):
                 Changes(folder=folder).apply()
         yield

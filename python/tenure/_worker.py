@@ -25,7 +25,6 @@ from tenure import (
     _fencing,
     _loaded,
     _main_module,
-    _moves,
     _output,
     _pool,
     _session,
@@ -100,7 +99,6 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
 def _prepare(worker: Worker, setup: Setup) -> None:
     _session.current = worker.client
     _surroundings.note_start_of_worker(setup.working_dir is not None)
-    _moves.note_start_of_worker()
     _companions.introduce()
     _main_module.install(_loaded.definitions)
     worker.forward_descriptors(setup.log_to_driver)

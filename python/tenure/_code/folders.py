@@ -6,7 +6,6 @@ An equal path proves nothing. On another machine it may be an old checkout, or a
 import contextlib
 import functools
 import os
-import posix
 
 _NETWORK_FILE_SYSTEMS = {"beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "nfs4", "smb3", "wekafs"}
 
@@ -17,7 +16,7 @@ Current = tuple[str, int, str | None]
 
 def current() -> Current | None:
     with contextlib.suppress(OSError):
-        return posix.getcwd(), os.stat(".").st_uid, identity(".")
+        return os.getcwd(), os.stat(".").st_uid, identity(".")
     return None
 
 

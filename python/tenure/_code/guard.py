@@ -13,7 +13,6 @@ import importlib.machinery as machinery
 import importlib.util
 import marshal
 import os
-import posix
 import sys
 from collections.abc import Callable
 from types import CodeType
@@ -133,7 +132,7 @@ def _with_retries(action: Callable[[], T]) -> T:
 
 def _has_cwd() -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return bool(posix.getcwd())
+        return bool(os.getcwd())
     return False
 
 
