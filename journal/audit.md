@@ -890,3 +890,23 @@ Its script with a cut of 14 s loses the value without the rule. No rule of the o
 
 In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
 with the same comparison against one process. The reviewer found them as strict as before.
+
+## The tests of W141, W223, W224 and W232
+
+Checked by somebody who did not write them. The two cases of W141 and the one of W232 that lost their marks fail without their fixes, and pass with them.
+`inner_module_that_only` now has two cases. The driver's expects the same value as before, and the parent's is a new expected failure. The other two only lost their marks.
+The fixes for W223 and W224 were undone, and their cases are as they were. Three new guards each fail with one of the attempts that were undone or narrowed.
+
+## `two_stalls_of_fifteen_seconds`
+
+Checked by somebody who did not write the change. At d808c23 it required exactly six runs of the six readers. It now requires six, and one more for each attempt that noted that it gave up.
+
+**It is as strict about repeats as the contract allows.** Every reader must be told within 10 s, so a reader gives up in a stall of 15 s. Its `"lost"` must not count, and it has no retries, so it must run again at no charge.
+With nobody giving up, the condition is the old one. The checks of the values, of the finished work and of the worker's handle are unchanged.
+It does not require that anybody gives up, or that the error says that it is provisional. Nor did the old one.
+
+**We found no new way for it to fail by chance.** A worker is put in doubt only as its read is failed (`runner/doubts.rs`). It is not killed, and gets no further task. So the attempt that is void
+is the one that catches the error, and it writes its note before it ends. The driver is needed to run it again, so that happens at most once in a stall. An attempt that is handed back before it starts notes nothing.
+A node that is suspected on an overloaded machine could still repeat a task with no note. That would have failed the old count too.
+
+It passed five times with a restart of the head and five times without, on three cores that ran other tests too. Each had four attempts that gave up, and ten runs.

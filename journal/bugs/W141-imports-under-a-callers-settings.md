@@ -25,19 +25,34 @@ A parent passes that on, so its child's import of such a module ignores the pare
 - A module that was imported before tenure has the record of tenure's import. So it gets a setting that came between the two. Nobody saw their order, and the opposite order needs the opposite answer.
 - A parent makes a setting after it has imported a package, and its child imports an inner module that the parent has not. That gets the settings of the package's latest import.
   The parent does not know whether the driver has imported it, and then those are right. To send every task the driver's list is left to try.
+- Tasks import a module that the driver has not, under one setting and then under another. Each worker has it with its own setting, where one process keeps the first. Only a record of every task's imports could tell.
+- An Executor's worker imports an installed package in the present directory, so one that reads a relative path as it is imported has another file after a move. Tasks are right.
+  The last review found this, also in the version before. No fix was tried. To give pools the list that tasks get (`_folders_of_imports`) is left to try.
 
 W112's fix stays, since it was worse that no task had the precision which its script had set.
 
 ## Tests
 
 In `tests/test_one_process.py`: "A module is not imported with", twice, "that only a child imports", "nor with its parent's variables" and `the_settings_of_its_time`.
-"A child's first import" is a guard. `inner_module_that_only` and `came_after_its_import` each have a case that passes, and one that is expected to fail.
+"A child's first import" is a guard. `inner_module_that_only` and `came_after_its_import` each have a case that passes, and one that is expected to fail. `keeps_the_first_ones_settings` is expected to fail too,
+and so is `W141-directory` in `tests/test_drivers_surroundings.py`.
 
 ## Cost
 
 By reasoning: a pass over the caller's modules each time that a function is pickled with settings. A function that may make a setting, and that imports one of the driver's modules inside its code, is pickled twice.
 A function with settings has the compressed names of the installed modules that were imported with others. After a parent's change to a variable, a child's pickle has those names uncompressed,
 which may be thousands. Each import of an installed module copies the environment.
+
+Measured with pandas, SciPy, scikit-learn and Dask imported, in three runs each, before and after the fix for inner modules:
+
+| | Before | After |
+|---|---|---|
+| The driver's import of the four, s | 2.2 to 2.3 | 2.3 |
+| A function's first call under a setting, ms | 10 to 12 | 10 to 11 |
+| What its pickle says of imports, kB | 2 | 11 |
+| A child's first call after its parent has set a variable, ms | 8 to 10 | 14 to 15 |
+| What its pickle says of imports, kB | 1 | 46 |
+| That child's import of the four, s | 1.7 to 2.2 | 2.1 to 2.2 |
 
 ## Review
 
@@ -51,3 +66,7 @@ With pandas, SciPy, scikit-learn and Dask imported, pickling a function with a s
 
 A later review found one more case. An installed package's inner module that only a task imports got the settings that the package's import had,
 and not the caller's present ones. That is fixed for the driver's settings.
+
+The review of that fix ran tasks and children that import SciPy and scikit-learn under NumPy's `raise`, a low precision and a parent's variable. They agreed with one process.
+One program changed for the worse: a task imports the inner module, the script lowers the precision, and a second task imports it. One process and the version before keep 28 digits, and the second task now has 4.
+A top-level module did that already. The fix stays, since that program relies on what an earlier task has left behind, while a script that sets its precision once had it ignored.
