@@ -25,6 +25,17 @@ def rate():
     global is_loaded, RATE
     if not is_loaded: is_loaded, RATE = True, 1
     return RATE
+antithetic, paths = None, {}
+def use_antithetic():
+    global antithetic
+    if not antithetic: antithetic = True; paths.clear()
+"""
+
+LOG = """
+import functools
+def begin(name): open(name, "w").close()
+@functools.cache
+def set_up(): return begin("log")
 """
 
 IN_A_SHARED_FOLDER = """
@@ -65,6 +76,11 @@ MODULES = {
     "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
     "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
+    "twice": "import os, climbs; BETWEEN = climbs.read(); os.chdir('..')",
+    "around": "import climbs; AFTER = climbs.read()",
+    "goes_up": "import os; os.chdir(os.environ['UP'])",
+    "reads": "import goes_up; RATE = open('rate').read()",
+    "log": LOG,
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
 
@@ -318,10 +334,78 @@ PROGRAMS = {
         """,
         ["down"],
     ),
-    "W232-pool": (
+    "a pool's module that moves": (
         IN_A_SHARED_FOLDER
         + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
         ["1"],
+    ),
+    "W232-two-modules": (
+        IN_A_SHARED_FOLDER
+        + """
+import twice
+def look(): return [twice.climbs.read(), twice.BETWEEN]
+with tenure.Executor(1) as pool: seen += pool.submit(look).result(60)
+""",
+        ["0", "1"],
+    ),
+    "a pool's module reads where an inner one has moved to": (
+        IN_A_SHARED_FOLDER
+        + """
+import around
+os.chdir("..")
+def look(): return [around.AFTER, around.climbs.read()]
+with tenure.Executor(1) as pool: seen += pool.submit(look).result(60)
+""",
+        ["1", "0"],
+    ),
+    "a module reads where another has moved to before init": (
+        IN_A_SHARED_FOLDER
+        + """
+os.environ["UP"] = os.path.abspath("..")
+import goes_up, reads
+os.chdir(".."), tenure.shutdown(), tenure.init()
+seen.append(call(lambda: reads.RATE))
+""",
+        ["1"],
+    ),
+    "W232-joblib": (
+        IN_A_SHARED_FOLDER
+        + """
+import climbs, joblib
+with joblib.parallel_config("tenure"): seen += joblib.Parallel(2)([joblib.delayed(climbs.read)()])
+""",
+        ["1"],
+    ),
+    "W232-dask": (
+        IN_A_SHARED_FOLDER
+        + """
+import climbs, dask, tenure.dask
+seen.append(dask.delayed(climbs.read)().compute(scheduler=tenure.dask.get))
+""",
+        ["1"],
+    ),
+    "W141-directory": (
+        IN_A_SHARED_FOLDER
+        + """
+import rated
+os.chdir("..")
+with tenure.Executor(1) as pool: seen.append(pool.submit(lambda: rated.RATE).result(60))
+""",
+        ["2"],
+    ),
+    "W232-init": (
+        IN_A_SHARED_FOLDER
+        + "import climbs; tenure.shutdown(), tenure.init(); seen.append(call(climbs.read))",
+        ["1"],
+    ),
+    "a cached set-up leaves the log in the driver's old directory alone": (
+        IN_A_SHARED_FOLDER
+        + """
+import log, pathlib
+log.set_up(), pathlib.Path("log").write_text("row"), os.chdir("..")
+seen += [call(lambda: log.set_up()), open("down/log").read()]
+""",
+        [None, "row"],
     ),
     "a package that was imported before a move": (
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
@@ -403,6 +487,15 @@ seen.append(call(load))
         seen += [tables.rate(), call(tables.rate)]
         """,
         [1, 1],
+    ),
+    "an option that was reset, and then chosen through the library": (
+        """
+        import tables
+        tables.antithetic = None
+        tables.use_antithetic()
+        seen.append(call(lambda: tables.antithetic))
+        """,
+        [True],
     ),
     "W224": (
         """
@@ -494,3 +587,19 @@ def test_a_local_cluster_follows_variables_that_it_has_inherited(script):
         print(before, tenure.get(task.remote()))
         """)
     assert "['1', '2'] [None, None]" in program.succeed()
+
+
+@pytest.mark.xfail(reason="W232", strict=True, raises=AssertionError)
+def test_a_pool_does_not_repeat_a_move_that_came_before_the_import_of_tenure(script, tmp_path):
+    (tmp_path / "climbs.py").write_text(MODULES["climbs"])
+    (tmp_path / "a/b").mkdir(parents=True)
+    (tmp_path / "rate").write_text("0"), (tmp_path / "a/rate").write_text("1")
+    program = script(f"""
+        import os
+        os.chdir({str(tmp_path / "a/b")!r})
+        import climbs, tenure
+        tenure.init("local", num_cpus=1)
+        with tenure.Executor(1) as pool:
+            print("rate", pool.submit(climbs.read).result(60))
+        """)
+    assert "rate 1" in program.succeed()

@@ -1809,21 +1809,47 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
 
 
+@pytest.mark.parametrize(
+    "setter",
+    [
+        "driver",
+        pytest.param("parent", marks=pytest.mark.xfail(reason="W141", strict=True, raises=AssertionError)),
+    ],
+)
+def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site, setter):
+    for machine in ("driver", "node"):
+        site.write(f"{machine}/site-packages/wide/__init__.py", "")
+        site.write(f"{machine}/site-packages/wide/table.py", "import decimal\nTHIRD = decimal.Decimal(1) / 3")
+    site.add_nodes()
+    driver = site.start(f"""
+        import decimal, wide
+        def third():
+            import wide.table
+            return str(wide.table.THIRD)
+        def parent():
+            decimal.getcontext().prec = wide and 4
+            return tenure.get(tenure.remote(third).remote())
+        report({"parent()" if setter == "driver" else "run(parent)"})
+        """)
+    assert driver.read() == "0.3333", driver.output()
+
+
 @pytest.mark.xfail(reason="W141", strict=True, raises=AssertionError)
-def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site):
+def test_an_inner_module_that_only_tasks_import_keeps_the_first_ones_settings(site):
     for machine in ("driver", "node"):
         site.write(f"{machine}/site-packages/wide/__init__.py", "")
         site.write(f"{machine}/site-packages/wide/table.py", "import decimal\nTHIRD = decimal.Decimal(1) / 3")
     site.add_nodes()
     driver = site.start("""
         import decimal, wide
-        decimal.getcontext().prec = 4
         def third():
             import wide.table
             return str(wide.table.THIRD)
-        report(run(third))
+        first = run(third)
+        decimal.getcontext().prec = 4
+        report([first, run(third)])
         """)
-    assert driver.read() == "0.3333", driver.output()
+    assert driver.read() == ["0." + "3" * 28] * 2, driver.output()
 
 
 WITH_A_SETTING = "import decimal, os; SEEN = [decimal.getcontext().prec, os.getenv('MODE')]"
@@ -1851,8 +1877,15 @@ def test_each_module_of_an_installed_package_is_imported_with_the_settings_of_it
     assert driver.read() == [28, 28, 4], driver.output()
 
 
-@pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("case", ["before tenure", "inner module"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param(
+            "before tenure", marks=pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
+        ),
+        "inner module",
+    ],
+)
 def test_an_installed_module_misses_a_setting_that_came_after_its_import(site, case):
     for name in ("lib/__init__", "lib/early"):
         for machine in ("driver", "node"):

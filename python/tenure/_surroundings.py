@@ -9,7 +9,7 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tenure._code import folders, unsent
@@ -177,6 +177,22 @@ def follow(moved: Move) -> None:
         if not isinstance(moved.folder, str):
             unsent.note_move(moved.folder[0])
     _followed = moved, current_path()
+
+
+@contextlib.contextmanager
+def visiting(folder: folders.Current | str | None) -> Iterator[None]:
+    """It stays where it is if this machine lacks that folder."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            stack.callback(os.close, here := os.open(".", os.O_PATH))
+            stack.callback(os.fchdir, here)
+            if folder is not None and is_here(folder):
+                Changes(folder=folder).apply()
+        yield
+
+
+def is_here(folder: folders.Current | str) -> bool:
+    return isinstance(folder, str) or folders.is_same(folder[0], folder[2])
 
 
 def begin_task() -> None:
