@@ -1,5 +1,6 @@
 """Nodes that join in the middle of a job, and nodes that leave it for maintenance."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -134,6 +135,13 @@ def test_a_shutdown_leaves_a_task_alone_if_only_an_earlier_one_had_a_subprocess(
     assert (get(running), trace.count("gate")) == (7, 1)
 
 
+def run_with_asyncio(command):
+    async def run():
+        return await (await asyncio.create_subprocess_shell(command)).wait()
+
+    return asyncio.run(run())
+
+
 UNSEEN = pytest.mark.xfail(reason="W151", raises=AssertionError, strict=True)
 
 
@@ -142,9 +150,10 @@ UNSEEN = pytest.mark.xfail(reason="W151", raises=AssertionError, strict=True)
     [
         (subprocess.getoutput, ""),
         pytest.param(subprocess.getoutput, "; true", marks=UNSEEN),
-        pytest.param(os.system, "", marks=UNSEEN),
+        (os.system, ""),
+        (run_with_asyncio, ""),
     ],
-    ids=["subprocess", "status hidden by a shell", "os.system"],
+    ids=["subprocess", "status hidden by a shell", "os.system", "asyncio"],
 )
 def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(cluster, trace, start, ending):
     @tenure.remote(max_retries=0)

@@ -7,12 +7,14 @@ import faulthandler
 import functools
 import logging
 import os
+import posix
 import signal
 import subprocess
 import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -153,11 +155,9 @@ def _report_terminated_subprocesses(worker: Worker) -> None:
             has_signalled = Worker.turn_of_thread()
             terminated.append(abs(args[0]))
 
-    @functools.wraps(note_status)
-    def note_and_report(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
+    def report(child: int, code: int | None) -> None:
         nonlocal has_waited
-        note_status(process, *args, **options)
-        if process.returncode not in _TERMINATED or os.getpid() != pid or process.pid in terminated:
+        if code not in _TERMINATED or os.getpid() != pid or child in terminated:
             return
         if (turn := Worker.turn_of_thread()) not in (None, has_signalled):
             if turn != has_waited:
@@ -165,8 +165,35 @@ def _report_terminated_subprocesses(worker: Worker) -> None:
                 time.sleep(_SHUTDOWN_SPREAD_S)
             worker.report_terminated_subprocess()
 
+    @functools.wraps(note_status)
+    def note_and_report(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
+        note_status(process, *args, **options)
+        report(process.pid, process.returncode)
+
+    def report_status(child: int, status: int) -> None:
+        if os.WIFEXITED(status) or os.WIFSIGNALED(status):
+            report(child, os.waitstatus_to_exitcode(status))
+
     add_audit_hook(["os.kill", "os.killpg"], on_kill)
     subprocess.Popen._handle_exitstatus = note_and_report  # type: ignore[attr-defined]
+    _Observed(os.system, lambda status: report_status(-1, status))
+    _Observed(os.waitpid, lambda result: report_status(*result))  # That of `asyncio` and `multiprocessing`.
+
+
+class _Observed:
+    """Takes the place of a function of `os`. Like that, it never becomes a method, and is pickled by name."""
+
+    def __init__(self, function: Callable[..., Any], observe: Callable[[Any], None]) -> None:
+        functools.update_wrapper(self, function)
+        self._function, self._observe = function, observe
+        vars(os)[function.__name__] = vars(posix)[function.__name__] = self
+
+    def __call__(self, *args: Any, **options: Any) -> Any:
+        self._observe(result := self._function(*args, **options))
+        return result
+
+    def __reduce__(self) -> str:
+        return self._function.__name__
 
 
 def _has_subprocesses(worker: Worker) -> bool:
