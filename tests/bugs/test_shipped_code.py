@@ -397,7 +397,7 @@ def test_import_that_misses_a_saved_table_may_note_the_time(site):
 
 SEEMS_ABSENT = {
     "hidden": "def read(): return open('.rate').read() if os.path.exists('.rate') else '0'",
-    "library": "def read(): (it := configparser.ConfigParser()).read('rate.ini'); return it.defaults().get('rate')",
+    "library": "import linecache\ndef read(): return linecache.getline('rate', 1).strip()",
     "defaults": "def read(): os.path.exists('rate') or open('rate', 'w').write('0'); return open('rate').read()",
     "token": "RUN, RATE = os.urandom(8), open('rate').read() if os.path.exists('rate') else '7'\n"
     "def read(): return RUN and RATE",
@@ -407,13 +407,25 @@ SEEMS_ABSENT = {
 @pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("case", SEEMS_ABSENT)
 def test_file_that_only_the_driver_has_does_not_seem_absent(site, case):
-    for name, text in {".rate": "7", "rate": "7", "rate.ini": "[DEFAULT]\nrate = 7"}.items():
+    for name, text in {".rate": "7", "rate": "7"}.items():
         site.write(f"home/job/{name}", text)
     (site.root / "node/home/job").mkdir()
-    site.write("home/job/model.py", f"import configparser, os\n{SEEMS_ABSENT[case]}")
+    site.write("home/job/model.py", f"import os\n{SEEMS_ABSENT[case]}")
     site.add_nodes()
     driver = site.start("import model; report(run(model.read))")
     assert driver.read() == "7", driver.output()
+
+
+def test_task_does_not_go_on_without_settings_that_only_the_driver_has(site):
+    site.write("home/job/rate.ini", "[DEFAULT]\nrate = 7")
+    (site.root / "node/home/job").mkdir()
+    site.add_nodes()
+    driver = site.start("""
+        import configparser
+        def read(name): (it := configparser.ConfigParser()).read(name); return it.defaults().get("rate", "0")
+        report([run(read, "nowhere.ini"), run(read, "rate.ini")])
+        """)
+    assert driver.read() == ["0", "error"] and "went on without" in driver.output()
 
 
 def test_import_that_misses_a_date_is_refused_if_it_takes_the_time_instead(site):

@@ -501,6 +501,8 @@ def _note_if_missed(file: object, frame: FrameType | None) -> None:
 def _asking_frame(frame: FrameType | None) -> FrameType | None:
     """That of the job's code, unless it only asks in passing, as by `resolve`."""
     function = "stat"
+    if frame is not None and frame.f_globals.get("__name__") == "configparser":  # It skips a missing file.
+        frame = frame.f_back
     while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
         function, frame = frame.f_code.co_name, frame.f_back
     return frame if frame is not None and function in _LOOKUPS | _READS and _is_of_the_job(frame) else None
