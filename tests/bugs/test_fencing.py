@@ -208,6 +208,36 @@ def test_an_attempt_that_waits_behind_a_cut_does_not_keep_a_lock_from_its_replac
     sandboxed(an_attempt_holds_a_lock_behind_a_cut)
 
 
+def append_when_told():
+    with open(flag("runs"), "ab") as runs:
+        runs.write(b"\n")
+    write_in_parts(flag("rows"), "append", os.environ["ACCEPTANCE_NODE"])
+
+
+def read_a_task_that_appends():
+    return tenure.get(submit(append_when_told))
+
+
+def a_driver_is_paused_for_long_as_its_task_appends():
+    stage = Stage(0)
+    stage.add_node()
+    driver = stage.add_driver()
+    outcome = in_background(driver.call, read_a_task_that_appends)
+    wait_until(flag("held").exists, 30, "the task")
+    stage.cluster.head.kill()
+    driver.machine.pause()
+    flag("go on").touch()
+    time.sleep(30)
+    driver.machine.resume()
+    outcome.result(60)
+    assert (sizes := [flag(it).stat().st_size for it in ("rows", "runs")]) == [50, 1], sizes
+
+
+@pytest.mark.xfail(reason="W70", strict=True)
+def test_a_task_that_appends_runs_once_through_a_long_pause_of_its_driver(sandboxed):
+    sandboxed(a_driver_is_paused_for_long_as_its_task_appends)
+
+
 def read_a_task_that_takes_both_cpus():
     return tenure.get(submit(rewrite_when_told, num_cpus=2, max_retries=0))
 
