@@ -356,7 +356,7 @@ def write_or_die(first_node, ending):
 def a_repeat_dies_with_its_file_open(ending, may_race=""):
     stage = Stage(0)
     node = stage.add_node()
-    racing = {"backup": True} if may_race else {}
+    racing = {"backup": may_race != "never"} if may_race else {}
     result = submit(write_or_die, node.name, ending, retry_exceptions=True, **racing)
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.pause()
@@ -431,9 +431,11 @@ def test_the_next_task_of_a_chain_runs_once_if_it_reads_no_file(sandboxed):
     sandboxed(the_next_task_of_a_chain_counts, "count_own_runs", 1)
 
 
-@pytest.mark.xfail(reason="W9", strict=True)
-def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed):
-    sandboxed(a_repeat_dies_with_its_file_open, "hangs")
+@pytest.mark.parametrize(
+    "backup", ["", pytest.param("never", marks=pytest.mark.xfail(reason="W9", strict=True))]
+)
+def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed, backup):
+    sandboxed(a_repeat_dies_with_its_file_open, "hangs", backup)
 
 
 def leaves_a_reader(handles):

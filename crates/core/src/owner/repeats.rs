@@ -19,7 +19,8 @@ use super::{securing, starting};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::policy::Scheduler;
-use crate::{AttemptId, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time};
+use crate::timing::STALL_PATIENCE;
+use crate::{AttemptId, BackupRule, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time};
 
 /// Besides its function's time, a repeat may need this long for a new worker and its imports.
 const START_ALLOWANCE: Duration = Duration::from_secs(10);
@@ -74,6 +75,7 @@ pub(super) fn on_returned(books: &mut Books, runner: NodeId, ended: Ended, servi
 /// Whether outputs that could now be made ready must wait for the task's other attempts, or have been given up.
 pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) -> bool {
     let Some(held) = books.repeats.held.get_mut(&seq) else { return false };
+    let may_be_stopped = books.tasks.task(seq).template.backup != BackupRule::Never;
     let run = books.tasks.run(seq);
     let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
     let in_reach = run.attempts.iter().filter(|&&(node, _)| is_in_reach(node));
@@ -81,14 +83,21 @@ pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, service
     let awaited = || run.attempts.iter().filter(|&&(_, attempt)| attempt >= held.awaited_from);
     let is_any_silent = awaited().any(|&(node, _)| !is_in_reach(node));
     let is_overdue = services.cx.now >= held.until;
-    if awaited().next().is_none() || (is_overdue && !is_any_silent) {
+    let is_hung = is_overdue && !is_any_silent;
+    if awaited().next().is_none() || (is_hung && !(may_be_stopped && run.times_doubted < DOUBTS_LIMIT)) {
         return false;
     }
     let silence = awaited().map(|&(node, _)| services.cx.suspicion.silence(node, services.cx.now)).max();
+    if is_hung {
+        // It may have emptied the task's file, so the task runs again, but only once. That run may need a lock that it holds.
+        let how = Stop::IfStalled { for_ms: STALL_PATIENCE.as_millis() as u32 };
+        awaited().for_each(|&(node, attempt)| services.cx.send(node, Message::Stop { attempt, how }));
+        run.times_doubted = DOUBTS_LIMIT;
+    }
     held.are_kept = Some(are_kept);
     run.phase = held.phase();
     // With no head, there may never be a verdict.
-    if is_any_silent && (is_overdue || take_doubt(run, silence.unwrap_or_default())) {
+    if is_overdue || (is_any_silent && take_doubt(run, silence.unwrap_or_default())) {
         run_again(books, seq, services);
     }
     true
