@@ -31,8 +31,11 @@ The subprocess may be signalled so much sooner that the task returns before the 
 and the task has itself sent no SIGTERM. The worker then waits for a second, once in each task, and tells its node (`SubprocessTerminated`, a new request). A node that is draining
 kills the worker and hands the task back. Any other lets it go on, so such a task costs a second more.
 
-The result still stands if that return code is not seen: with `os.system`, with `asyncio`, or behind a shell that goes on to its next command. Wrapping `os.system` would change a built-in function
-for every program, and a handler for SIGCHLD would interrupt native code's sleeps, so neither was built. `reached_the_subprocess_first` shows the fix, and has two cases that are expected to fail.
+The worker also wraps `os.system` and `os.waitpid`, which `asyncio` and `multiprocessing` use. In a worker they are therefore no built-in functions, and the regression below holds for them too.
+
+The result still stands behind a shell that goes on to its next command, or if native code reaps the subprocess. Treating every subprocess's end as a possible shutdown was built, and the shell's case passed.
+But every task with a subprocess then waits for a second, and runs twice in any drain, so it was undone. The shell's status is that of a success, so nothing else tells the two apart, and no fix is left to try.
+`reached_the_subprocess_first` shows the fix, and has that case, which is expected to fail.
 `terminates_its_own_subprocess` shows that such a task runs once.
 
 By reading: a retry is used if the node is signalled over a second after the worker. A daemon that an earlier task started, and that is

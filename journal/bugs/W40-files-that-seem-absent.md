@@ -22,6 +22,8 @@ What an import looks for in vain is noted too, but often no task depends on that
 tasks can reach, in that module and in its users, with the driver's (`_code/import_results.py`). Tasks fail if one differs. Paths, generators, and what has changed
 since the import are left out. Another that differs by chance, such as a time, makes them fail too. That costs a round trip for each function in such a worker.
 
+A file that the job's code gives to `configparser`'s `read`, which skips a missing one, counts as looked for. Test: `without_settings_that_only_the_driver_has`.
+
 ## What is left
 
 Each of these looks the same as a program that is right today, so it is not refused:
@@ -30,8 +32,11 @@ Each of these looks the same as a program that is right today, so it is not refu
 - A task that finds no file, and writes one with defaults. That is what a cache or an output looks like.
 - Hidden files such as `.env`, which may be each machine's own, and the searches of installed libraries and native code.
 
+Refusing the last two was built: hidden files and libraries' searches were noted, and a file that the task had made was compared with the driver's. The three silent cases of `does_not_seem_absent` then raised.
+So did two right programs, `output_or_a_cache_that_it_then_makes` and `machines_own_logs_caches_and_outputs`, and it was undone.
+
 Sending the file on demand would be right in all of them, and was not built. The task's directory is the node's, where other jobs would find
-the file, and it may be a secret.
+the file, and it may be a secret. It is the fix that is left to try, and needs a directory for each job.
 
 ## Tests
 
@@ -48,7 +53,7 @@ trip to the driver's Python thread. So does each listing of one of the driver's 
 ## Review
 
 Programs were run on real processes, before and after the fix. These are unchanged: `shutil.which`, `copy2`, `rmtree`, `importlib.metadata`,
-`configparser` with a `setup.cfg` that only the driver has, and `os.stat in os.supports_fd`. Matplotlib and Numba were not run.
+`configparser` with a `setup.cfg` that only the driver has (refused since, if the job's own code asks), and `os.stat in os.supports_fd`. Matplotlib and Numba were not run.
 
 Two faults were fixed: a task failed if it made the file and then removed or renamed it, and `os.stat` had lost its `__qualname__`.
 The test is `machines_own_logs_caches_and_outputs`.

@@ -30,11 +30,15 @@ A repeat that died after it had reopened the file still left it short, since its
 - Outputs are given up too if a later attempt is on a suspected node. After three such times, they wait for that node or its verdict, so that
   nodes which keep falling silent cannot keep a long task from finishing. Always waiting was built first, and left CPUs idle in the simulator (seed 3890).
 
+A repeat that outlasts the bound also makes the task run once more. It is stopped if it does nothing for 20 s, since the next run may need a lock that it holds.
+
 ## What is left
 
-`a_repeat_that_hangs` in `tests/bugs/test_checked.py` shows the first of these, and is expected to fail. The others are reasoned. The file may stay short if:
+`a_repeat_that_hangs` in `tests/bugs/test_checked.py` has a case for the first of these, which is expected to fail. The others are reasoned. The file may stay short if:
 
-- the repeat outlasts the bound, and the job then ends. A third run would mend the file, but it may hang as the second did, and the first result would be lost for it. That was not built;
+- the repeat outlasts the bound, and its task has `backup=False`. The third run was built for those too, and mended the file. But such a repeat may not be stopped, so the result waited for it twice,
+  and `a_repeat_that_hangs_delays_its_result_only_for_a_while` failed. Not waiting the second time is left to try, though the repeat may hold a lock for good;
+- a repeat hangs after the task has run again for another, or after its outputs were given up three times;
 - a backup attempt loses its race, which is why the guide says not to ask for backups of such a task;
 - the earlier attempt's node comes back, reopens the file, and is lost before the later attempt returns.
 
@@ -54,6 +58,8 @@ The next task of a chain may run twice after a short pause of a node: see [K83](
 
 Reasoned, not measured: after a short pause of a node, a result is ready when the later attempt ends and not the earlier, which is up
 to one run later. `shutdown` may wait as long. With no fault it costs one exchange with the driver's own node. There are three new messages.
+
+A repeat that hangs, or is only that slow, costs one more run and up to one more wait. The first result is given up for it. By reasoning, if the repeat holds a lock that the task needs and is never stopped, as in a busy loop, the task waits for good.
 
 A second fault during an overlap costs one more run, even if the lost attempt had not begun. A task that cannot be repeated, such as one that
 opens its file with `"x"`, may raise where its first result would have stood.
