@@ -168,9 +168,8 @@ def _made_by(
     """The files that it has opened, and those that its commands, variables or arguments lead to."""
     opened = {subject for event, subject in events if event in _OF_PYTHON}
     texts = [it for event, text in events if event not in _OF_PYTHON for it in _WORD.findall(text)]
-    texts += [
-        str(it) for it in vars(sys.modules[name]).copy().values() if type(it) in (str, pathlib.PosixPath)
-    ]
+    values = vars(sys.modules[name]).copy().values()
+    texts += [str(it) for it in values if type(it) is str or type(it) is pathlib.PosixPath]
     paths = {*list(opened)[:_MOST_PATHS], *texts[:_MOST_PATHS]}
     if (named := _paths_in(_imports[name].arguments)) and _READS_IT.search(next(iter(sources()))):
         patterns = (glob.escape(it) + end for it in named for end in ("?*", "/*"))
