@@ -36,7 +36,7 @@ A repeat that outlasts the bound also makes the task run once more. It is stoppe
 
 `a_repeat_that_hangs` in `tests/bugs/test_checked.py` has a case for the first of these, which is expected to fail. The others are reasoned. The file may stay short if:
 
-- the repeat outlasts the bound, and its task has `backup=False`. The third run was built for those too, and mended the file. But such a repeat may not be stopped, so the result waited for it twice,
+- the repeat outlasts the bound, and its task has `backup=False`. The third run was built for those too. But such a repeat may not be stopped, so the result waited for it twice,
   and `a_repeat_that_hangs_delays_its_result_only_for_a_while` failed. Not waiting the second time is left to try, though the repeat may hold a lock for good;
 - a repeat hangs after the task has run again for another, or after its outputs were given up three times;
 - a backup attempt loses its race, which is why the guide says not to ask for backups of such a task;
