@@ -994,6 +994,15 @@ STILL_DIFFERENT = {
         start()
         print(Pool().submit(shock).result())
         """,
+    "W91-native": """
+        import pathlib
+        plugin = "import config, os\\nconfig.PRICERS.append(1)\\nos.system(': > %s/losses')" % FOLDER
+        pathlib.Path(FOLDER, "report.py").write_text(plugin)
+        import config, report
+        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
+        start()
+        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
+        """,
     "W91-both-write": """
         import pathlib
         source = "FILE = open(%r, 'w')\\ndef write(row): print(row, file=FILE, flush=True)"
@@ -1015,19 +1024,6 @@ STILL_DIFFERENT = {
 )
 def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
     assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()
-
-
-def test_a_command_of_an_import_that_no_call_needs_empties_no_results(run):
-    program = """
-        import pathlib
-        plugin = "import config, os\\nconfig.PRICERS.append(1)\\nos.system(': > %s/losses')" % FOLDER
-        pathlib.Path(FOLDER, "report.py").write_text(plugin)
-        import config, report
-        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
-        start()
-        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
-        """
-    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
 
 
 def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):

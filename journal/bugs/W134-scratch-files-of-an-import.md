@@ -20,22 +20,14 @@ and lose the results that calls had put there. W91's fix was kept, since that lo
 Three cases are mended. A rename or a removal now happens to the scratch file. Code that mentions `mmap` opens the real file. Arrow's `OSFile` counts as a database does, so such an import
 empties the file again.
 
-Later, more were mended. `os.open`, `zipfile` in mode `"a"`, and `>>` in a shell command that the import waits for, all add to the scratch file. `os.stat` gives its size. If it is empty and the real file has changed,
-Python reads the real one. A SQLite database that is as the driver's import left it is really emptied, whatever library fills it. The rule for code that mentions `mmap` is gone: see [W91](W91-imports-that-no-call-needs.md).
-
 ## What is left
 
 Other native code still appends twice, and reads the caller's contents. It does not go through Python, so the file must either be emptied or not. No contents could be right for
-the process id of each of two workers. Since [W200](W200-file-that-an-import-opens.md) all this holds for ordinary tasks too. A file with a random name must stay, since each process's module may hold its own name.
-
-Emptying any file that is still as the driver's import left it was built. `W134-append` and `W134-own` then passed. But a row that the driver added during a worker's import was overwritten by the heading, with no error.
-The first rows of a job come just while its other workers start, so that was undone. Undoing W91's fix would lose those rows and all later ones, which is worse than a repeated row.
-The fix that is left to try is that of [W155](W155-file-that-an-argument-names.md#what-is-left).
+the process id of each of two workers. Since [W200](W200-file-that-an-import-opens.md) all this holds for ordinary tasks too.
 
 ## Tests
 
 `makes_what_the_callers_did_of` in `tests/test_sent_state.py` has the three. There `what_travels_is_gone[W134-append]` and `[W134-own]` are expected to fail.
-`reads_back` in `tests/test_files_of_imports.py` has the later ones, and `W134-random-name`, which is expected to fail.
 
 ## Cost
 
@@ -48,7 +40,7 @@ By reading, an import that uses `OSFile` now empties a closed file of a pool's c
 
 ## Second review
 
-Two dozen imports that write files were compared with one process. Four kinds of wrong answer were mended: see [W233](W233-what-an-import-reads-back.md). These were left then, and had been right in tasks. All but the second are now mended:
+Two dozen imports that write files were compared with one process. Four kinds of wrong answer were mended: see [W233](W233-what-an-import-reads-back.md). These are left, and had been right in tasks:
 
 - Rows are added twice by `os.open`, by `zipfile` in mode `"a"`, by a library's SQLite, and after `from subprocess import run` or `from sqlite3 import connect`.
 - A cleared folder gains a file for each worker, if the import gives that a random name.
@@ -56,4 +48,13 @@ Two dozen imports that write files were compared with one process. Four kinds of
 - A file that the import empties, and then writes in native code, is empty when Python reads it.
 
 Giving those imports the real file would let each worker destroy what the driver has written since. `from subprocess import check_output` beside a log is far more common than a command that adds to one.
-Doing so only while the file is unchanged would not help either: the first worker's import changes it.
+Doing so only while the file is unchanged would not help either: the first worker's import changes it. So neither was built. The `W134` cases of `reads_back` in `tests/test_files_of_imports.py` are expected to fail.
+
+## Two later attempts, and their review
+
+Emptying any file that is still as the driver's import left it was built. `W134-append` and `W134-own` then passed. But a row that the driver added during a worker's import
+was overwritten by the heading, with no error. The first rows of a job come just while its other workers start, so that was undone.
+
+Then `os.open`, `zipfile` and a shell's `>>` were made to add to the scratch file, and `os.stat` to give its size. Those cases passed. They were part of
+[a wider fix](W155-file-that-an-argument-names.md#a-wider-fix-and-the-review-that-undid-it) that gave wrong numbers, and were undone with it. The parts that rewrite no command are left to try alone.
+Undoing W91's fix would lose rows, which is worse than a repeated row.

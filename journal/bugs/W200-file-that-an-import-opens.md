@@ -28,7 +28,7 @@ A count that was kept under a `FileLock` gave each worker the same number, and a
 and filled it again with Arrow or SQLAlchemy, had every row twice. Only the unreleased lock raised an error.
 
 An import that names a lock or such a writer now has the real files, as it had before, and so has any file whose name ends in `.lock`. The test is `has_the_real_files_of`.
-Those imports can therefore still empty a file, unless it [has results](W155-file-that-an-argument-names.md#fix). Other native writers still add twice ([W134](W134-scratch-files-of-an-import.md)), and see
+Those imports can therefore still empty a file: `no_longer_emptied[W91-lock]`. Other native writers still add twice ([W134](W134-scratch-files-of-an-import.md)), and see
 [W229](W229-harmless-writes-of-an-import.md). The fix is kept, since a log or a folder of results that is begun afresh at import is far more common, and lost data.
 
 Numba's cache, `shelve`, `copytree`, a fork during the import, and `open` or `os.remove` kept by a module did no harm.

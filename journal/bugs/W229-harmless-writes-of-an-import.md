@@ -14,8 +14,6 @@ By reading, a module that calls a subprocess or a writer is also blamed if anoth
 
 The worker cannot know that it would write the same bytes, or that nobody will add rows while it does. W155's fix is kept: this is an error, and that destroyed results with none.
 
-`numpy.savez` now runs, since its `"wb+"` gets a scratch file ([W91](W91-imports-that-no-call-needs.md)). Native code is still refused.
-
 ## Tests
 
-`may_write_the_same_again` in `tests/test_files_of_imports.py` is expected to fail, but for the case of `savez`.
+`may_write_the_same_again` in `tests/test_files_of_imports.py` is expected to fail.

@@ -25,15 +25,11 @@ and reads that if it opens the path again, so a module can still write a file an
 
 Since [W155](W155-file-that-an-argument-names.md) a worker also asks the driver, which protects the files of a module that was imported before tenure, and covers Dask's workers.
 
-A file that is opened with `"wb+"`, `"r+b"` or `os.open` now gets a scratch file too. When the import maps or locks it, an audit hook puts the real file behind its descriptors, without emptying it.
-So `numpy.memmap(path, mode="w+")` keeps the results that are there, and is still shared. An import that takes a lock or runs a command leaves alone a file that has results, unless it has read that file first, as for a count.
-A file that it writes only after its last command is protected like any other. Tests: `no_longer_emptied`, `maps_keeps_its_results`, `count_under_a_lock` and `empties_no_results`.
-
 ## Still open
 
-An import still empties a file that it opens in native code or in a subprocess, unless [W155](W155-file-that-an-argument-names.md) finds results in it. It finds none if no variable, command or argument
-leads to the file: `emptied_unseen[W91]`. The same goes for a closed file if the import takes a lock, or uses a database or a later subprocess. Refusing all such imports
-would hit every module that compiles or downloads something. The fix that is left to try is W155's. An import that assigns to a map, as in `LOSSES[:] = 0`, also does that again.
+An import still empties a file that it opens in native code, in a subprocess, or with `"wb+"`, which processes may share through `mmap`. The same goes for a closed file
+if the import uses a database or a subprocess. Where an argument names the file, W155 protects it or refuses the import. That refusal was not extended to all files,
+since it would hit every module that compiles or downloads something as it is imported. Tests: `no_longer_emptied[W91-…]`.
 
 Forked processes share their position in the file, and ours each have their own. So if the caller and a worker both go on writing, or two workers do, they overwrite each other's lines.
 
@@ -42,7 +38,7 @@ Forked processes share their position in the file, and ours each have their own.
 "a module that no call needs" and "calls import in another order" in `tests/test_changed_modules.py`. Random projects of six modules, with changes
 between their imports, were also compared with the caller's own values. "empties no file that the caller is writing" is there too.
 So is "an import reads back what it writes". "does not empty a file that the script has closed" is in `tests/test_pools.py`.
-There `test_a_known_difference_from_the_standard_pool_is_gone[W91-both-write]` is expected to fail.
+There `test_a_known_difference_from_the_standard_pool_is_gone[W91-native]` is expected to fail, and so is `[W91-both-write]`.
 
 ## Cost
 
@@ -74,3 +70,8 @@ and tested in `makes_what_the_callers_did_of`. The other six are [W134](W134-scr
 To keep the driver and a worker from overwriting each other, a worker had the driver set `O_APPEND` on its own descriptor, unless the program's source had `seek`.
 That corrupted a file that was right before: the driver went back to fill in a total, in a module that it imported after its first task, and the total went to the end.
 No reading of source can see such code, or a library's, so it was undone. `may_go_back_in_a_file` pins that, and `W91-both-write` and `share_a_log` are expected to fail.
+
+## Review of a wider fix
+
+Maps, `os.open`, shell commands and imports that take a lock were also kept from emptying a file. That gave wrong numbers in right programs, and was undone.
+[W155](W155-file-that-an-argument-names.md#a-wider-fix-and-the-review-that-undid-it) has the programs, and what is left to try.

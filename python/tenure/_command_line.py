@@ -8,11 +8,8 @@ Nothing can do so for native code, so a worker that shares the file refuses that
 import contextlib
 import fcntl
 import functools
-import glob
-import itertools
 import json
 import os
-import pathlib
 import re
 import stat
 import sys
@@ -20,8 +17,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from tenure import _made_files
-from tenure._code import folders, questions
+from tenure._code import folders
 from tenure._native import Client, add_audit_hook
 
 KEY = "command_lines"
@@ -29,8 +25,6 @@ KEY = "command_lines"
 _CLOCK_REALTIME_COARSE = 5
 _MOST_ARGUMENTS = 100
 """From each end. Only those are taken for paths, since every import looks at them."""
-_MOST_PATHS = 200
-_WORD = re.compile(r"""[^\s'",;=<>|&()\[\]]+""")
 _READS_IT = re.compile(rb"argv|parse_(known_)?args|docopt|\b(absl|click|typer)\b")
 _REMOVES_FROM_IT = re.compile(rb"argv\.(pop|remove)\(|del sys\.argv|sys\.argv(\[[^]]*\])? *=[^=]")
 _CLEARS_A_FILE = re.compile(rb"(?i)\b(drop +table|delete +from|os\.remove\(|unlink\()")
@@ -49,7 +43,6 @@ class _Import(NamedTuple):
     inner: list[tuple[str, list[str]]]
     """The imports within it that changed the command line, each with what it left."""
     written_natively: list["_Written"]
-    made: list[_made_files.Made]
 
 
 class _Written(NamedTuple):
@@ -99,11 +92,6 @@ def start_of_process() -> float:
 _events: list[tuple[str, str]] = []
 """Those of the imports that are under way, each with its path or its command."""
 _given_to_native_code: set[str] = set()
-written_after_commands: set[str] = set()
-"""No command of the import that wrote one of these can have added to it."""
-_made_names: set[str] = set()
-written_over: set[str] = set()
-"""Files of those names that the program has opened for writing, outside any import."""
 _latest: list[str] = []
 """Imports share one list until the command line changes."""
 
@@ -123,7 +111,7 @@ def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
     script = next((at for at, word in enumerate(given) if word in now[:1] or given[at - 1] == "-m"), None)
     first = now if script is None else now[:1] + given[script + 1 :]
     it = _imports[name] = _Import(
-        first if first != now and _REMOVES_FROM_IT.search(source()) else now, [], [], []
+        first if first != now and _REMOVES_FROM_IT.search(source()) else now, [], []
     )
     for path in _paths_in(it.arguments) - _being_written().keys() if it.arguments[1:] else ():
         status = _status_of(path)
@@ -135,13 +123,13 @@ def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
 
 @contextlib.contextmanager
 def _noting(name: str, sources: Callable[[], Iterable[bytes]]) -> Iterator[None]:
-    it = _imports[name] = _Import(_now(), [], [], [])
+    it = _imports[name] = _Import(_now(), [], [])
     named, first_event = _paths_in(it.arguments), len(_events)
     in_use = _being_written() if named else {}
     inodes = {status.st_ino for status in map(_status_of, in_use) if status}
     before = {path: old for path in named if not (old := _status_of(path)) or old.st_ino not in inodes}
-    start = file_time()
-    _watch_events()
+    if named:
+        _watch_events()
     _under_way.append(name)
     try:
         yield
@@ -152,54 +140,9 @@ def _noting(name: str, sources: Callable[[], Iterable[bytes]]) -> Iterator[None]
         events = _events[first_event:]
         it.written_natively.extend(_written_natively(before, events, sources))
         it.written_natively.extend(map(_Written.of, _kept_natively(named, in_use, events)))
-        with contextlib.suppress(Exception):
-            it.made.extend(_made_by(name, start, events, sources))
-            _made_names.update(os.path.basename(each.path) for each in it.made)
         if not _under_way:
             _given_to_native_code.update(it for event, it in _events if event not in _OF_PYTHON)
-            last = max((at for at, (event, _) in enumerate(_events) if event not in _OF_PYTHON), default=-1)
-            written_after_commands.update({it for _, it in _events} - {it for _, it in _events[: last + 1]})
             _events.clear()
-
-
-def _made_by(
-    name: str, start: float, events: list[tuple[str, str]], sources: Callable[[], Iterable[bytes]]
-) -> Iterator[_made_files.Made]:
-    """The files that it has opened, and those that its commands, variables or arguments lead to."""
-    opened = {subject for event, subject in events if event in _OF_PYTHON}
-    texts = [it for event, text in events if event not in _OF_PYTHON for it in _WORD.findall(text)]
-    values = vars(sys.modules[name]).copy().values()
-    texts += [str(it) for it in values if type(it) is str or type(it) is pathlib.PosixPath]
-    paths = {*list(opened)[:_MOST_PATHS], *texts[:_MOST_PATHS]}
-    if (named := _paths_in(_imports[name].arguments)) and _READS_IT.search(next(iter(sources()))):
-        patterns = (glob.escape(it) + end for it in named for end in ("?*", "/*"))
-        paths.update(itertools.islice(itertools.chain(*map(glob.iglob, patterns)), _MOST_PATHS))
-    for it in set(_made_files.among(paths, start, opened)):
-        is_named = any(os.path.basename(it.path) in subject for _, subject in events)
-        if not it.path.endswith(".py") and (is_named or _MAY_WRITE.search(next(iter(sources())))):
-            yield it
-
-
-def bytes_added_to(path: str) -> int | None:
-    """In a worker: since the driver's import made it, if that is the import which is under way."""
-    return next((it.added_bytes() for it in _made_under_way(path)), None)
-
-
-def has_results(path: str) -> bool:
-    """Likewise: whether rows have been added to it, or the driver's program has written over it."""
-    return any(map(_has_results, _made_under_way(path)))
-
-
-def _made_under_way(path: str) -> Iterator[_made_files.Made]:
-    return (_made_files.Made(*it) for name in _under_way for it in _imports[name].made if it[0] == path)
-
-
-def _has_results(it: _made_files.Made) -> bool:
-    """Any other difference may come from another worker's import."""
-    if (added := it.added_bytes()) is not None or _client is None:
-        return bool(added)
-    is_shared = folders.is_same(os.path.dirname(it.path), it.folder)
-    return is_shared and bool(questions.ask(_client, "written_over", it.path))
 
 
 def was_given_to_native_code(path: str) -> bool:
@@ -211,13 +154,7 @@ def was_given_to_native_code(path: str) -> bool:
 @functools.cache
 def _watch_events() -> None:
     def note(event: str, args: tuple[Any, ...]) -> None:
-        if event == "open" and args[2] & os.O_ACCMODE == os.O_RDONLY:
-            return
-        if not _under_way and _made_names and event in ("open", "os.rename"):
-            with contextlib.suppress(OSError, TypeError, ValueError):
-                if os.path.basename(path := os.fsdecode(args[event != "open"])) in _made_names:
-                    written_over.add(os.path.realpath(path))
-        elif _under_way:
+        if _under_way and (event != "open" or args[2] & os.O_ACCMODE != os.O_RDONLY):
             subject = args[event in ("os.rename", "subprocess.Popen")]
             is_command = event in ("os.system", "subprocess.Popen")
             with contextlib.suppress(OSError, TypeError, ValueError):
@@ -329,10 +266,8 @@ def _repeating(name: str, it: _Import) -> Iterator[None]:
     line, before = sys.argv, sys.argv[:]
     sys.argv[:] = arguments
     _under_way.append(name)
-    made = (_made_files.Made(*each) for each in it.made)
     try:
-        with _made_files.keeping(name, (each for each in made if each.is_native and _has_results(each))):
-            yield
+        yield
     finally:
         _under_way.remove(name)
         if not is_inner and before != arguments:  # Otherwise its changes last, as they did in the driver.

@@ -10,25 +10,21 @@ import builtins
 import contextlib
 import errno
 import fcntl
-import functools
 import io
 import os
-import posix
 import re
 import shutil
 import stat
-import subprocess
 import sys
 import tempfile
 import threading
-import traceback
 import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple
 
 from tenure import _command_line
 from tenure._code import questions
-from tenure._native import Client, add_audit_hook
+from tenure._native import Client
 
 File = tuple[str, int]
 """Its name and inode. Machines that share a disk number its device differently."""
@@ -36,8 +32,17 @@ Files = dict[File, int]
 """Each with a time when it was modified. An older file with the same inode is another machine's own."""
 
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
-_COMMANDS = {"Popen", "check_call", "popen", "subprocess", "system"}
-NATIVE_WRITERS = {"OSFile", "duckdb", "executescript", "sqlite3", *_COMMANDS}
+NATIVE_WRITERS = {
+    "OSFile",
+    "Popen",
+    "check_call",
+    "duckdb",
+    "executescript",
+    "popen",
+    "sqlite3",
+    "subprocess",
+    "system",
+}
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
 _REBUILDERS = {"create_engine", "partition_cols", "write_dataset", "write_to_dataset"}
@@ -46,8 +51,6 @@ _LOCKS = {"FileLock", "InterProcessLock", "SoftFileLock", "filelock", "flock", "
 """An import that takes one expects other processes to run it too, and to see what it writes."""
 _NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
-_REDIRECTION = re.compile(r"""'[^']*'|"[^"]*"|\\.|(>>?) *(["']?)([\w./+=:@%,-]+)\2(?![^\s;&|)])""")
-"""In a shell's command, with its operator, its quote and its path. The other branches skip quoted text."""
 _STILL_OPEN = 0
 written_by_imports: set[str] = set()
 
@@ -103,8 +106,6 @@ def claim_on(path: str, inode: int, since: float | None, names: set[str]) -> _Cl
     named = set(map(os.path.realpath, _command_line.named_paths()))
     is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
     is_named = path in named
-    if path in _command_line.written_after_commands:
-        names = names - _COMMANDS
     if names & NATIVE_WRITERS and known is None and not is_named:
         is_filled = since is None or _command_line.was_given_to_native_code(path)
         if is_filled or not is_within:
@@ -138,13 +139,11 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
         if is_sent or _client is None or _NOT_DATA.search(path):
             return None
         if not (answer := questions.ask(_client, "claim", names[-1], path, status.st_ino)):
-            # An import that has read the file may be bringing it up to date, as with a count.
-            return _Claim() if path not in opened.read and _command_line.has_results(path) else None
+            return None
         claim = _Claim(*answer)
         return claim._replace(is_output=claim.is_output or status.st_ctime < start)
 
-    opened = _Opened(set(), ask)
-    with _standing_in(opened) if _client and not names else contextlib.nullcontext():
+    with _standing_in(_Opened(set(), ask)) if _client and not names else contextlib.nullcontext():
         names.append(module)
         try:
             yield
@@ -167,9 +166,6 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
     if _client is not None:
         methods |= {(os, name): opened.remove for name in ("remove", "rmdir", "unlink")}
         methods |= {(os, "mkdir"): opened.make_folder, (os, "open"): opened.open_descriptor}
-        methods[os, "system"] = opened.run_command
-        if "_fork_exec" in vars(subprocess):
-            methods[subprocess, "_fork_exec"] = opened.start_process
     stand_ins = opened.stand_ins
     opened.stand_in_for(methods)
     try:
@@ -196,20 +192,7 @@ def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) ->
             file.seek(position)
         file.flush()
         fcntl.fcntl(file, fcntl.F_SETFL, appends)
-        os.dup2(file.fileno(), scratch, inheritable=os.get_inheritable(scratch))
-
-
-def _reopen(path: str, scratch: IO[bytes], descriptors: list[int]) -> None:
-    """Each keeps its mode and its position. The real file becomes at least as long as the scratch file."""
-    with io.FileIO(path, "a") as file:
-        scratch.seek(file.tell())
-        shutil.copyfileobj(scratch, file)
-    for number in descriptors:
-        flags = fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
-        real = posix.open(path, flags)
-        os.lseek(real, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
-        os.dup2(real, number, inheritable=False)
-        os.close(real)
+        os.dup2(file.fileno(), scratch, inheritable=False)
 
 
 def _read_on_from(path: str, scratch: int) -> None:
@@ -245,26 +228,12 @@ def _is_a_database(path: str) -> bool:
     return False
 
 
-def _descriptors_of(scratch: IO[bytes]) -> Iterator[int]:
-    """All but its own."""
-    for number in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):  # It has been closed.
-            if number != scratch.fileno() and os.path.sameopenfile(number, scratch.fileno()):
-                yield number
-
-
-_under_way: "weakref.WeakSet[_Opened]" = weakref.WeakSet()
-
-
-@functools.cache
-def _watch_sharing() -> None:
-    """A map or a lock is for sharing with other processes, and cannot be moved to the real file later."""
-
-    def share(event: str, args: tuple[Any, ...]) -> None:
-        for opened in list(_under_way):
-            opened.share(args[0])
-
-    add_audit_hook(["fcntl.flock", "fcntl.lockf", "mmap.__new__"], share)
+def _is_for_a_map() -> bool:
+    """Whether the code that is opening a file maps files. A map cannot be moved to the real file later."""
+    frame: Any = sys._getframe(1)
+    while frame.f_back is not None and frame.f_globals.get("__name__") in (__name__, "pathlib"):
+        frame = frame.f_back
+    return "mmap" in frame.f_code.co_names
 
 
 class _Opened:
@@ -276,10 +245,6 @@ class _Opened:
         self.has_ended = False
         self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
-        self._times: dict[str, int] = {}
-        """When each real file had been modified, as its scratch file was begun."""
-        self._dropped: list[IO[bytes]] = []
-        self.read: set[str] = set()
         self._removed: set[str] = set()
         self._gone: dict[str, int] = {}
         """Those that the import has removed and not made again, with the times when they were modified."""
@@ -294,8 +259,6 @@ class _Opened:
 
     def open(self, real: Any, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
         is_reading = not set(mode) & set("awx")
-        if is_reading and _client is not None:
-            self.read.add(_real_path(file))
         if (
             (is_reading and not self._scratch_files)
             or options.get("opener")
@@ -308,9 +271,16 @@ class _Opened:
             self._check_not_gone(path, file)
             return real(file, mode, *args, **options)
         self._note_if_new(path)
-        if "w" in mode:
-            self._note_emptied(path)
-        scratch = None if is_reading and self._is_filled_natively(path) else self._scratch_files.get(path)
+        if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
+            if "w" in mode:
+                self._check_not_named(path)
+            if path in self._scratch_files:
+                self._scratch_files.pop(path).close()
+        elif "w" in mode:
+            self._emptied.add(path)
+            if path not in self._scratch_files and self._claim_on(path):
+                self._begin_scratch_file(path)
+        scratch = None if mode == "rb" and _is_for_a_map() else self._scratch_files.get(path)
         if scratch is not None:
             kept = ~os.O_EXCL if path in self._removed else -1
             options["opener"] = lambda _, flags: os.open(_path_of(scratch.fileno()), flags & kept)
@@ -319,63 +289,15 @@ class _Opened:
         return opened
 
     def open_descriptor(self, real: Any, path: Any, flags: int, *args: Any, **options: Any) -> Any:
-        if flags & (os.O_CREAT | os.O_TRUNC | os.O_APPEND):
+        if flags & (os.O_CREAT | os.O_TRUNC):
             self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
             self._note_made(real_path)
+            if flags & os.O_TRUNC:
+                self._check_not_named(real_path)
             if flags & os.O_EXCL and real_path in self._removed:  # It is a lock that the import has broken.
                 self._removed.remove(real_path)
                 os.unlink(real_path)
-            elif flags & (os.O_TRUNC | os.O_APPEND) and not flags & os.O_EXCL:
-                if flags & os.O_TRUNC:
-                    self._note_emptied(real_path)
-                if real_path in self._scratch_files:
-                    return real(_path_of(self._scratch_files[real_path].fileno()), flags & ~os.O_NOFOLLOW)
         return real(path, flags, *args, **options)
-
-    def run_command(self, real: Any, command: Any) -> Any:
-        return real(self._redirected(command))
-
-    def start_process(self, real: Any, words: Any, *args: Any) -> Any:
-        """One that nobody waits for may outlast the scratch file."""
-        is_shell = len(words) == 3 and words[1] == "-c" and str(words[0]).endswith("sh")
-        waiting = (subprocess.run.__code__, subprocess.call.__code__)
-        is_awaited = any(frame.f_code in waiting for frame, _ in traceback.walk_stack(sys._getframe()))
-        if is_shell and is_awaited and args[3] is None:  # It has no directory of its own.
-            words = [*words[:2], self._redirected(words[2])]
-        return real(words, *args)
-
-    def _redirected(self, command: Any) -> Any:
-        """The shell gets the scratch file for one that it would add to again, or that has results."""
-
-        def redirect(match: re.Match[str]) -> str:
-            if not match[1] or (not os.path.isabs(match[3]) and re.search(r"\b(cd|pushd)\b", command)):
-                return match[0]
-            path = _real_path(match[3])
-            if match[1] == ">" and _command_line.has_results(path):
-                self._note_emptied(path)
-            elif match[1] == ">" and path in self._scratch_files:  # Later commands may need the real file.
-                self._dropped.append(self._scratch_files.pop(path))  # This command may have its number.
-            if (scratch := self._scratch_files.get(path)) is None:
-                return match[0]
-            self._note_made(path)
-            return f"{match[1]}/proc/{os.readlink('/proc/self')}/fd/{scratch.fileno()}"
-
-        is_simple = type(command) is str and not re.search(r"<<|(?<![&>])&(?![&>])", command)
-        return _REDIRECTION.sub(redirect, command) if is_simple else command
-
-    def share(self, descriptor: int) -> None:
-        """If that is of a scratch file, the import has the real file from now on. It is not emptied."""
-        if (thread := threading.get_ident()) != self.thread:
-            return
-        self.thread = None
-        try:
-            for path, scratch in list(self._scratch_files.items()):
-                if descriptor in (numbers := list(_descriptors_of(scratch))):
-                    with self._scratch_files.pop(path):
-                        _reopen(path, scratch, numbers)
-                    self._held_back = [it for it in self._held_back if it[1] != path]
-        finally:
-            self.thread = thread
 
     def remove(self, real: Any, path: Any, *, dir_fd: int | None = None) -> None:
         real_path = _real_path(path, dir_fd, follows_link=False)
@@ -399,13 +321,8 @@ class _Opened:
             real(path, *args, **options)
 
     def look(self, real: Any, path: Any, **options: Any) -> Any:
-        self._check_not_gone(real_path := _real_path(path, options.get("dir_fd"), follows_link=False), path)
-        status = real(path, **options)
-        if real_path not in self._scratch_files or self._is_filled_natively(real_path):
-            return status
-        fields, others = status.__reduce__()[1]
-        size = os.fstat(self._scratch_files[real_path].fileno()).st_size
-        return type(status)((*fields[: stat.ST_SIZE], size, *fields[stat.ST_SIZE + 1 :]), others)
+        self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
+        return real(path, **options)
 
     def list_names(self, real: Any, path: Any = None) -> Any:
         gone = self._gone_from(path)
@@ -449,37 +366,15 @@ class _Opened:
                     _move_to(path, opened.fileno(), opened.readable(), is_still_open)
                 else:
                     _read_on_from(path, opened.fileno())
-        for path, scratch in self._scratch_files.items():
-            for number in _descriptors_of(scratch):  # Those of `os.open`.
-                if (mode := fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE) != os.O_RDONLY:
-                    is_still_open = (self._claims[path] or _Claim()).is_still_open
-                    _move_to(path, number, mode == os.O_RDWR, is_still_open)
-        for scratch in (*self._scratch_files.values(), *self._dropped):
+        for scratch in self._scratch_files.values():
             scratch.close()
-
-    def _note_emptied(self, path: str) -> None:
-        self._emptied.add(path)
-        if path not in self._scratch_files and self._claim_on(path):
-            self._begin_scratch_file(path)
-
-    def _is_filled_natively(self, path: str) -> bool:
-        """Whether the real file has changed, while the import's Python code has only emptied it."""
-        if (scratch := self._scratch_files.get(path)) is None or os.fstat(scratch.fileno()).st_size:
-            return False
-        status = _status_of(path)
-        has_changed = status is not None and status.st_mtime_ns != self._times[path]
-        return has_changed and not _command_line.has_results(path)
 
     def _begin_scratch_file(self, path: str) -> None:
         """An empty one, unless the real file is gone."""
         if path in self._scratch_files:
             self._scratch_files.pop(path).close()
-        if (status := _status_of(path)) and stat.S_ISREG(status.st_mode):
+        if os.path.isfile(path):
             self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
-            self._times[path] = status.st_mtime_ns
-            self.stand_in_for({(os, "stat"): self.look})
-            _under_way.add(self)
-            _watch_sharing()
 
     def _note_made(self, path: str) -> None:
         """`mkdir(parents=True)` does not go on to the folders above."""
@@ -509,10 +404,7 @@ class _Opened:
     def _claim_on(self, path: str) -> _Claim | None:
         if path not in self._claims and (status := _status_of(path)) is not None:
             is_plain = stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)
-            claim = self._find_claim(path, status) if is_plain else None
-            # SQLite would add the import's rows again, and this one has no others.
-            is_remade = claim and _command_line.bytes_added_to(path) == 0 and _is_a_database(path)
-            self._claims[path] = None if claim and is_remade and not claim.is_named else claim
+            self._claims[path] = self._find_claim(path, status) if is_plain else None
         return self._claims.get(path)
 
     def _must_stay(self, path: str) -> bool:

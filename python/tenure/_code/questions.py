@@ -34,7 +34,6 @@ def answer(key: str, job_start: float) -> bytes:
         "imported": _imported,
         "has_imported": lambda name: name in sys.modules,
         "claim": _claim,
-        "written_over": _is_written_over,
         "size": os.path.getsize,
         "stamp": stamp_of,
         "age": lambda: time.monotonic() - job_start,
@@ -61,12 +60,6 @@ def _claim(module: str, path: str, inode: int) -> object:
     if b"partition_cols" in record.source():  # A keyword is not among the names.
         names.add("partition_cols")
     return _open_files.claim_on(path, inode, record.start_time, names)
-
-
-def _is_written_over(path: str) -> bool:
-    from tenure import _command_line  # That module needs this one.
-
-    return path in _command_line.written_over
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
