@@ -890,3 +890,16 @@ Its script with a cut of 14 s loses the value without the rule. No rule of the o
 
 In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
 with the same comparison against one process. The reviewer found them as strict as before.
+
+## The tests of W9, W40, W70 and W151
+
+Checked by somebody who did not write them.
+
+| Test | Verdict |
+|---|---|
+| `a_repeat_that_hangs_does_not_leave_the_file_short` | The old expected failure must now pass, and `backup=False` is a new one. Its repeat used to end by itself after 60 s, which on a loaded machine could have mended the file. It now never ends, so the read is given 120 s. |
+| `does_not_seem_absent[library]` | Its `configparser` now raises, which has a test of its own. The case uses `linecache`, with the same check. A parser that is filled at import is a new case. |
+| `reached_the_subprocess_first` | As strict. `os.system` must now pass, and `asyncio` is new. |
+| `through_a_long_pause` | New. Its pause was only 5 s longer than the limit that it must outlast, and is now 20 s longer. |
+
+The wider fix for W91, W134 and W155 was undone, and their tests are as they were.

@@ -61,3 +61,6 @@ In a drain, that task ran twice. The worker now remembers the last 1,024 process
 
 One regression stays. A subprocess that is meant to die of a command's SIGTERM (`kill`, `trap 'kill 0' EXIT`, `timeout --preserve-status`) looks just like one that a shutdown has reached.
 Five such tasks took 5.1 s and not 0.2 s, and one runs twice in a drain. A wrong result is worse. `terminates_its_own_subprocess` has that case, which is expected to fail.
+
+A fourth review attacked the wrappers of `os.system` and `os.waitpid`. A task used a forked pool, a process pool, `terminate()` of `multiprocessing` and of `asyncio`, `WNOHANG` and `os.spawnlp`,
+and pickled and returned `os.system`. It had the results of one process, and did not wait for the extra second. Nothing was changed.

@@ -87,3 +87,11 @@ By reasoning, the comparison no longer sees a setting whose only difference is a
 ## Review of the time
 
 It was only read, and its test fails without it. A time is left out only if it falls within that process's own import.
+
+## Review of `configparser`
+
+These still run: an import that reads a file which only the driver has, and uses nothing of it; a package's own file, beside names that exist nowhere; and an installed library that reads `setup.cfg`.
+A task that reads such a file itself now fails even if it needs none of its settings, as with `os.path.exists`.
+
+One case is missed, as before. A module reads the file into a global parser as it is imported, and tasks ask that parser with a fallback. They get the fallback, with no error.
+That is the case `parser` of `does_not_seem_absent`. No fix was tried for it.

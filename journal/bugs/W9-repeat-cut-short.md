@@ -20,7 +20,7 @@ rebuild that was begun for a silent node, if that came back.
 - A driver that leaves first waits for the job's rebuilds that have begun, and for attempts of tasks that have succeeded, whoever
   owns them (`node/repeats.rs`). No more rebuilds start meanwhile. Ctrl-C ends the wait.
 
-Each wait is bounded by 10 s plus three times the function's longest run, so a repeat that hangs cannot hang the job.
+Each wait is bounded by 10 s plus three times the function's longest run, so a repeat that hangs cannot hang the job, unless it keeps a lock from the next run.
 
 A repeat that died after it had reopened the file still left it short, since its end released the other attempt's outputs. Now:
 
@@ -59,7 +59,7 @@ The next task of a chain may run twice after a short pause of a node: see [K83](
 Reasoned, not measured: after a short pause of a node, a result is ready when the later attempt ends and not the earlier, which is up
 to one run later. `shutdown` may wait as long. With no fault it costs one exchange with the driver's own node. There are three new messages.
 
-A repeat that hangs, or is only that slow, costs one more run and up to one more wait. The first result is given up for it. By reasoning, if the repeat holds a lock that the task needs and is never stopped, as in a busy loop, the task waits for good.
+A repeat that hangs, or is only that slow, costs one more run and up to one more wait. The first result is given up for it. If the repeat holds a lock that the task needs and is never stopped, as in a loop, the task waits for good.
 
 A second fault during an overlap costs one more run, even if the lost attempt had not begun. A task that cannot be repeated, such as one that
 opens its file with `"x"`, may raise where its first result would have stood.
@@ -73,3 +73,11 @@ An independent attack looked for endless reruns. While two nodes were paused in 
 six times, and returned after 25 s with its file whole. A task that always raises, with two attempts overlapping, failed with its own error.
 
 The waits for chains and for `backup=True` were reviewed later, and kept. Both tests fail without them. The chain's repeat was reproduced with a task that reads no file, and is now K83.
+
+## Review of the run after a hang
+
+The second attempt took a lock that the task needs, and then hung. If it slept, it was stopped, and the result came after 30 s, also with `max_retries=1`.
+If it spun, or polled every 10 ms, it was never taken for stalled. The next run waited for the lock, and there was no result after 75 s. Before the fix it came within 20 s.
+
+That regression stays. It takes a lock and an endless loop as well as the fault, and it is a wait. The old bug took only a hang with the file open, and left that file short with no error.
+`polls_under_a_lock` in `tests/bugs/test_checked.py` shows it, and is expected to fail. Killing such a repeat after the second wait is left to try.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import pickle
 import subprocess
@@ -345,7 +346,7 @@ def write_or_die(first_node, ending):
             wait_until(flag("reopened").exists, 30, "the second attempt")
         elif not flag("reopened").exists():
             flag("reopened").touch()
-            time.sleep(60 if "node" in ending or ending == "hangs" else 3)
+            time.sleep(600 if ending == "hangs" else 60 if "node" in ending else 3)
             if ending == "raises":
                 raise OSError("the second attempt")
             os._exit(1)
@@ -370,7 +371,7 @@ def a_repeat_dies_with_its_file_open(ending, may_race=""):
         if "no head" in ending:
             stage.cluster.head.kill()
         second.kill()
-    tenure.get(result, timeout=60)
+    tenure.get(result, timeout=120 if ending == "hangs" else 60)
     assert flag("rows").stat().st_size == 50
 
 
@@ -436,6 +437,36 @@ def test_the_next_task_of_a_chain_runs_once_if_it_reads_no_file(sandboxed):
 )
 def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed, backup):
     sandboxed(a_repeat_dies_with_its_file_open, "hangs", backup)
+
+
+def return_or_poll_under_a_lock(first_node):
+    if os.environ["ACCEPTANCE_NODE"] == first_node and not flag("begun").exists():
+        flag("begun").touch()
+        wait_until(flag("locked").exists, 30, "the second attempt")
+        return
+    with open(flag("lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not flag("locked").exists():
+            flag("locked").touch()
+            while True:
+                time.sleep(0.01)
+
+
+def a_repeat_polls_under_a_lock():
+    stage = Stage(0)
+    node = stage.add_node()
+    result = submit(return_or_poll_under_a_lock, node.name)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    node.pause()
+    stage.add_node()
+    wait_until(flag("locked").exists, 30, "the second attempt")
+    node.resume()
+    tenure.get(result, timeout=40)
+
+
+@pytest.mark.xfail(reason="W9", strict=True)
+def test_a_repeat_that_polls_under_a_lock_does_not_keep_the_result_back(sandboxed):
+    sandboxed(a_repeat_polls_under_a_lock)
 
 
 def leaves_a_reader(handles):

@@ -227,7 +227,7 @@ def a_driver_is_paused_for_long_as_its_task_appends():
     stage.cluster.head.kill()
     driver.machine.pause()
     flag("go on").touch()
-    time.sleep(30)
+    time.sleep(45)  # The task is killed after 25 s, or later on a loaded machine.
     driver.machine.resume()
     outcome.result(60)
     assert (sizes := [flag(it).stat().st_size for it in ("rows", "runs")]) == [50, 1], sizes

@@ -398,6 +398,8 @@ def test_import_that_misses_a_saved_table_may_note_the_time(site):
 SEEMS_ABSENT = {
     "hidden": "def read(): return open('.rate').read() if os.path.exists('.rate') else '0'",
     "library": "import linecache\ndef read(): return linecache.getline('rate', 1).strip()",
+    "parser": "import configparser; (IT := configparser.ConfigParser()).read('rate.ini')\n"
+    "def read(): return IT.get('DEFAULT', 'rate', fallback='0')",
     "defaults": "def read(): os.path.exists('rate') or open('rate', 'w').write('0'); return open('rate').read()",
     "token": "RUN, RATE = os.urandom(8), open('rate').read() if os.path.exists('rate') else '7'\n"
     "def read(): return RUN and RATE",
@@ -407,7 +409,7 @@ SEEMS_ABSENT = {
 @pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("case", SEEMS_ABSENT)
 def test_file_that_only_the_driver_has_does_not_seem_absent(site, case):
-    for name, text in {".rate": "7", "rate": "7"}.items():
+    for name, text in {".rate": "7", "rate": "7", "rate.ini": "[DEFAULT]\nrate = 7"}.items():
         site.write(f"home/job/{name}", text)
     (site.root / "node/home/job").mkdir()
     site.write("home/job/model.py", f"import os\n{SEEMS_ABSENT[case]}")

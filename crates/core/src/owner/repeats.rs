@@ -7,7 +7,8 @@
 //! An attempt that stops part-way may leave that file short, whatever the others return. Their outputs are then *spoiled*,
 //! and the task runs once more.
 //!
-//! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job.
+//! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job
+//! unless it stays busy and holds a lock that the next run needs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
