@@ -138,6 +138,31 @@ def test_a_file_is_no_longer_emptied(site, tmp_path, bug):
     assert start(site, source, ADDS_ROWS, [out]).read()[0].startswith("head first")
 
 
+OWN_WORK = {
+    "a shell": "FOUND = int(subprocess.check_output(f'echo 1 2 > {OUT}; wc -w < {OUT}', shell=True))",
+    "a command": "pathlib.Path(OUT).write_text('2'); FOUND = int(subprocess.check_output(['cat', OUT]))",
+    "a map": "import numpy; it = numpy.memmap(OUT, 'u1', 'w+', shape=2); it += 1; FOUND = int(it.sum())",
+}
+
+
+@pytest.mark.parametrize("how", OWN_WORK)
+def test_an_import_may_use_a_file_for_its_own_work(site, tmp_path, how):
+    source = f"OUT = '{tmp_path}/work'\n{OWN_WORK[how]}\ndef found(): return FOUND"
+    driver = start(site, source, "import cli; open(cli.OUT, 'w').write('77777'); report(run(cli.found))")
+    assert driver.read() == 2, driver.output()
+
+
+def test_a_worker_does_not_put_back_what_the_driver_replaces_during_its_import(site, tmp_path):
+    source = f"""import time; OUT = '{tmp_path}/best'; os.system('touch ' + OUT)
+while os.path.getsize(OUT) > 4: os.makedirs(OUT + '.importing', exist_ok=True); time.sleep(0.01)"""
+    program = """import cli, time; open(cli.OUT, 'w').write('1000.25')
+rate = tenure.remote(lambda: cli.RATE).remote()
+while not os.path.exists(cli.OUT + '.importing'): time.sleep(0.01)
+open(cli.OUT, 'w').write('99.5'); report([tenure.get(rate), open(cli.OUT).read()])"""
+    driver = start(site, source, program)
+    assert driver.read() == [3, "99.5"], driver.output()
+
+
 HARMLESS = {
     "a log": "logging.basicConfig(filename=OUT); logging.warning('begun')",
     "a log that begins afresh": "logging.basicConfig(filename=OUT, filemode='w'); logging.warning('begun')",

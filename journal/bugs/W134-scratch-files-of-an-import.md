@@ -49,3 +49,12 @@ Two dozen imports that write files were compared with one process. Four kinds of
 
 Giving those imports the real file would let each worker destroy what the driver has written since. `from subprocess import check_output` beside a log is far more common than a command that adds to one.
 Doing so only while the file is unchanged would not help either: the first worker's import changes it. So neither was built. The `W134` cases of `reads_back` in `tests/test_files_of_imports.py` are expected to fail.
+
+## Two later attempts, and their review
+
+Emptying any file that is still as the driver's import left it was built. `W134-append` and `W134-own` then passed. But a row that the driver added during a worker's import
+was overwritten by the heading, with no error. The first rows of a job come just while its other workers start, so that was undone.
+
+Then `os.open`, `zipfile` and a shell's `>>` were made to add to the scratch file, and `os.stat` to give its size. Those cases passed. They were part of
+[a wider fix](W155-file-that-an-argument-names.md#a-wider-fix-and-the-review-that-undid-it) that gave wrong numbers, and were undone with it. The parts that rewrite no command are left to try alone.
+Undoing W91's fix would lose rows, which is worse than a repeated row.

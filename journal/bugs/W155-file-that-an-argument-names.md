@@ -47,3 +47,24 @@ that another program replaced during the import, and one had its output copied t
 Only the code that the import may run is now searched, it must call something that writes, and `os.utime` counts as Python's own. A worker also refuses to remove a named database,
 since its rows would be added twice. The tests are `a database that a function clears`, `may_touch`, `another_program_replaces` and `clears_a_named_database`.
 Reading a named file with pandas, Arrow or `sqlite3` was not refused. What still is refused is [W229](W229-harmless-writes-of-an-import.md). See also the review of [W200](W200-file-that-an-import-opens.md).
+
+## A wider fix, and the review that undid it
+
+The driver noted how each import had left its files, and took one that had since grown or been written over to hold results. In a worker's import, a shell's `> path`
+then went to a scratch file, and so did `"wb+"`, `os.open`, and the writes of an import that takes a lock or runs a command. A map or a lock got the real file, not emptied.
+If native code had emptied such a file, the worker put its contents back and raised. The cases of `no_longer_emptied` passed.
+
+The review's four programs on this were all right before. All were wrong with it, and three gave no error:
+
+| The import | The driver, later | What happened |
+|---|---|---|
+| Runs `touch` on a file | Writes a shorter value over it while a worker imports | The worker **overwrote the new value with the old one**, and raised |
+| Runs `echo 1 2 > f; wc -w < f` | Writes five words there | Only the `>` was diverted, so tasks had 5 and not 2 |
+| Writes a file, and has a command read it | Uses that file for another input | The command read the driver's input, so tasks had 7 and not 100 |
+| Adds up a table in `numpy.memmap(path, mode="w+")` | Nothing | The worker added to the driver's table: both had 18 and not 9 |
+
+A worker cannot tell who has shortened a file, or whether a command will read the one that it diverts. So all of it was undone, before its cost was timed.
+`may_use_a_file_for_its_own_work` and `does_not_put_back` in `tests/test_files_of_imports.py` keep the four programs.
+
+Two fixes are left to try. One is to divert only `os.open`, and `"wb+"` for a file that is never mapped. No program broke that part, but it was not tried alone.
+The other is a private mount for each import, on machines that allow it.

@@ -70,3 +70,8 @@ and tested in `makes_what_the_callers_did_of`. The other six are [W134](W134-scr
 To keep the driver and a worker from overwriting each other, a worker had the driver set `O_APPEND` on its own descriptor, unless the program's source had `seek`.
 That corrupted a file that was right before: the driver went back to fill in a total, in a module that it imported after its first task, and the total went to the end.
 No reading of source can see such code, or a library's, so it was undone. `may_go_back_in_a_file` pins that, and `W91-both-write` and `share_a_log` are expected to fail.
+
+## Review of a wider fix
+
+Maps, `os.open`, shell commands and imports that take a lock were also kept from emptying a file. That gave wrong numbers in right programs, and was undone.
+[W155](W155-file-that-an-argument-names.md#a-wider-fix-and-the-review-that-undid-it) has the programs, and what is left to try.
