@@ -1,6 +1,6 @@
-# K83: the next task of a chain runs twice after a node's pause (open)
+# K83: the next task of a chain ran twice after a node's pause
 
-It costs time, and repeats a task's side effects. No value is wrong. It breaks B10 of [the list of promises](../../check/PROMISES.md), since nothing was lost.
+It cost time, and repeated a task's side effects. No value was wrong. It broke B10 of [the list of promises](../../check/PROMISES.md), since nothing was lost.
 
 ## How it showed
 
@@ -12,11 +12,17 @@ before the second attempt returned. The follower then ran twice, where earlier v
 The fix for [W9](W9-repeat-cut-short.md). A follower begins as soon as its leader returns, before the owner can hold the outputs back for the other attempt.
 It may have read a file that the other attempt had just emptied, so its outcome is given up.
 
-## Why it stays
+## Fix
 
-Without that fix, such a follower counts 0 rows of 50 with no error, which is worse. Nothing tells the owner whether a follower reads files.
-It has not been tried to send no follower after a task that has another attempt out.
+No follower is sent after a task that has another attempt out, unless those race because of `backup=True` (`follow`, in `owner/starting.rs`). It waits at its owner until the result is ready.
+
+By reading: a follower that was already on the silent node is recalled, but may begin there before the recall arrives. It is then repeated, like any attempt that runs on a silent node.
 
 ## Tests
 
-`runs_once_if_it_reads_no_file` in `tests/bugs/test_checked.py` is expected to fail.
+`runs_once_if_it_reads_no_file` in `tests/bugs/test_checked.py` was the expected failure. The simulator's `the_next_task_of_a_chain_runs_once…` submits the follower
+before the pause and during it, and fails without the fix.
+
+## Cost
+
+Reasoned: one round trip for each step of a chain that has an attempt on a silent node, until that node answers or has its verdict.

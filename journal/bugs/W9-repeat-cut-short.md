@@ -50,7 +50,7 @@ The two `a_repeat_is_waited_for_though…` fail without the wait for `backup=Tru
 
 ## Cost
 
-The next task of a chain may run twice after a short pause of a node: see [K83](K83-next-task-of-a-chain-runs-twice.md).
+No task is sent to follow one that has two attempts out: see [K83](K83-next-task-of-a-chain-runs-twice.md).
 
 Reasoned, not measured: after a short pause of a node, a result is ready when the later attempt ends and not the earlier, which is up
 to one run later. `shutdown` may wait as long. With no fault it costs one exchange with the driver's own node. There are three new messages.

@@ -426,7 +426,6 @@ def test_a_repeat_is_waited_for_though_the_next_task_of_a_chain_has_begun(sandbo
     sandboxed(the_next_task_of_a_chain_counts, "count_rows", 50)
 
 
-@pytest.mark.xfail(reason="K83", strict=True)
 def test_the_next_task_of_a_chain_runs_once_if_it_reads_no_file(sandboxed):
     sandboxed(the_next_task_of_a_chain_counts, "count_own_runs", 1)
 

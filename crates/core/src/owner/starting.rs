@@ -394,6 +394,8 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         // A rebuild on another kind of platform may well differ, and a follower would act on that value.
         && ahead.made_on.is_none_or(|kind| services.placement.policy.platforms().of(node) == Some(kind))
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
+        // Nor are they while another attempt is out, so a follower's outcome would be given up.
+        && (ahead.is_racing() || ahead.run.as_ref().is_some_and(|run| run.attempts.len() == 1))
         && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready)
         && matches!(readiness_of_nested_reads(books, seq, input as usize, &services.cx), Readiness::Ready)

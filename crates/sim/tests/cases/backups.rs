@@ -252,3 +252,16 @@ fn a_stray_threads_call_does_not_kill_a_worker_that_has_yet_to_begin_its_backup(
     script.0.pace.channel = Duration::from_millis(10);
     script.check(|report| saw(report, "error", ..1));
 }
+
+/// The leader starts again on node 2 during the pause, and returns there while its first attempt is still running.
+#[test]
+fn the_next_task_of_a_chain_runs_once_though_two_attempts_of_its_leader_overlap() {
+    for submitted_at in [0.0, 3.0] {
+        let leader = submit(task([stall(0..1, 6.0), sleep(3.0)]), &[], &[]);
+        let mut script = Script::new(2, [leader, sleep(submitted_at), submit(task([]), &[0], &[]), get(1)]);
+        script.0.nodes[2].starts_after = Duration::from_secs(1);
+        script
+            .at(1.0, Fault::Pause(Place::Node(1), Duration::from_secs(3)))
+            .check(|report| saw(report, "task: run again", 1..=1));
+    }
+}
