@@ -22,18 +22,24 @@ when the owner has had no head for 4 s is retained on disk, and a hold for it is
 It covers an owner that is paused or cut off, and any cut with no head or with a head in a minority.
 
 It also keeps them while the head's `Ack` lists a silent driver, which may be running behind a cut with a few nodes. That report begins 6 s into the cut, and no load
-gives up before 8 s. It lasts until 6 s after the driver is heard again, and ends at once with its verdict, at 19 s. A result whose last hold was a silent driver's is not kept for its name,
+gives up before 8 s. It lasts until 6 s after the driver is heard again, or until its verdict, at 19 s. A result whose last hold was a silent driver's is not kept for its name,
 since it is already retained as that driver's loan (`owner/holders.rs`).
 
 A first version kept everything that a silent driver let go, and needed no message. It did not cover a cut with no head, and sent results with no name to disk.
+
+After a silent driver's verdict, owners go on for 2 minutes, or until 6 s after it is back. What they let go in that time is kept like that driver's loans: a value with a recipe is dropped, and
+a late hold rebuilds it. Any other goes to disk, within the same eighth of the store's size. That also covers a driver that runs tasks, whose verdict comes before any load gives up.
+
+A value with other owners' handles inside is kept too. Its owner tells theirs that they are named, before it lets go of them. When a late hold arrives, it claims them as a load that gave up would,
+and **shows the value to nobody until it is listed for them again** (`Gate::Revival`). The attempt that was undone lacked that wait. If one has been freed, the value reads as freed, as it did before.
 
 ## What is left
 
 The first three items have cases that are expected to panic, in the simulator's `remainders::a_load…`.
 
-- The loader is a driver that is cut off together with a few nodes, and the cut outlasts its verdict. That comes after 19 s of silence, or after 6 s if the driver also runs tasks.
-  In a sweep of 48 timings each, cuts of 9, 12, 16, 17 and 18 s lost nothing, and one of 19 s lost the value.
-- A value with other owners' handles inside is not kept, since those owners would free them.
+- The loader is a driver that is cut off together with a few nodes, and the cut outlasts its verdict by 2 minutes. A cut of 120 s loses nothing, and one of 160 s loses the value.
+- A value with other owners' handles inside is not kept if they are inside a further value of its owner's, or if a recipe or another value retains it. Nor does it help if their owners do not keep them:
+  if only the outer value's owner had no head, or it cannot reach them within 6 s of the cut's end.
 - Nor are values with no recipe beyond an eighth of the store's size.
 - By reading: nor is one that is let go within 4 s of losing the head, or 5 minutes before the hold arrives, or one that has not reached a disk after 9 s, since promise 3 wants its memory.
   Nor is anything on a draining node.
@@ -66,12 +72,18 @@ For the owner's part: `loaded_during_a_silence_outlasts` and `behind_a_long_cut_
 For a silent driver: `a_load_on_the_small_side_of_a_cut_keeps_its_value`, which was the expected failure. It has more timings, and a task's output too.
 `a_dead_drivers_loan_is_not_kept_for_its_name…` fails if loans are kept. `…reaches_its_owner_while_a_driver_is_silent` checks C11.
 
+For a verdict: `…keeps_its_value_after_its_drivers_verdict` and `…if_its_driver_runs_tasks`. For handles inside: `…with_another_owners_handle_inside`, which has the second cut between the two owners.
+All three were expected failures, and now have more timings. `…reaches_its_owner_after_a_drivers_verdict` checks C11, and `a_kept_value_whose_inner_handle_was_freed…` the refusal.
+
 ## Cost
 
 Protocol: the request `Name` and the message `Named`, one for each `pickle.dumps` of a handle. While a result is kept, its worker is not retired. A load that gives up cannot be told from one that began after the release,
 so it gets the value either way, and so do later loads of that name while it is kept. A hold that is refused after its load gave up costs a second round trip.
 
 While any driver is reported as silent, every owner's released names go to disk. For one silence that lasts up to 19 s. It needed no new message.
+
+For 2 minutes after a silent driver's verdict, released names keep their recipes, or their values on disk, and their workers are not retired. A task whose output is let go in that time runs again for a late hold.
+A read of a kept value with other owners' handles inside waits for those owners, or for their verdicts. No message has changed.
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
 
@@ -101,14 +113,13 @@ Of the rule for silent drivers, by somebody who did not write it. In the simulat
   The value stays on disk for as long as the silences overlap, up to the 5 minutes.
 - A dead driver's loan, a named value inside it, and a loan to its worker, while another driver is silent, also with full disks. The oracle found no fault.
   The last two do go to disk for their names.
-- A dead driver's loan with no head. Its task may run again, which it did not before: [K86](K86-loan-that-is-made-again.md).
+- A dead driver's loan with no head. Its task could run again, which it did not before. That is mended: [K86](K86-loan-that-is-made-again.md).
 
 With real processes, a `put` outlasted a cut of 15 s on the small side, with and without a restart of the head. That was run once, and is not among the tests.
 
 ## Is a fix left to try?
 
-Yes, for a part of what is left. This has not been built: after a driver's verdict, an owner could treat a released, named output of a task as that driver's loan: drop the value and keep the recipe.
-That takes no room in a store, and a late hold would rebuild the value. It would cover cuts that outlast the verdict.
+Not for a cut of any length, or a `put` of any size. The owner cannot tell a cut from a loss of power, so it must either free a value that a live loader holds, or keep it for a dead one without limit.
+The 2 minutes could be longer, at the price of disk and workers for as long. Beyond 3 minutes the simulator's check for leftovers would need a wider exemption.
 
-For a `put` we know of none. The owner cannot tell a cut from a loss of power, so it must either free a value that a live loader holds, or keep bytes for a dead one beyond promise 3's 30 s.
-For other owners' handles inside, the one attempt raced and was undone. Nothing shows that the race cannot be mended.
+Yes, for handles inside a further value or a retained one. Each value on the way would have to be withheld, but not from the rebuilds that need it. That has not been built.

@@ -16,6 +16,8 @@ pub(crate) enum Gate {
     Outcome(SlotId),
     /// Making ready a result that contains the handles.
     Output { owner: ProcessId, task: TaskSeq, attempt: AttemptId, was_withheld: bool },
+    /// Making ready again a value that contains the handles, and was kept only for its name.
+    Revival(ResultId),
     /// Letting a process see the handles.
     Reply { process: ProcessId, request: RequestId, by_name: bool },
 }

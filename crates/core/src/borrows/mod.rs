@@ -157,6 +157,18 @@ impl Borrows {
         self.loaded_names.report(result, cx);
     }
 
+    /// Asks for these as if their names had been loaded, and those loads had given up. `Signal::Opened` always follows.
+    pub fn claim(&mut self, gate: Gate, results: &[ResultId], cx: &mut Context) {
+        for &result in results {
+            if self.loan_mut(result).is_some_and(|loan| loan.is_pending()) {
+                self.note_unconfirmed(result, cx);
+            }
+        }
+        if !self.wait(gate, results, cx) {
+            cx.signal(Signal::Opened { gate, refused: Vec::new() });
+        }
+    }
+
     /// Another node has made a handle from this name, and may not reach its owner.
     pub fn relay_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
         self.loaded_names.report(result, cx);

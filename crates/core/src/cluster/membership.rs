@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
+use crate::timing::{HEAD_SILENCE, HEARTBEAT, LATE_HOLDS_AWAITED_FOR, VERDICT_AFTER};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
     RosterUpdate, RosterVersion, TermId, Time, ToHead, Unheard, Usage, Violation,
@@ -44,8 +44,21 @@ pub(crate) struct Membership {
     silent_drivers: Vec<Incarnation>,
     /// The drivers that a head has lately called silent, and by when each would have reached this node again.
     awaited_drivers: BTreeMap<Incarnation, Time>,
+    /// The drivers that have had a verdict for their silence, and until when each may yet bring a hold.
+    absent_drivers: BTreeMap<NodeId, Time>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
+}
+
+/// Why some load of a name may have given up on this node, so that its hold has yet to arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LateHolds {
+    /// This node has no head, or has only just found one.
+    NoHead,
+    /// A silent driver may be running behind a cut.
+    SilentDriver,
+    /// So may one that has had its verdict, though it is probably dead.
+    AbsentDriver,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +92,7 @@ impl Membership {
             reconnecting_until: Time::default(),
             silent_drivers: Vec::new(),
             awaited_drivers: BTreeMap::new(),
+            absent_drivers: BTreeMap::new(),
             quiet: Default::default(),
         }
     }
@@ -97,13 +111,29 @@ impl Membership {
         now < self.verdicts_expected_until
     }
 
-    /// Whether some peer may have given up on this node, and have yet to reach it again.
-    ///
-    /// A silent driver may be running behind a cut. It counts only until its verdict, since it is then probably dead.
-    pub fn may_seem_dead(&self, now: Time, cx: &Context) -> bool {
-        self.has_missed_head(now)
-            || now < self.reconnecting_until
-            || self.awaited_drivers.iter().any(|(&driver, &until)| now < until && cx.roster.is_alive(driver))
+    /// The strongest reason, if there is any.
+    pub fn late_holds(&self, now: Time, cx: &Context) -> Option<LateHolds> {
+        if self.has_missed_head(now) || now < self.reconnecting_until {
+            Some(LateHolds::NoHead)
+        } else if self
+            .awaited_drivers
+            .iter()
+            .any(|(&driver, &until)| now < until && cx.roster.is_alive(driver))
+        {
+            Some(LateHolds::SilentDriver)
+        } else {
+            self.absent_drivers.values().any(|&until| now < until).then_some(LateHolds::AbsentDriver)
+        }
+    }
+
+    /// A driver has had a verdict for its silence.
+    pub fn on_driver_absent(&mut self, driver: NodeId, now: Time) {
+        self.absent_drivers.insert(driver, now + LATE_HOLDS_AWAITED_FOR);
+    }
+
+    /// If the node is a driver that is back, its holds are about to arrive.
+    pub fn on_joined(&mut self, node: NodeId, now: Time) {
+        self.absent_drivers.entry(node).and_modify(|until| *until = now + VERDICT_AFTER);
     }
 
     /// No peer gives up on a node within a shorter silence.
@@ -183,6 +213,7 @@ impl Membership {
                 }
                 self.quiet = (quiet.clone(), cx.now);
                 self.silent_drivers.clone_from(silent_drivers);
+                self.absent_drivers.retain(|_, until| cx.now < *until);
                 self.awaited_drivers.retain(|_, until| cx.now < *until);
                 self.awaited_drivers
                     .extend(silent_drivers.iter().map(|&driver| (driver, cx.now + VERDICT_AFTER)));

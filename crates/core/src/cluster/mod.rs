@@ -29,6 +29,6 @@ mod suspicion;
 
 pub(crate) use changelog::Position;
 pub use head::{Head, HeadConfig, HeadEffect, HeadEvent, Origin};
-pub(crate) use membership::Membership;
+pub(crate) use membership::{LateHolds, Membership};
 pub(crate) use roster::Roster;
 pub(crate) use suspicion::{Overdue, Suspicion};

@@ -411,8 +411,8 @@ impl Node {
 
     /// A draining node must not wait for them, or it would run out of time.
     fn await_late_holds(&mut self, now: Time) {
-        let may_seem_dead = self.membership.may_seem_dead(now, &self.services.cx);
-        self.owners.await_late_holds(may_seem_dead && !self.runner.is_draining());
+        let late_holds = self.membership.late_holds(now, &self.services.cx);
+        self.owners.await_late_holds(late_holds.filter(|_| !self.runner.is_draining()));
     }
 
     /// Returns when there will next be work to do.

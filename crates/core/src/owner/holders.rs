@@ -131,9 +131,8 @@ impl Holders {
         while let Some(held) = self.lingering.pop_due(now) {
             for seq in held.iter() {
                 results.release(seq);
-                // A silent driver's loan can be held again as it is. Keeping it for its name too would take up room.
                 if !results.is_held(seq) && self.is_dormant(seq) {
-                    results.forget_name(seq);
+                    results.on_only_a_loan(seq);
                 }
             }
         }

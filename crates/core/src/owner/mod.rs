@@ -82,6 +82,7 @@ pub(crate) use stalling::may_return;
 pub(crate) use table::Owner;
 pub(crate) use unread::send_acknowledgements;
 
+use crate::cluster::LateHolds;
 use crate::context::Services;
 use crate::lanes::Ended;
 use crate::timing::LONGEST_CUT;
@@ -103,7 +104,7 @@ pub(crate) struct Owners {
     tally_of_dead: Tally,
     /// The latest workers to have died with results, and when. The oldest is first.
     lately_dead: VecDeque<(Time, ProcessId)>,
-    awaits_late_holds: bool,
+    late_holds: Option<LateHolds>,
 }
 
 impl Owners {
@@ -117,20 +118,20 @@ impl Owners {
             estates,
             tally_of_dead: Tally::default(),
             lately_dead: VecDeque::new(),
-            awaits_late_holds: false,
+            late_holds: None,
         }
     }
 
     pub fn open(&mut self, process: ProcessId, job: JobId) {
         let mut owner = Owner::new(OwnerId { node: self.node, process }, job, self.recipe_budget_bytes);
-        owner.await_late_holds(self.awaits_late_holds);
+        owner.await_late_holds(self.late_holds);
         self.living.insert(process, owner);
     }
 
     /// Says whether some load of a name may have given up on this node, so that its hold has yet to arrive.
-    pub fn await_late_holds(&mut self, is_awaiting: bool) {
-        if std::mem::replace(&mut self.awaits_late_holds, is_awaiting) != is_awaiting {
-            self.each().for_each(|owner| owner.await_late_holds(is_awaiting));
+    pub fn await_late_holds(&mut self, late_holds: Option<LateHolds>) {
+        if std::mem::replace(&mut self.late_holds, late_holds) != late_holds {
+            self.each().for_each(|owner| owner.await_late_holds(late_holds));
         }
     }
 

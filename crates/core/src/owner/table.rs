@@ -20,6 +20,7 @@ use super::{
     copies, disowning, ending, failing, hangs, hedging, lineage, pacing, packs, poison, repeats, replicas,
     retries, stalling, starting, suspension, unread, verifying,
 };
+use crate::cluster::LateHolds;
 use crate::context::{Context, Services};
 use crate::lanes::{Abandon, Ended};
 use crate::policy::{Choice, Scheduler, Strike, Ticket, Watched};
@@ -203,8 +204,14 @@ impl Owner {
         self.books.results.on_named(seq);
     }
 
-    pub(super) fn await_late_holds(&mut self, is_awaiting: bool) {
-        self.books.results.await_late_holds(is_awaiting);
+    pub(super) fn await_late_holds(&mut self, late_holds: Option<LateHolds>) {
+        self.books.results.await_late_holds(late_holds);
+    }
+
+    /// The owners of the handles inside a value that was kept for its name have answered.
+    pub fn on_revived(&mut self, seq: Seq, is_whole: bool, services: &mut Services) {
+        self.books.results.on_revived(seq, is_whole, services);
+        self.books.waiters.wake(seq);
     }
 
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, cx: &Context) {

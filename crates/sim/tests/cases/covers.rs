@@ -411,3 +411,116 @@ fn a_dead_drivers_loan_is_not_kept_for_its_name_while_another_driver_is_silent()
         .at(16.0, Fault::Pause(Place::Node(6), Duration::from_secs(17)))
         .check(|report| saw(report, "disk: spilled", ..1));
 }
+
+/// The first driver runs tasks, and dies with a loan. The head goes after its verdict, and the third loads behind a cut.
+#[test]
+fn a_dead_drivers_loan_is_not_made_again_for_a_load_with_no_head() {
+    let repeats = |death| {
+        let (manner, restart_after) = (Silent, Duration::from_secs(90));
+        let (loader, owner) = (Some(Place::Node(6)), Some(Place::Node(5)));
+        let script = Script::new(4, [sleep(1.0), Step::Load(0), sleep(60.0)])
+            .without_grace_period(0)
+            .driver([submit(leaf(3), &[], &[]), publish(0), sleep(2.0), release(0), sleep(90.0)])
+            .driver([sleep(11.5), Step::Load(0), sleep(25.0), get(0)])
+            .at(death, Fault::CrashNode { slot: 0, manner, restart_after })
+            .at(11.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+            .at(11.0, Fault::Cut { from: loader, to: owner, span: Duration::from_secs(20) })
+            .at(11.0, Fault::Cut { from: owner, to: loader, span: Duration::from_secs(20) });
+        passes(&script.0).coverage.total("task: run again")
+    };
+    assert_eq!(repeats(50.0), 0);
+    assert_eq!(repeats(3.0), 0);
+}
+
+/// The owner lets go before the loader's verdict, or after it. Only a task whose output goes after it runs again.
+#[test]
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value_after_its_drivers_verdict() {
+    for (make, has_recipe) in
+        [(put(LARGE, &[]), false), (put(SMALL, &[]), false), (submit(leaf(3), &[], &[]), true)]
+    {
+        for (released_at, span) in [(13.0, 19), (13.0, 40), (30.0, 40), (42.0, 40), (100.0, 120)] {
+            let owner = [make.clone(), publish(0), sleep(released_at), release(0), sleep(150.0)];
+            let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(130.0), get(0)]).driver(owner);
+            on_the_small_side(script, span).check(|report| {
+                saw(report, "get: values", 1..);
+                saw(report, "task: run again", ..=u64::from(has_recipe && released_at > 19.0));
+                saw(report, "error", ..1);
+            });
+        }
+    }
+}
+
+/// Such a driver has no grace period, so the head never reports it as silent.
+#[test]
+fn a_load_on_the_small_side_of_a_cut_keeps_its_value_if_its_driver_runs_tasks() {
+    for make in [put(LARGE, &[]), submit(leaf(3), &[], &[])] {
+        let owner = [make, publish(0), sleep(13.0), release(0), sleep(60.0)];
+        let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(50.0), get(0)]).driver(owner);
+        on_the_small_side(script.without_grace_period(0), 14).check(|report| {
+            saw(report, "get: values", 1..);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+/// The first driver loses power. The oracle checks that the value leaves memory, and that nothing is left in the end.
+#[test]
+fn a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_after_a_drivers_verdict() {
+    for (make, has_recipe) in [(put(LARGE, &[]), false), (submit(leaf(1), &[], &[]), true)] {
+        let owner = [make, publish(0), sleep(30.0), release(0), sleep(2.0), Step::Load(0), sleep(60.0)];
+        Script::new(1, [sleep(60.0)])
+            .driver(owner)
+            .driver([sleep(40.0), Step::Load(0)])
+            .at(3.0, Fault::CrashNode { slot: 0, manner: Silent, restart_after: Duration::from_secs(90) })
+            .check(|report| {
+                saw(report, "hold: name refused", 2..=2);
+                saw(report, "disk: spilled", ..=u64::from(!has_recipe));
+            });
+    }
+}
+
+/// The second driver names a value with a handle of node 2's worker inside, and lets go of it at about 13 s.
+fn names_a_container(loader: &[Step]) -> Script {
+    let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    let owner = [make, get(0), publish(0), release(1), sleep(13.0), release(0), sleep(90.0)];
+    Script::new(4, [&[sleep(3.0), Step::Load(0)], loader].concat()).driver(owner)
+}
+
+fn between_the_two_owners(seconds: u64) -> Fault {
+    Fault::Cut { from: Some(Place::Node(5)), to: Some(Place::Node(2)), span: Duration::from_secs(seconds) }
+}
+
+/// With the second cut, the reader could reach the inner value's owner before the outer value's owner does.
+#[test]
+fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside() {
+    let unpack = submit(task_on(3, [get(0), get(1)], value(SMALL, &[])), &[], &[0]);
+    for (span, wait) in [(14, 6.5), (14, 50.0), (40, 33.0)] {
+        for reads in [[get(0), get(1)], [unpack.clone(), get(1)]] {
+            let script =
+                || on_the_small_side(names_a_container(&[&[sleep(wait)], &reads[..]].concat()), span);
+            for script in [script(), script().at(span as f32 + 1.0, between_the_two_owners(4))] {
+                script.check(|report| {
+                    saw(report, "error: freed", ..1);
+                    saw(report, "get: values", 3..);
+                    saw(report, "process: killed", ..1);
+                });
+            }
+        }
+    }
+}
+
+/// Only the outer value's owner has no head, so the inner value is not kept.
+#[test]
+fn a_kept_value_whose_inner_handle_was_freed_is_never_read() {
+    let mut script = names_a_container(&[sleep(30.0), get(0)]);
+    for (near, far) in [(5, Place::Head), (5, Place::Node(0)), (0, Place::Head)] {
+        for (from, to) in [(Some(Place::Node(near)), Some(far)), (Some(far), Some(Place::Node(near)))] {
+            script = script.at(2.0, Fault::Cut { from, to, span: Duration::from_secs(14) });
+        }
+    }
+    script.check(|report| {
+        saw(report, "error: freed", 1..);
+        saw(report, "get: values", 1..=1);
+        saw(report, "hold: driver refused", ..1);
+    });
+}

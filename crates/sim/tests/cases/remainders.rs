@@ -15,28 +15,41 @@ const fn seconds(count: u64) -> Duration {
 
 /// The loader is cut off together with node 1. Its owner makes a value, names it, and lets go of it at about 13 s.
 fn is_freed_behind_a_cut(make: &[Step], place: usize, span: u64) -> bool {
-    let owner = [make, &[publish(place), sleep(13.0), release(place), sleep(60.0)]].concat();
-    let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(50.0), get(0)]).driver(owner);
+    let owner = [
+        make,
+        &[
+            put(SMALL, &[]),
+            publish(place),
+            sleep(13.0),
+            release(place),
+            sleep(100.0),
+            get(place + 1),
+            sleep(100.0),
+        ],
+    ]
+    .concat();
+    let script = Script::new(
+        4,
+        [
+            sleep(3.0),
+            Step::Load(0),
+            sleep(span as f32 / 2.0),
+            put(SMALL, &[]),
+            get(1),
+            sleep(span as f32 / 2.0 + 10.0),
+            get(0),
+        ],
+    )
+    .driver(owner);
     passes(&on_the_small_side(script, span).0).coverage.total("error: freed") > 0
 }
 
 #[test]
 #[should_panic(expected = "K13: the load")]
-fn a_load_on_the_small_side_of_a_cut_keeps_its_value_after_its_drivers_verdict() {
+fn a_load_on_the_small_side_of_a_cut_of_minutes_keeps_its_value() {
     let is_freed = |span| is_freed_behind_a_cut(&[put(LARGE, &[])], 0, span);
-    assert!(!is_freed(14));
-    assert!(!is_freed(40), "K13: the load returned, and the value was freed afterwards");
-}
-
-/// Such a driver has no grace period, so the head never reports it as silent.
-#[test]
-#[should_panic(expected = "K13: the load")]
-fn a_load_on_the_small_side_of_a_cut_keeps_its_value_if_its_driver_runs_tasks() {
-    let owner = [put(LARGE, &[]), publish(0), sleep(13.0), release(0), sleep(60.0)];
-    let script = || Script::new(4, [sleep(3.0), Step::Load(0), sleep(50.0), get(0)]).driver(owner.clone());
-    let is_freed = |script| passes(&on_the_small_side(script, 14).0).coverage.total("error: freed") > 0;
-    assert!(!is_freed(script()));
-    assert!(!is_freed(script().without_grace_period(0)), "K13: the load returned, and the value was freed");
+    assert!(!is_freed(120));
+    assert!(!is_freed(160), "K13: the load returned, and the value was freed afterwards");
 }
 
 #[test]
@@ -49,34 +62,14 @@ fn a_load_that_gave_up_keeps_a_put_of_half_the_store() {
 
 #[test]
 #[should_panic(expected = "K13: the load")]
-fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside() {
-    let is_freed = |inner: &[_]| {
+fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_two_levels_down() {
+    let is_freed = |inner| {
         let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
-        is_freed_behind_a_cut(&[make, get(0), put(SMALL, inner), release(0), release(1)], 2, 14)
+        let wrap = [make, get(0), put(SMALL, &[1]), put(SMALL, &[inner])];
+        is_freed_behind_a_cut(&[&wrap[..], &[0, 1, 2].map(release)].concat(), 3, 14)
     };
-    assert!(!is_freed(&[]));
-    assert!(!is_freed(&[1]), "K13: the load returned, and the value was freed afterwards");
-}
-
-/// The first driver runs tasks, and dies with a loan. The head goes after its verdict, and the third loads behind a cut.
-#[test]
-#[should_panic(expected = "K86: the task")]
-fn a_dead_drivers_loan_is_not_made_again_for_a_load_with_no_head() {
-    let repeats = |death| {
-        let (manner, restart_after) = (Manner::Silent, seconds(90));
-        let (loader, owner) = (Some(Place::Node(6)), Some(Place::Node(5)));
-        let script = Script::new(4, [sleep(1.0), Step::Load(0), sleep(60.0)])
-            .without_grace_period(0)
-            .driver([submit(leaf(3), &[], &[]), publish(0), sleep(2.0), release(0), sleep(90.0)])
-            .driver([sleep(11.5), Step::Load(0), sleep(25.0), get(0)])
-            .at(death, Fault::CrashNode { slot: 0, manner, restart_after })
-            .at(11.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
-            .at(11.0, Fault::Cut { from: loader, to: owner, span: seconds(20) })
-            .at(11.0, Fault::Cut { from: owner, to: loader, span: seconds(20) });
-        passes(&script.0).coverage.total("task: run again")
-    };
-    assert_eq!(repeats(50.0), 0);
-    assert_eq!(repeats(3.0), 0, "K86: the task ran again");
+    assert!(!is_freed(1));
+    assert!(!is_freed(2), "K13: the load returned, and the value was freed afterwards");
 }
 
 #[test]

@@ -51,6 +51,7 @@ impl Results {
 
     pub fn count_revived(&mut self, services: &mut Services) {
         self.revived.drain(..).for_each(|handle| services.borrows.hold_arrival(handle, None, &services.cx));
+        self.claim_what_is_inside(services);
     }
 
     /// Every hold that values have on other owners' results.

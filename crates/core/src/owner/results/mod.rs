@@ -124,6 +124,7 @@ impl Results {
                 entry.stored_mut().into_iter().for_each(|stored| stored.is_spared = false);
                 self.unheld -= 1;
                 self.retained.remove(seq);
+                self.withhold_if_kept(seq);
             }
         }
     }

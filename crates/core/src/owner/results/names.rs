@@ -2,33 +2,44 @@
 //!
 //! Such a load gives up on the owner, and returns a handle whose hold is still on its way. The program may then rightly
 //! let go of the original. A load gives up only if it has no head that vouches for the owner. So a named result that loses
-//! its last hold while the owner has no head, or the head reports a silent driver, is retained, on disk, until those
-//! holds have had time to arrive.
+//! its last hold while the owner has no head, or a driver is silent, is retained, on disk, until those holds have had time
+//! to arrive. After that driver's verdict it is treated like the driver's loans: a value that has a recipe is dropped.
 //!
 //! A name still keeps nothing alive for a load that reaches the owner. A hold is granted only once some load has given up.
+//!
+//! Other owners' handles inside a kept value count as named, and as loaded once it is held again. Nobody sees the value until
+//! this node is listed for them again. A reader could otherwise reach their owners first, or find them freed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Entry, Results};
+use crate::borrows::Gate;
+use crate::cluster::LateHolds;
 use crate::context::Services;
+use crate::owner::entry::{Stage, Value};
 use crate::owner::seq_map::SeqSet;
 use crate::owner::timers::Timers;
 use crate::timing::{LONGEST_CUT, PARK_AFTER};
-use crate::{Seq, Time};
+use crate::{Cause, Failure, Message, Seq, Time};
 
 /// A value that has not reached the disk by then is let go. The disk is probably full.
 const PARK_WITHIN: Duration = PARK_AFTER.saturating_mul(3);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Names {
-    is_awaiting_holds: bool,
+    late_holds: Option<LateHolds>,
     /// The results that have a name, until they are swept.
     named: SeqSet,
     /// Those that were swept while holds were awaited. Each is retained once, since the time given.
     kept: BTreeMap<Seq, Time>,
     /// Those of either kind for which a load has given up.
     claimed: SeqSet,
+    /// Those that are kept and unheld, with other owners' handles inside.
+    containers: SeqSet,
+    /// Those of them that have just been held again.
+    revived: Vec<Seq>,
     expiry: Timers<Seq>,
 }
 
@@ -39,8 +50,12 @@ impl Results {
         }
     }
 
-    pub fn forget_name(&mut self, seq: Seq) {
-        self.names.named.remove(seq);
+    /// A silent driver's loan can be held again as it is, and keeping it for its name too would take up room. But with no
+    /// head, any live node may have loaded that name, and its task should not run again for that.
+    pub fn on_only_a_loan(&mut self, seq: Seq) {
+        if self.names.late_holds != Some(LateHolds::NoHead) {
+            self.names.named.remove(seq);
+        }
     }
 
     /// A load of the name has returned without waiting to be listed.
@@ -52,13 +67,13 @@ impl Results {
 
     /// If so, a node may be listed for it though nothing holds it.
     pub fn awaits_late_hold(&self, seq: Seq) -> bool {
-        let Names { is_awaiting_holds, named, kept, claimed, .. } = &self.names;
-        claimed.contains(seq) && (kept.contains_key(&seq) || (*is_awaiting_holds && named.contains(seq)))
+        let Names { late_holds, named, kept, claimed, .. } = &self.names;
+        claimed.contains(seq) && (kept.contains_key(&seq) || (late_holds.is_some() && named.contains(seq)))
     }
 
-    pub fn await_late_holds(&mut self, is_awaiting: bool) {
-        self.names.is_awaiting_holds = is_awaiting;
-        if !is_awaiting {
+    pub fn await_late_holds(&mut self, late_holds: Option<LateHolds>) {
+        self.names.late_holds = late_holds;
+        if late_holds.is_none() {
             self.expire_names(Time { micros: u64::MAX });
         }
     }
@@ -78,33 +93,92 @@ impl Results {
         if self.names.kept.get(&seq).is_some_and(|&since| now - since >= after) {
             self.names.kept.remove(&seq);
             self.names.claimed.remove(seq);
+            self.names.containers.remove(seq);
             self.on_named(seq);
             self.unretain(seq);
         }
     }
 
-    /// Nothing holds the result. One with other owners' handles inside is not kept, since those owners would free them.
-    pub(super) fn keep_if_named(&mut self, seq: Seq, services: &Services) {
+    /// Nothing holds the result, and the handles inside it are about to be let go.
+    pub(super) fn keep_if_named(&mut self, seq: Seq, services: &mut Services) {
+        let now = services.cx.now;
         let is_new = self.names.named.remove(seq) && !self.names.kept.contains_key(&seq);
-        let is_wanted = is_new && self.names.is_awaiting_holds && self.borrowed_within(seq).is_empty();
-        if is_wanted && self.has_room_to_keep(seq, services) {
-            let now = services.cx.now;
+        if is_new && self.names.late_holds.is_some() && self.has_room_to_keep(seq, services) {
             self.retain(seq);
             self.names.kept.insert(seq, now);
             self.names.expiry.push(now + LONGEST_CUT, seq);
         }
-        // A rebuild would repeat its task's side effects. One that was pending comes here again when it has its value.
-        if self.names.kept.contains_key(&seq) {
-            self.entry(seq).stored_mut().into_iter().for_each(|stored| stored.is_spared = true);
-        } else {
+        // One that was pending comes here again when it has its value.
+        if !self.names.kept.contains_key(&seq) {
             self.names.claimed.remove(seq);
+        } else if !self.name_what_is_inside(seq, services) {
+            self.stop_keeping(seq, Duration::ZERO, now);
+        } else if self.names.late_holds != Some(LateHolds::AbsentDriver) {
+            // A rebuild would repeat its task's side effects.
+            self.entry(seq).stored_mut().into_iter().for_each(|stored| stored.is_spared = true);
         }
     }
 
+    /// Returns false if the value has other owners' handles inside, and could not be withheld until they are held again: a
+    /// recipe or another value retains it, or they are in a further value, which may have a name of its own.
+    fn name_what_is_inside(&mut self, seq: Seq, services: &mut Services) -> bool {
+        let borrowed = self.borrowed_within(seq);
+        if borrowed.is_empty() {
+            return true;
+        }
+        let entry = self.entry(seq);
+        let is_simple = entry.retains == 1
+            && matches!(entry.stage, Stage::Finished(Some(_)))
+            && entry.inner.as_ref().is_some_and(|inner| inner.borrowed.len() == borrowed.len());
+        if is_simple && self.names.containers.insert(seq) {
+            borrowed
+                .into_iter()
+                .for_each(|handle| services.cx.send(handle.owner.node, Message::Named(handle)));
+        }
+        is_simple
+    }
+
+    /// The result is held again. If it must now be withheld, that has a hold of its own.
+    pub(super) fn withhold_if_kept(&mut self, seq: Seq) {
+        if self.names.containers.remove(seq) {
+            let entry = self.entry(seq);
+            let Stage::Finished(Some(digest)) = entry.stage else { unreachable!("it was kept with a value") };
+            entry.stage = Stage::Securing(digest);
+            entry.holds += 1;
+            self.names.revived.push(seq);
+        }
+    }
+
+    /// Call it once the handles inside them have been counted. [`Self::on_revived`] follows for each.
+    pub(super) fn claim_what_is_inside(&mut self, services: &mut Services) {
+        for seq in std::mem::take(&mut self.names.revived) {
+            let gate = Gate::Revival(self.owner.result(seq));
+            services.borrows.claim(gate, &self.borrowed_within(seq), &mut services.cx);
+        }
+    }
+
+    /// A value that has lost a handle reads as freed, as it would have if it had not been kept.
+    pub fn on_revived(&mut self, seq: Seq, is_whole: bool, services: &mut Services) {
+        let entry = self.entry(seq);
+        let Stage::Securing(digest) = entry.stage else { unreachable!("it is withheld") };
+        entry.stage = Stage::Finished(Some(digest));
+        if !is_whole {
+            let failure = Failure::of(self.owner.result(seq), Cause::Freed);
+            self.drop_inner(seq, services);
+            self.set(seq, Value::Failed(Arc::new(failure)), &mut services.cx);
+        }
+        self.release(seq);
+    }
+
     /// A store drops a task's unheld output when it needs the room, but never a value with no recipe. So those share
-    /// the budget of the values that recipes need, or names would fill the disk.
+    /// the budget of the values that recipes need, or names would fill the disk. For a driver that is probably dead, a recipe
+    /// too is kept only within that budget, since it retains its arguments.
     fn has_room_to_keep(&self, seq: Seq, services: &Services) -> bool {
-        let size = self.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
-        self.task_of(seq).is_some() || self.retained_bytes() + size <= services.store.budget_bytes() / 8
+        let size = match self.task_of(seq) {
+            Some(_) if self.names.late_holds != Some(LateHolds::AbsentDriver) => return true,
+            Some(_) => 0,
+            None => self.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size),
+        };
+        self.retained_bytes() + size <= services.store.budget_bytes() / 8
     }
 }
