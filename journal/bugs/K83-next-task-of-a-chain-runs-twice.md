@@ -26,3 +26,6 @@ before the pause and during it, and fails without the fix.
 ## Cost
 
 Reasoned: one round trip for each step of a chain that has an attempt on a silent node, until that node answers or has its verdict.
+
+It changes the course of some simulator seeds. Of the first 30,000, five fail: 9311, 14769 and 23329 as before, and 13697 and 27757, which passed. 7924 now passes.
+In 13697 a task is queued on a busy node while another has room. In 27757 a task gets `NodeCrashedError` after four nodes have crashed under it, one by its own doing. Neither has been cut down.
