@@ -31,7 +31,8 @@ After a silent driver's verdict, owners go on for 2 minutes, or until 6 s after 
 a late hold rebuilds it. Any other goes to disk, within the same eighth of the store's size. That also covers a driver that runs tasks, whose verdict comes before any load gives up.
 
 A value with other owners' handles inside is kept too. Its owner tells theirs that they are named, before it lets go of them. When a late hold arrives, it claims them as a load that gave up would,
-and **shows the value to nobody until it is listed for them again** (`Gate::Revival`). The attempt that was undone lacked that wait. If one has been freed, the value reads as freed, as it did before.
+and **shows the value to nobody until it is listed for them again** (`Gate::Revival`). The attempt that was undone lacked that wait. If one has been freed, or its owner has neither answered nor had a verdict after 8 s,
+the value reads as freed, as it did before.
 
 ## What is left
 
@@ -83,7 +84,8 @@ so it gets the value either way, and so do later loads of that name while it is 
 While any driver is reported as silent, every owner's released names go to disk. For one silence that lasts up to 19 s. It needed no new message.
 
 For 2 minutes after a silent driver's verdict, released names keep their recipes, or their values on disk, and their workers are not retired. A task whose output is let go in that time runs again for a late hold.
-A read of a kept value with other owners' handles inside waits for those owners, or for their verdicts. No message has changed.
+A read of a kept value with other owners' handles inside waits for those owners, or for their verdicts, for up to 8 s. No message has changed.
+A node that joins later may take an old verdict for news, and then keeps names for its own first 2 minutes.
 
 `pickle.loads` in a driver that hears nobody waits until it does, as at d808c23.
 
@@ -116,6 +118,15 @@ Of the rule for silent drivers, by somebody who did not write it. In the simulat
 - A dead driver's loan with no head. Its task could run again, which it did not before. That is mended: [K86](K86-loan-that-is-made-again.md).
 
 With real processes, a `put` outlasted a cut of 15 s on the small side, with and without a restart of the head. That was run once, and is not among the tests.
+
+Of the rules for verdicts and for handles inside, by somebody who did not write them. In the simulator, unless it says otherwise:
+
+- The inner value's owner lost power, crashed, was paused, was drained or was cut off just before a revival, with a head and without. **With no verdict on it, the read waited for as long as the fault lasted**, which was
+  over 70 s, where it had raised at once. The wait now ends after 8 s, and the value reads as freed: `a_kept_value_is_not_withheld_for_long…` fails without that. Nobody else has read this mend.
+- A value with handles inside has no recipe, so no run of a task can meet it while it is withheld. That was only read.
+- A node that keeps a name was drained, at four moments. There was no error, and the drain ended.
+- A driver joined 40 s or 400 s after the start, when another had long had its verdict. In half the timings its released name went to disk. The load was still refused (C11), and the oracle found no fault with promise 3.
+- With real processes, `what_it_borrowed_is_freed` and `its_results_leave_memory` pass.
 
 ## Is a fix left to try?
 

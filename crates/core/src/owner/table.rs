@@ -576,6 +576,9 @@ impl Owner {
     }
 
     pub(super) fn tick(&mut self, services: &mut Services) {
+        for seq in self.books.results.withheld_too_long(services.cx.now) {
+            self.on_revived(seq, false, services);
+        }
         let books = &mut self.books;
         self.holders.tick(&mut books.results, services.cx.now);
         books.tasks.tick(&mut books.results, services);

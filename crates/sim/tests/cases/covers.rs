@@ -524,3 +524,20 @@ fn a_kept_value_whose_inner_handle_was_freed_is_never_read() {
         saw(report, "hold: driver refused", ..1);
     });
 }
+
+/// The inner value's owner goes out of reach just before the cut ends, and has no verdict. The read begins at 23 s.
+#[test]
+fn a_kept_value_is_not_withheld_for_long_for_an_owner_that_is_out_of_reach() {
+    let span = Duration::from_secs(80);
+    let no_head = Fault::CrashHead { manner: Silent, restart_after: span, folder: Folder::Current };
+    let death = Fault::CrashNode { slot: 2, manner: Silent, restart_after: span };
+    let pause = Fault::Pause(Place::Node(2), span);
+    for faults in [vec![death, no_head.clone()], vec![pause, no_head], vec![between_the_two_owners(80)]] {
+        let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(5));
+        let script = on_the_small_side(names_a_container(&[sleep(12.0), read]), 14);
+        faults.into_iter().fold(script, |script, fault| script.at(15.5, fault)).check(|report| {
+            saw(report, "get: expired", ..1);
+            saw(report, "process: killed", ..1);
+        });
+    }
+}

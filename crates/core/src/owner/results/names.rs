@@ -8,7 +8,8 @@
 //! A name still keeps nothing alive for a load that reaches the owner. A hold is granted only once some load has given up.
 //!
 //! Other owners' handles inside a kept value count as named, and as loaded once it is held again. Nobody sees the value until
-//! this node is listed for them again. A reader could otherwise reach their owners first, or find them freed.
+//! this node is listed for them again. A reader could otherwise reach their owners first, or find them freed. If that takes
+//! as long as a reader would wait for a silent owner, the value is given up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::context::Services;
 use crate::owner::entry::{Stage, Value};
 use crate::owner::seq_map::SeqSet;
 use crate::owner::timers::Timers;
-use crate::timing::{LONGEST_CUT, PARK_AFTER};
+use crate::timing::{LONGEST_CUT, PARK_AFTER, PRESUME_LOST_AFTER};
 use crate::{Cause, Failure, Message, Seq, Time};
 
 /// A value that has not reached the disk by then is let go. The disk is probably full.
@@ -40,6 +41,8 @@ pub(super) struct Names {
     containers: SeqSet,
     /// Those of them that have just been held again.
     revived: Vec<Seq>,
+    /// Those that wait for this node to be listed, and until when.
+    withheld: BTreeMap<Seq, Time>,
     expiry: Timers<Seq>,
 }
 
@@ -152,13 +155,22 @@ impl Results {
     /// Call it once the handles inside them have been counted. [`Self::on_revived`] follows for each.
     pub(super) fn claim_what_is_inside(&mut self, services: &mut Services) {
         for seq in std::mem::take(&mut self.names.revived) {
+            self.names.withheld.insert(seq, services.cx.now + PRESUME_LOST_AFTER);
             let gate = Gate::Revival(self.owner.result(seq));
             services.borrows.claim(gate, &self.borrowed_within(seq), &mut services.cx);
         }
     }
 
+    /// With no verdict on an owner that is out of reach, these would keep their readers and their memory without limit.
+    pub fn withheld_too_long(&self, now: Time) -> Vec<Seq> {
+        self.names.withheld.iter().filter(|(_, until)| **until <= now).map(|(&seq, _)| seq).collect()
+    }
+
     /// A value that has lost a handle reads as freed, as it would have if it had not been kept.
     pub fn on_revived(&mut self, seq: Seq, is_whole: bool, services: &mut Services) {
+        if self.names.withheld.remove(&seq).is_none() {
+            return;
+        }
         let entry = self.entry(seq);
         let Stage::Securing(digest) = entry.stage else { unreachable!("it is withheld") };
         entry.stage = Stage::Finished(Some(digest));
