@@ -895,3 +895,9 @@ with the same comparison against one process. The reviewer found them as strict 
 
 Checked by somebody who did not write them. The later fixes for all three were undone, and their expected failures are as they were. The tests of what those fixes did went with them.
 The case `W174` became `W174-del`, with the same program and mark.
+
+## The tests of K13, K83 and K86
+
+Checked by somebody who did not write them. No rule of the oracle changed. The cases of K83 and K86 lost only their marks.
+Three expected failures of K13 became passing cases, which have more timings and forbid the error. The handle inside is now in a task's output, where it was in a `put`. That `put` is the first half of `…two_levels_down`, and must be kept.
+Their helper `is_freed_behind_a_cut` now runs for longer, and asks the same. All are as strict as before.

@@ -28,4 +28,11 @@ before the pause and during it, and fails without the fix.
 Reasoned: one round trip for each step of a chain that has an attempt on a silent node, until that node answers or has its verdict.
 
 It changes the course of some simulator seeds. Of the first 30,000, five fail: 9311, 14769 and 23329 as before, and 13697 and 27757, which passed. 7924 now passes.
-In 13697 a task is queued on a busy node while another has room. In 27757 a task gets `NodeCrashedError` after four nodes have crashed under it, one by its own doing. Neither has been cut down.
+
+## Review
+
+By somebody who did not write it. The rule only withholds a follower, which then waits at its owner like any other task. `runs_once_if_it_reads_no_file` and W9's case of the same chain pass with real processes.
+Both seeds were traced. In each, the rule changes the timing, and the task at fault has no inputs and follows nothing.
+
+- 13697 is an older bug that had not been recorded: [S50](S50-excluded-by-another-submitter.md). Its script has no chain.
+- 27757 is [L8](L8-innocent-tasks.md). Three nodes in a row were crashed under the task by chance, and it brought down the fourth itself.

@@ -23,3 +23,7 @@ The name is forgotten only while the owner has a head (`on_only_a_loan`, in `own
 ## Cost
 
 With no head, a dead driver's named loans go to disk, as they did before that rule.
+
+## Review
+
+Read by somebody who did not write it, and nothing was found. The moved case has the same script and assertions, and passes.

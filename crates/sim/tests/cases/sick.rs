@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tenure_core::UNIT;
-use tenure_sim::Report;
 use tenure_sim::plan::{Fault, Folder, Manner, Pick, Place, Plan, Sickness, Step, Task};
+use tenure_sim::{Report, run};
 
 use crate::script::*;
 
@@ -395,4 +395,26 @@ fn a_task_with_no_retries_soon_runs_on_an_excluded_node_that_has_recovered() {
     let steps = [vec![sleep(1.0)], early, get_all(0..60), pinned, vec![sleep(0.1)], late, vec![read]];
     let script = Script::new(2, steps.concat()).at(0.5, sicken(1, Sickness::Crashes, 5));
     script.check(|report| saw(report, "get: expired", ..1));
+}
+
+/// Open: S50. Node 2 stays full, and node 1 has recovered. The failures there were of the driver's tasks, or of a task's.
+#[test]
+#[should_panic(expected = "S50: the task")]
+fn a_task_soon_runs_on_a_recovered_node_that_another_submitter_has_excluded() {
+    let waits = |is_nested: bool| {
+        let early = [many(task([sleep(0.05)], 1, SMALL), 20), get_all(0..20)].concat();
+        let (early, count) = match is_nested {
+            true => (vec![submit(task_on(2, early, value(SMALL, &[])), &[], &[]), get(0)], 1),
+            false => (early, 20),
+        };
+        let pinned = many(task_on(2, [sleep(100.0)], value(SMALL, &[])), 2);
+        let late = many(task([], 1, SMALL), 1);
+        let read = Step::Peek(vec![Pick::At(count + 2)], Duration::from_secs(5));
+        let steps = [vec![sleep(1.0)], early, pinned, vec![sleep(1.0)], late, vec![read]];
+        let report = run(&Script::new(2, steps.concat()).at(0.5, sicken(1, Sickness::Crashes, 2)).0);
+        saw(&report, EXCLUDED, 1..);
+        report.coverage.total("get: expired") > 0
+    };
+    assert!(!waits(false));
+    assert!(!waits(true), "S50: the task waited for 5 s beside an idle node");
 }
