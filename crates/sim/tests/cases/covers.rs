@@ -532,7 +532,7 @@ fn a_kept_value_is_not_withheld_for_long_for_an_owner_that_is_out_of_reach() {
     let no_head = Fault::CrashHead { manner: Silent, restart_after: span, folder: Folder::Current };
     let death = Fault::CrashNode { slot: 2, manner: Silent, restart_after: span };
     let pause = Fault::Pause(Place::Node(2), span);
-    for faults in [vec![death, no_head.clone()], vec![pause, no_head], vec![between_the_two_owners(80)]] {
+    for faults in [vec![death, no_head], vec![pause, no_head], vec![between_the_two_owners(80)]] {
         let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(5));
         let script = on_the_small_side(names_a_container(&[sleep(12.0), read]), 14);
         faults.into_iter().fold(script, |script, fault| script.at(15.5, fault)).check(|report| {
