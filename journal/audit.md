@@ -928,3 +928,9 @@ Checked by somebody who did not write them.
 | `through_a_long_pause` | New. Its pause was only 5 s longer than the limit that it must outlast, and is now 20 s longer. |
 
 The wider fix for W91, W134 and W155 was undone, and their tests are as they were.
+
+## The tests of K13, K83 and K86
+
+Checked by somebody who did not write them. No rule of the oracle changed. The cases of K83 and K86 lost only their marks.
+Three expected failures of K13 became passing cases, which have more timings and forbid the error. The handle inside is now in a task's output, where it was in a `put`. That `put` is the first half of `…two_levels_down`, and must be kept.
+Their helper `is_freed_behind_a_cut` now runs for longer, and asks the same. All are as strict as before.
