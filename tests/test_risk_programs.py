@@ -286,6 +286,65 @@ AGREEING = {
             """
         },
     ),
+    "mocks with autospec": (
+        ["tasks", "executor"],
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
+        with mock.patch("rates.price", autospec=True, return_value=3): see(each(rates.price, [5]))
+        with mock.patch.object(rates.Bond, "fee", autospec=True, return_value=2): see(each(rates.price, [5]))
+        with mock.patch("rates.rate", autospec=True, side_effect=rates.rate):
+            see([rates.price(5), each(rates.price, [5])])
+        """,
+        {
+            "rates": """
+                class Bond:
+                    def fee(self): return 0
+                def rate(): return 0
+                def price(size): return size / (1 + rate()) + Bond().fee()
+            """
+        },
+    ),
+    "wrappers that take a function's name": (
+        ["tasks", "executor"],
+        """
+        import functools, threading, rates
+        def shocked(function): return functools.wraps(function)(lambda: function() + SHOCK)
+        def price(size): return rates.install(), setattr(rates, "SCALE", size), rates.price(size)
+        SHOCK, LOCK, real = 1, threading.Lock(), rates.rate
+        rates.rate = shocked(shocked(real))
+        rates.install()
+        see(each(price, [5, 6]))
+        rates.SCALE, rates.rate = 1, functools.wraps(real)(lambda: LOCK and real())
+        see(each(price, [5]))
+        """,
+        {
+            "rates": """
+                import functools
+                SCALE = 1
+                def rate(): return SCALE / 4
+                def price(size): return size / (1 + rate())
+                def install():
+                    global price
+                    if not hasattr(real := price, "__wrapped__"):
+                        price = functools.wraps(real)(lambda size: real(size) * SCALE)
+            """
+        },
+    ),
+    "an import under a patch that has ended": (
+        ["tasks", "executor"],
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", lambda: 3): import stressed
+        see(each(lambda size: (stressed.price(size), rates.rate()), [5]))
+        """,
+        {
+            "rates": "def rate(): return 0",
+            "stressed": "from rates import rate\ndef price(size): return size * rate()",
+        },
+    ),
     "positions that are shocked in place": (
         ["tasks"],
         """
@@ -393,6 +452,24 @@ DIFFERING = {
         """,
         {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
     ),
+    **{
+        f"W256-{name}": (
+            "tasks",
+            *with_rates(
+                f"""
+                import functools, threading
+                LOCK, like_rate = threading.Lock(), functools.wraps(rates.rate)
+                rates.rate = {wrapper}
+                see(each(rates.price, [5]))
+                """,
+                "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+            ),
+        )
+        for name, wrapper in (
+            ("lock", "like_rate(lambda: LOCK and 0.25)"),
+            ("cache", "functools.cache(like_rate(lambda: 0.25))"),
+        )
+    },
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),
@@ -508,19 +585,6 @@ DIFFERING = {
             "import threading\nSTATE = {'shock': 1, 'lock': threading.Lock()}",
         ),
     ),
-    **{
-        f"W256-{way}": (
-            way,
-            *with_rates(
-                """
-                from unittest import mock
-                with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
-                """,
-                "def rate(): return 0\ndef price(size): return size / (1 + rate())",
-            ),
-        )
-        for way in ("tasks", "executor")
-    },
 }
 
 

@@ -14,6 +14,7 @@ import re
 import sys
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
@@ -73,6 +74,8 @@ class Record:
         """What the program changed between the previous import and this one."""
         self.marks: dict[Path, Mark] | None = None
         """As of the last look. `None` until its import has ended."""
+        self.functions: dict[Path, weakref.ref[FunctionType]] | None = None
+        """As its import left them."""
         self.changes: dict[Path, Change] = {}
         self.changes_found: dict[Variable, Mark | None] = {}
         """The changed variables of the modules that it uses, as its import found them."""
@@ -357,6 +360,9 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         marks[path] = _mark(name, value, known)
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
+    if record.functions is None:
+        functions = ((path, it.__func__ if type(it) is staticmethod else it) for path, it in values.items())
+        record.functions = {path: weakref.ref(it) for path, it in functions if type(it) is FunctionType}
     with contextlib.suppress(Exception):  # Another thread is changing a value.
         from tenure._parts import note_shared  # That module needs this one.
 

@@ -27,6 +27,7 @@ from tenure import (
     _globals,
     _mappings,
     _originals,
+    _patches,
     _quoted,
     _torch,
     _ufuncs,
@@ -83,6 +84,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
                 return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
             return reduced
+        if type(obj).__module__ == "unittest.mock" and (mock := _patches.reduce_mock(obj)) is not None:
+            return mock
         if type(obj).__name__ == "_MISSING_TYPE" and type(obj).__module__ == "dataclasses":
             return getattr, (
                 sys.modules["dataclasses"],
@@ -114,6 +117,20 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduce is not None and (reduced := reduce(obj)) is not None:
             return reduced
         return super().reducer_override(obj)
+
+    def reduce_by_value(self, function: FunctionType) -> Any:
+        """For a patch. One that a module defines has that module's own globals in the reader too."""
+        if reach is not None:
+            reach.note(function, is_by_value=True)
+        reduced = self._dynamic_function_reduce(function)
+        module = sys.modules.get(str(function.__globals__.get("__name__")))
+        if getattr(module, "__dict__", None) is not function.__globals__ or not _classes.is_importable(
+            module
+        ):
+            return reduced
+        make, (code, _, *rest), (attributes, slots), *setter = reduced
+        state = attributes, {**slots, "__globals__": {}}
+        return make, (code, _patches.GlobalsOf(module), *rest), state, *setter
 
 
 def _reduce_exception(error: BaseException) -> Any:
@@ -173,11 +190,18 @@ class _PicklerOfVariables(FunctionPickler):
         """Those that it has added. With `None` it adds none."""
 
     def reducer_override(self, obj: Any) -> Any:
+        if self.is_sent_patch(obj):
+            return self.reduce_by_value(obj)
+        if (original := _patches.reduce_original(obj)) is not None:
+            return original
         if self.attributes is None or not is_jobs_array(obj):
             return super().reducer_override(obj)
         reduced = reduce_with_attributes(obj)
         self.attributes.append(reduced[2][1])
         return reduced
+
+    def is_sent_patch(self, obj: object) -> bool:
+        return is_sent_patch(obj)
 
 
 def reduce_with_attributes(array: Any) -> Any:
@@ -240,6 +264,21 @@ class _PicklerWithoutGenerators(_PicklerOfVariables):
         if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")
         return super().reducer_override(obj)
+
+
+class _TrialOfPatch(_PicklerWithoutGenerators):
+    def is_sent_patch(self, obj: object) -> bool:
+        return _patches.is_patch(obj)
+
+
+def is_sent_patch(value: object) -> bool:
+    """A wrapper that cannot be sent may only keep a log under a lock, so workers do without it."""
+    if not _patches.is_patch(value):
+        return False
+    with contextlib.suppress(Exception):
+        dump(_TrialOfPatch(io.BytesIO(), protocol=5, buffer_callback=lambda _: None), value)
+        return True
+    return not hasattr(value, "__wrapped__")
 
 
 def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:

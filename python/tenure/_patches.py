@@ -1,0 +1,80 @@
+"""A function that the program has put in the place of one of its modules', under the same name.
+
+A mock with `autospec` is one, and so is a wrapper with `functools.wraps`. Its ordinary pickle is only that
+name, which in a worker stands for the module's own function. So among the changes it travels by value.
+"""
+
+import contextlib
+import functools
+import importlib
+import sys
+from types import FunctionType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from tenure import _modules
+
+
+class GlobalsOf:
+    """Is loaded as those of the reader's module."""
+
+    def __init__(self, module: object) -> None:
+        self._module = module
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return vars, (self._module,)
+
+
+def module_of(code: Any) -> Any:
+    """A mock's function has none, and is pickled by the name of the module that holds it."""
+    if code.__module__ is None and type(code) is FunctionType:
+        return (found := cloudpickle._lookup_module_and_qualname(code)) and found[0].__name__
+    return code.__module__
+
+
+def is_patch(value: object) -> bool:
+    found = cloudpickle._lookup_module_and_qualname(value) if type(value) is FunctionType else None
+    record = found and _modules.records.get(found[0].__name__)
+    if not found or not record or record.functions is None or "__" in found[1]:
+        return False
+    path = tuple(found[1].split("."))
+    is_new = value.__module__ is None and path not in record.functions
+    return is_new or (path in record.functions and record.functions[path]() is not value)
+
+
+def reduce_original(value: object) -> Any:
+    """A patch calls the worker's own function, since a copy would not share its module's variables.
+
+    One that the program has put back needs this too, as its name may stand for an earlier patch in a worker.
+    """
+    if type(value) is not FunctionType or (record := _modules.records.get(value.__module__)) is None:
+        return None
+    path = tuple(value.__qualname__.split("."))
+    with contextlib.suppress(AttributeError, KeyError):
+        if (record.functions or {})[path]() is value:
+            now: object = functools.reduce(getattr, path, sys.modules[value.__module__])
+            if path in record.changes if now is value else is_patch(now):
+                return original, (value.__module__, path)
+    return None
+
+
+def original(name: str, path: _modules.Path) -> object:
+    """An import may have patched it here too."""
+    module, record = importlib.import_module(name), _modules.records.get(name)
+    reference = record and (record.functions or {}).get(path)
+    return (reference and reference()) or functools.reduce(getattr, path, module)
+
+
+def reduce_mock(value: Any) -> Any:
+    """One with a spec claims another class, and a record of a call answers to any attribute."""
+    mock = sys.modules["unittest.mock"]
+    if type(value) is mock._Call:
+        return tuple.__new__, (mock._Call, tuple(value)), vars(value), None, None, _set_attributes
+    if issubclass(type(value), mock.NonCallableMock):
+        return object.__new__, (type(value),), vars(value), None, None, _set_attributes
+    return None
+
+
+def _set_attributes(value: object, attributes: dict[str, object]) -> None:
+    vars(value).update(attributes)
