@@ -332,6 +332,24 @@ AGREEING = {
             """
         },
     ),
+    "wrappers inside and around a cache": (
+        ["tasks", "executor"],
+        """
+        import functools, rates
+        def shocked(function): return functools.wraps(function)(lambda: function() + 1)
+        rates.rate, rates.fee = functools.cache(shocked(rates.rate)), shocked(rates.fee)
+        see(each(rates.price, [5]))
+        """,
+        {
+            "rates": """
+                import functools
+                def rate(): return 0
+                @functools.cache
+                def fee(): return 2
+                def price(size): return size / (1 + rate()) + fee()
+            """
+        },
+    ),
     "an import under a patch that has ended": (
         ["tasks", "executor"],
         """
@@ -452,24 +470,30 @@ DIFFERING = {
         """,
         {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
     ),
-    **{
-        f"W256-{name}": (
-            "tasks",
-            *with_rates(
-                f"""
-                import functools, threading
-                LOCK, like_rate = threading.Lock(), functools.wraps(rates.rate)
-                rates.rate = {wrapper}
-                see(each(rates.price, [5]))
-                """,
-                "def rate(): return 0\ndef price(size): return size / (1 + rate())",
-            ),
-        )
-        for name, wrapper in (
-            ("lock", "like_rate(lambda: LOCK and 0.25)"),
-            ("cache", "functools.cache(like_rate(lambda: 0.25))"),
-        )
-    },
+    "W256-lock": (
+        "tasks",
+        *with_rates(
+            """
+            import functools, threading
+            LOCK = threading.Lock()
+            rates.rate = functools.wraps(rates.rate)(lambda: LOCK and 0.25)
+            see(each(rates.price, [5]))
+            """,
+            "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+        ),
+    ),
+    "W256-class": (
+        "executor",
+        """
+        import rates
+        from unittest import mock
+        class Stressed:
+            def price(self): return 1
+        with mock.patch("rates.Bond", Stressed): import book
+        see(each(lambda _: book.Bond().price(), [5]))
+        """,
+        {"rates": "class Bond:\n    def price(self): return 5", "book": "from rates import Bond"},
+    ),
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),

@@ -13,7 +13,7 @@ A function that can be found under its own name is pickled as that name. So the 
 
 ## Fix
 
-A module's record notes the functions that its import made. Among the changes, another function in such a place travels by value (`_patches.py`). It calls the worker's own original,
+A module's record notes the functions that its import made. Among the changes, another function in such a place travels by value, also under `functools.cache` (`_patches.py`). It calls the worker's own original,
 and if a module defines it, it has that module's globals. A mock is pickled by its real class.
 
 If a module's variables travel ([W82](W82-imports-after-a-change.md)), so does a function or a class that its import took from a changed variable.
@@ -21,11 +21,14 @@ If a module's variables travel ([W82](W82-imports-after-a-change.md)), so does a
 ## Still open
 
 - A wrapper that cannot be pickled, as with a lock or an open file. It goes by name as before. To raise would refuse a wrapper that only keeps a log, and such programs are right.
-- A wrapper under `functools.cache`. To send that by value is left to try. By its design the fix also leaves out class methods, and names with two underscores in a row.
+  To give the worker's copy a new lock is left to try.
+- In a pool, a module that was imported under a patch of a class, which has ended. It was wrong before too. The class is put back by its name, which by then stands for the patch. No fix has been tried.
+
+By its design the fix leaves out class methods, names with two underscores in a row, and a wrapper around an object that is no function.
 
 ## Tests
 
-"mocks with autospec", "wrappers that take a function's name" and "an import under a patch that has ended" in `tests/test_risk_programs.py` fail without the fix. The cases `W256` there are expected to fail.
+"mocks with autospec", "wrappers that take a function's name", "wrappers inside and around a cache" and "an import under a patch that has ended" in `tests/test_risk_programs.py` fail without the fix. The cases `W256` there are expected to fail.
 
 ## Cost
 

@@ -35,6 +35,7 @@ _INDIRECT_BYTES = 256 << 10
 """How much an import compares of the modules that it uses only through others. The nearest come first."""
 _MODULE_BYTES = 384 << 20
 """How much of a module is compared in full. Hundreds of its globals may lead to one large table."""
+FUNCTIONS = FunctionType, functools._lru_cache_wrapper
 HIDDEN_FILE = "<frozen importlib._bootstrap, for tenure>"
 
 
@@ -74,7 +75,7 @@ class Record:
         """What the program changed between the previous import and this one."""
         self.marks: dict[Path, Mark] | None = None
         """As of the last look. `None` until its import has ended."""
-        self.functions: dict[Path, weakref.ref[FunctionType]] | None = None
+        self.functions: dict[Path, weakref.ref[object]] | None = None
         """As its import left them."""
         self.changes: dict[Path, Change] = {}
         self.changes_found: dict[Variable, Mark | None] = {}
@@ -362,7 +363,7 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
     record.marks = marks
     if record.functions is None:
         functions = ((path, it.__func__ if type(it) is staticmethod else it) for path, it in values.items())
-        record.functions = {path: weakref.ref(it) for path, it in functions if type(it) is FunctionType}
+        record.functions = {path: weakref.ref(it) for path, it in functions if type(it) in FUNCTIONS}
     with contextlib.suppress(Exception):  # Another thread is changing a value.
         from tenure._parts import note_shared  # That module needs this one.
 

@@ -14,6 +14,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from tenure import _modules
+from tenure._wrappers import Cached
 
 
 class GlobalsOf:
@@ -33,25 +34,29 @@ def module_of(code: Any) -> Any:
     return code.__module__
 
 
-def is_patch(value: object) -> bool:
-    found = cloudpickle._lookup_module_and_qualname(value) if type(value) is FunctionType else None
+def is_patch(value: Any) -> bool:
+    """A mere cache around the module's own function is none."""
+    found = cloudpickle._lookup_module_and_qualname(value) if type(value) in _modules.FUNCTIONS else None
     record = found and _modules.records.get(found[0].__name__)
     if not found or not record or record.functions is None or "__" in found[1]:
         return False
-    path = tuple(found[1].split("."))
-    is_new = value.__module__ is None and path not in record.functions
-    return is_new or (path in record.functions and record.functions[path]() is not value)
+    if (reference := record.functions.get(tuple(found[1].split(".")))) is None:
+        return value.__module__ is None
+    inner, own = value, reference()
+    while type(inner) is Cached and inner is not own:
+        inner = inner.__wrapped__
+    return inner is not own and (inner is value or hasattr(inner, "__wrapped__"))
 
 
-def reduce_original(value: object) -> Any:
+def reduce_original(value: Any) -> Any:
     """A patch calls the worker's own function, since a copy would not share its module's variables.
 
     One that the program has put back needs this too, as its name may stand for an earlier patch in a worker.
     """
-    if type(value) is not FunctionType or (record := _modules.records.get(value.__module__)) is None:
+    if type(value) not in _modules.FUNCTIONS or (record := _modules.records.get(value.__module__)) is None:
         return None
-    path = tuple(value.__qualname__.split("."))
     with contextlib.suppress(AttributeError, KeyError):
+        path = tuple(value.__qualname__.split("."))
         if (record.functions or {})[path]() is value:
             now: object = functools.reduce(getattr, path, sys.modules[value.__module__])
             if path in record.changes if now is value else is_patch(now):

@@ -118,8 +118,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         return super().reducer_override(obj)
 
-    def reduce_by_value(self, function: FunctionType) -> Any:
+    def reduce_by_value(self, function: Any) -> Any:
         """For a patch. One that a module defines has that module's own globals in the reader too."""
+        if type(function) is _wrappers.Cached:
+            return *_wrappers.recipe_for(function), _wrappers.attributes_of(function)
         if reach is not None:
             reach.note(function, is_by_value=True)
         reduced = self._dynamic_function_reduce(function)

@@ -375,14 +375,14 @@ class ArgumentPickler(_HolderPickler):
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is not FunctionType:  # A mock may claim to be one.
+        if type(obj) not in (FunctionType, _wrappers.Cached):  # A mock may claim to be a function.
             return super().reducer_override(obj)
         if (reduced := self._reducer and self._reducer(obj)) is BY_VALUE:
-            if obj.__globals__.get("__name__") != "__main__":
+            if type(obj) is not FunctionType or obj.__globals__.get("__name__") != "__main__":
                 return self.reduce_by_value(obj)
         elif reduced is not None and reduced[0] is _patches.original:
             return reduced
-        elif not _is_by_value(obj) or self._script.is_kept(obj):
+        elif type(obj) is not FunctionType or not _is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
         make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
         self._globals += ((obj.__globals__, name) for name in _globals_of(obj))
