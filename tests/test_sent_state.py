@@ -522,6 +522,10 @@ STILL_DIFFERENT = {
         "def read(): return pickle.loads(SAVED).done and not hasattr(os, 'HAS_PROGRESS')\n"
         "case.Progress.done = 1; report(run(read))",
     ),
+    "W82-error": (
+        "import data\nTERM = 1 / data.PRICES\ndef check(): return TERM == 1",
+        "import data; data.PRICES = 1; import case; data.PRICES = 0; report(run(case.check))",
+    ),
     "W82-run": (
         "import data, os\ndef name(): return data.PRICES and os.getpid()\nRUN = name()\n"
         "def read(): return RUN",

@@ -46,3 +46,5 @@ got an empty `threading.local` where sending it had raised. It now covers only l
 We left a boolean flag to the worker where the other changed objects that its function mentions are ones that the script assigns in, and undid that. It mended `W106-settings`.
 But with `SETTINGS["path"] = ...` and `if not IS_BEGUN: open(SETTINGS["path"], "w")`, the task erased the driver's rows. That program is right today.
 Raising instead refused sound programs: see [W86](W86-effects-that-ran-once.md#a-third-attempt).
+
+To send the numbers that a set-up assigns in a library mended a set-up of the script's, and broke three right programs: see [W86](W86-effects-that-ran-once.md#a-fourth-attempt), which also says what is left to try.

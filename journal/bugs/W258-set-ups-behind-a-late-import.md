@@ -11,7 +11,10 @@ Those fixes let the search see such a module's code. The dict now travels, and t
 
 ## Fix
 
-None has been tried, beyond those of W86. Undoing the two fixes would mend it, but then those modules would miss every setting of the driver's, also with no error.
+We sent the numbers that a set-up assigns in a library, and undid that: see [W86](W86-effects-that-ran-once.md#a-fourth-attempt). It mended a precision that is read behind a late import, and broke three right programs.
+Nothing is left to try beyond what is left for W86.
+
+Undoing the two fixes would mend it, but then those modules would miss every setting of the driver's, also with no error.
 That is likelier: it takes only `config.RATE = 0.05`, and this takes a set-up of one form, which the driver has run too.
 
 Use a global flag or `functools.cache`, or do the set-up at import.

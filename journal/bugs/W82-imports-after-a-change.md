@@ -19,13 +19,13 @@ Since [W87](W87-changes-read-through-another-module.md), that includes a cache w
 A process id or a host's name that a helper returned stays behind: the value is the driver's own, and the helper's code can reach `getpid` or `gethostname` (`_loaders.py`).
 
 **Still open:** any other value of one process travels, such as a helper's temporary path, or a label made of a setting and the process id.
-Repeating the import with the earlier values was not built for these modules. It would trade this error for another, wherever an import reads something that is not recorded.
+And a worker imports the module with the later value, before it assigns the driver's variables. So an import that opens `f"curve-{config.DAY}"` raises if the later file does not exist.
 
 ## Tests
 
 `test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process` and
 `test_a_plugin_that_is_imported_after_a_change_registers_once`. `an_import_that_adds_to_what_the_driver_does` has the helper.
-`what_travels_is_gone[W82]` is expected to fail, with such a label.
+`what_travels_is_gone[W82]` is expected to fail, with such a label. So is `W82-error`, whose import cannot run with the later value.
 
 ## Cost
 
@@ -47,3 +47,10 @@ A second attack ran two. A helper's process id is each worker's own, as intended
 
 `W82` and `W82-run` need opposite things of one statement. After `LABEL = helper()`, one task compares the label with its own process id, and another with the driver's label. In one process both hold.
 In two, a label can only be one of them, and the module's source and values are the same in both programs. The same goes for a temporary path, which one program uses for scratch files and another shares with its tasks.
+
+## An attempt
+
+We had workers repeat such an import with the earlier values, where those were small data, and sent none of the module's variables. We undid that. Of six programs it mended the label, and broke three that are right without it, with no error.
+Tasks no longer had the driver's temporary folder, the name of its run, or the time of its import. A fourth, whose import reads a file that has changed since, got the later contents in place of an error.
+
+No fix is left for the label. One is left to try for the error: to repeat the import with the earlier values, and still send the variables. An import that makes or clears a folder named by the variable would then do so to the driver's.

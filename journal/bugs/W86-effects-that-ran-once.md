@@ -68,3 +68,17 @@ We built a check that only raises, and undid it. It refused a function if a vari
 That refused `logging.basicConfig()` behind a flag, a folder that is made once, and a program of `tests/test_set_ups.py`. All are right today. The caller cannot see whether a result will depend on the effect.
 
 Undoing W17, which caused this, would lose every change to a module's dict or instance, such as `SETTINGS["rate"] = 0.05`. That is silent too, and far more common.
+
+## A fourth attempt
+
+This one ran no code again. It found the numbers that a guarded function assigns in an installed package, such as `mp.dps = 50`, and sent each while the driver's library had it.
+It left out a number that the job reads, and a function whose guard mentions a library. Imports got the value of their time, as they do with the script's own assignments.
+
+Of 38 programs with `mpmath`, it mended set-ups that are noted in a dict or in a list of the script's, also behind a late import. It could not mend one that calls the library. We undid it, since it made three right programs wrong, with no error:
+
+| The program | With the fix |
+|---|---|
+| An import sets `mp.prec = 200`, another module computes a constant, and the set-up then sets `mp.dps` (two forms of flag) | The constant had other bits. Putting `dps` back for that import does not restore `prec`. |
+| `if mp.prec < 100:` calls the set-up, and then registers a file type | The task had the number, and so skipped the registration. |
+
+A library's state can be sent safely only by code that knows the library. That is left to try for each further library, and mends the bug for no other.
