@@ -35,7 +35,6 @@ _INDIRECT_BYTES = 256 << 10
 """How much an import compares of the modules that it uses only through others. The nearest come first."""
 _MODULE_BYTES = 384 << 20
 """How much of a module is compared in full. Hundreds of its globals may lead to one large table."""
-FUNCTIONS = FunctionType, functools._lru_cache_wrapper
 HIDDEN_FILE = "<frozen importlib._bootstrap, for tenure>"
 
 
@@ -363,7 +362,7 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
     record.marks = marks
     if record.functions is None:
         functions = ((path, it.__func__ if type(it) is staticmethod else it) for path, it in values.items())
-        record.functions = {path: weakref.ref(it) for path, it in functions if type(it) in FUNCTIONS}
+        record.functions = {path: weakref.ref(it) for path, it in functions if is_function(it)}
     with contextlib.suppress(Exception):  # Another thread is changing a value.
         from tenure._parts import note_shared  # That module needs this one.
 
@@ -499,6 +498,11 @@ def _note_change(variable: Variable, change: Change, mark: Mark | None, value: o
                 copies.append(_copies.copy_of(value, records))
         is_in_place = change.is_in_place and _since_last_import.get(variable, change).is_in_place
         _since_last_import[variable] = Version(mark, is_in_place, copies)
+
+
+def is_function(value: object) -> bool:
+    """Comparing its class would run a metaclass's `__eq__`."""
+    return type(value) is FunctionType or type(value) is functools._lru_cache_wrapper
 
 
 def is_loaded(name: str) -> bool:

@@ -36,7 +36,7 @@ def module_of(code: Any) -> Any:
 
 def is_patch(value: Any) -> bool:
     """A mere cache around the module's own function is none."""
-    found = cloudpickle._lookup_module_and_qualname(value) if type(value) in _modules.FUNCTIONS else None
+    found = cloudpickle._lookup_module_and_qualname(value) if _modules.is_function(value) else None
     record = found and _modules.records.get(found[0].__name__)
     if not found or not record or record.functions is None or "__" in found[1]:
         return False
@@ -53,7 +53,7 @@ def reduce_original(value: Any) -> Any:
 
     One that the program has put back needs this too, as its name may stand for an earlier patch in a worker.
     """
-    if type(value) not in _modules.FUNCTIONS or (record := _modules.records.get(value.__module__)) is None:
+    if not _modules.is_function(value) or (record := _modules.records.get(value.__module__)) is None:
         return None
     with contextlib.suppress(AttributeError, KeyError):
         path = tuple(value.__qualname__.split("."))
@@ -73,6 +73,8 @@ def original(name: str, path: _modules.Path) -> object:
 
 def reduce_mock(value: Any) -> Any:
     """One with a spec claims another class, and a record of a call answers to any attribute."""
+    if getattr(type(value), "__module__", "") != "unittest.mock":
+        return None
     mock = sys.modules["unittest.mock"]
     if type(value) is mock._Call:
         return tuple.__new__, (mock._Call, tuple(value)), vars(value), None, None, _set_attributes

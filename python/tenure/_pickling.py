@@ -84,7 +84,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
                 return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
             return reduced
-        if type(obj).__module__ == "unittest.mock" and (mock := _patches.reduce_mock(obj)) is not None:
+        if (mock := _patches.reduce_mock(obj)) is not None:
             return mock
         if type(obj).__name__ == "_MISSING_TYPE" and type(obj).__module__ == "dataclasses":
             return getattr, (

@@ -27,7 +27,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _patches, _pickling, _quoted, _script_copy, _wrappers
+from tenure import _classes, _modules, _patches, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -375,7 +375,7 @@ class ArgumentPickler(_HolderPickler):
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) not in (FunctionType, _wrappers.Cached):  # A mock may claim to be a function.
+        if not _modules.is_function(obj):  # A mock may claim to be a function.
             return super().reducer_override(obj)
         if (reduced := self._reducer and self._reducer(obj)) is BY_VALUE:
             if type(obj) is not FunctionType or obj.__globals__.get("__name__") != "__main__":
