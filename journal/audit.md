@@ -890,3 +890,7 @@ Its script with a cut of 14 s loses the value without the rule. No rule of the o
 
 In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
 with the same comparison against one process. The reviewer found them as strict as before.
+
+## The tests of W256
+
+The expected failures `W256-tasks` and `W256-executor` became "mocks with autospec", which begins with the same patch and compares with one process in the same two ways. The reviewer found it as strict, and saw the fix's four tests fail without it.

@@ -350,6 +350,37 @@ AGREEING = {
             """
         },
     ),
+    "wrappers that a module or a library installs": (
+        ["tasks", "executor"],
+        """
+        import numpy, rates
+        rates.price(1)
+        rates.price = numpy.errstate(all="ignore")(rates.price)
+        see(each(rates.price, [5]))
+        """,
+        {
+            "rates": """
+                import functools
+                def rate(): return 0
+                @functools.cache
+                def set_up():
+                    global rate
+                    rate = functools.wraps(real := rate)(lambda: real() + 1)
+                def price(size): return set_up() or size / (1 + rate())
+            """
+        },
+    ),
+    "a spy that has recorded a lock": (
+        ["tasks", "executor"],
+        """
+        import threading, rates
+        from unittest import mock
+        with mock.patch("rates.rate", autospec=True, side_effect=rates.rate):
+            rates.rate(threading.Lock())
+            see(each(rates.price, [5]))
+        """,
+        {"rates": "def rate(lock=None): return 1\ndef price(size): return size / (1 + rate())"},
+    ),
     "an import under a patch that has ended": (
         ["tasks", "executor"],
         """
@@ -482,6 +513,27 @@ DIFFERING = {
             "def rate(): return 0\ndef price(size): return size / (1 + rate())",
         ),
     ),
+    "W256-module": (
+        "tasks",
+        "import rates, stress; see(each(rates.price, [5]))",
+        {
+            "rates": "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+            "stress": "import functools, rates\nrates.rate = functools.wraps(rates.rate)(lambda: 0.25)",
+        },
+    ),
+    "W256-twice": (
+        "executor",
+        *with_rates(
+            """
+            import functools
+            @functools.cache
+            def set_up(): rates.rate = functools.wraps(real := rates.rate)(lambda: real() + 1)
+            set_up()
+            see(each(lambda _: set_up() or rates.rate(), [5]))
+            """,
+            "def rate(): return 0",
+        ),
+    ),
     "W256-class": (
         "executor",
         """
@@ -494,6 +546,22 @@ DIFFERING = {
         """,
         {"rates": "class Bond:\n    def price(self): return 5", "book": "from rates import Bond"},
     ),
+    **{
+        f"W311-{name}": (
+            "executor",
+            f"""
+            import functools, rates
+            rates.rate = {patch}
+            import pricer
+            see(each(lambda _: pricer.LABELS.get(rates.rate), [5]))
+            """,
+            {"rates": "def rate(): return 0", "pricer": "from rates import rate\nLABELS = {rate: 'base'}"},
+        )
+        for name, patch in {
+            "lambda": "lambda: 2",
+            "wrapper": "functools.wraps(rates.rate)(lambda: 0)",
+        }.items()
+    },
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),

@@ -13,13 +13,15 @@ A function that can be found under its own name is pickled as that name. So the 
 
 ## Fix
 
-A module's record notes the functions that its import made. Among the changes, another function in such a place travels by value, also under `functools.cache` (`_patches.py`). It calls the worker's own original,
-and if a module defines it, it has that module's globals. A mock is pickled by its real class.
+A module's record notes the functions that its import made. Among the changes, another function in such a place travels by value, also under `functools.cache` (`_patches.py`). It calls the worker's own original.
+That goes only for mocks, and for wrappers that the script defines. A mock is pickled by its real class.
 
 If a module's variables travel ([W82](W82-imports-after-a-change.md)), so does a function or a class that its import took from a changed variable.
 
 ## Still open
 
+- A wrapper that a module or a library defines goes by name, as before. To send it was built, and undone in the review. A fix is left to try, in which a worker skips a patch that its own import or set-up makes.
+- The script installs its own wrapper in a cached set-up, and a worker runs that again: see the review.
 - A wrapper that cannot be pickled, as with a lock or an open file. It goes by name as before. To raise would refuse a wrapper that only keeps a log, and such programs are right.
   To give the worker's copy a new lock is left to try.
 - In a pool, a module that was imported under a patch of a class, which has ended. It was wrong before too. The class is put back by its name, which by then stands for the patch. No fix has been tried.
@@ -33,4 +35,21 @@ By its design the fix leaves out class methods, names with two underscores in a 
 ## Cost
 
 A weak reference to each function of the job's modules. A wrapper that only times or logs now runs in workers too, with a copy of the script's globals that it mentions.
-By reasoning, each change to those costs a worker, as with any wrapper, and a mock with `autospec` that has recorded an argument which cannot be pickled raises in tasks.
+Each change to those costs a worker, as with any wrapper: a loop that calls a timed function in the driver before each task starts workers again and again. A pool's calls are slower if those globals are large.
+A mock with `autospec` that has recorded an argument which cannot be pickled raises in tasks, unless its `side_effect` is the real function.
+
+## Review
+
+About 70 programs ran as tasks and in a pool, and those that differed from one process ran without the fix too. They had timers, counters, caches, spies, patches by imports, tenacity, cachetools, decorator and `joblib.Memory`.
+The program with numba timed out with and without the fix, so it showed nothing. The fix broke these, which were right before:
+
+| Program | With the fix | Now |
+|---|---|---|
+| A module installs a wrapper in a set-up, or in an import that a task makes by a computed name. | It was applied twice, with no error. | Right: only the script's wrappers travel. |
+| `rates.price = numpy.errstate(all="ignore")(rates.price)` | `TypeError`, from a copy of NumPy's sentinel. | Right, for the same reason. |
+| A spy has recorded a lock. | `RuntimeError`. | Right: it goes by name. |
+| The script installs its wrapper in a cached set-up, which a pool's calls run too. | It is applied twice, with no error. | Open, as `W256-twice`. |
+| In a pool, the script's wrapper is also in a module's dict, or a later import has it as a key. | It is two objects. | Open, as [W311](W311-one-function-as-two.md). |
+
+The last two stay, since the old bug is likelier: every shock that a script applied with `functools.wraps` was ignored, with no error.
+"wrappers that a module or a library installs" and "a spy that has recorded a lock" guard the mends.

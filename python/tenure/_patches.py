@@ -1,12 +1,13 @@
 """A function that the program has put in the place of one of its modules', under the same name.
 
-A mock with `autospec` is one, and so is a wrapper with `functools.wraps`. Its ordinary pickle is only that
+A mock with `autospec` is one, and so is the script's wrapper with `functools.wraps`. Its pickle is only that
 name, which in a worker stands for the module's own function. So among the changes it travels by value.
 """
 
 import contextlib
 import functools
 import importlib
+import inspect
 import sys
 from types import FunctionType
 from typing import Any
@@ -15,16 +16,6 @@ from cloudpickle import cloudpickle
 
 from tenure import _modules
 from tenure._wrappers import Cached
-
-
-class GlobalsOf:
-    """Is loaded as those of the reader's module."""
-
-    def __init__(self, module: object) -> None:
-        self._module = module
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return vars, (self._module,)
 
 
 def module_of(code: Any) -> Any:
@@ -45,7 +36,23 @@ def is_patch(value: Any) -> bool:
     inner, own = value, reference()
     while type(inner) is Cached and inner is not own:
         inner = inner.__wrapped__
-    return inner is not own and (inner is value or hasattr(inner, "__wrapped__"))
+    return inner is not own and (inner is value or hasattr(inner, "__wrapped__")) and _is_scripts(inner, own)
+
+
+def _is_scripts(function: Any, own: object) -> bool:
+    """A module may install its wrapper in a worker too, which would then have it twice."""
+
+    def is_foreign(it: Any) -> bool:
+        return type(it) is FunctionType and it.__globals__.get("__name__", "__main__") != "__main__"
+
+    last = inspect.unwrap(function, stop=lambda it: it is own or is_foreign(it))
+    return last is own or not is_foreign(last)
+
+
+def is_spy(mock: Any) -> bool:
+    """Whether it only calls the function that it stands for."""
+    function: Any = getattr(mock, "side_effect", None)
+    return reduce_original(function) is not None and function.__name__ == mock.__name__
 
 
 def reduce_original(value: Any) -> Any:

@@ -119,20 +119,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return super().reducer_override(obj)
 
     def reduce_by_value(self, function: Any) -> Any:
-        """For a patch. One that a module defines has that module's own globals in the reader too."""
+        """For a patch."""
         if type(function) is _wrappers.Cached:
             return *_wrappers.recipe_for(function), _wrappers.attributes_of(function)
         if reach is not None:
             reach.note(function, is_by_value=True)
-        reduced = self._dynamic_function_reduce(function)
-        module = sys.modules.get(str(function.__globals__.get("__name__")))
-        if getattr(module, "__dict__", None) is not function.__globals__ or not _classes.is_importable(
-            module
-        ):
-            return reduced
-        make, (code, _, *rest), (attributes, slots), *setter = reduced
-        state = attributes, {**slots, "__globals__": {}}
-        return make, (code, _patches.GlobalsOf(module), *rest), state, *setter
+        return self._dynamic_function_reduce(function)
 
 
 def _reduce_exception(error: BaseException) -> Any:
@@ -280,7 +272,7 @@ def is_sent_patch(value: object) -> bool:
     with contextlib.suppress(Exception):
         dump(_TrialOfPatch(io.BytesIO(), protocol=5, buffer_callback=lambda _: None), value)
         return True
-    return not hasattr(value, "__wrapped__")
+    return not hasattr(value, "__wrapped__") and not _patches.is_spy(value)
 
 
 def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:
