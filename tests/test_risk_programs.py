@@ -689,3 +689,37 @@ DIFFERING = {
 )
 def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
     compare(site, *DIFFERING[bug])
+
+
+LIBRARY = """
+    import sys, types
+    class Number:
+        def __init__(self, context): self.context, self.digits = context, context.digits
+        def __reduce__(self): return Number, (self.context,)
+    class Context:
+        def __init__(self): self.digits = 15; self.one = Number(self)
+        def wrap(self): return lambda: self.digits
+    context = Context()
+    digits = context.wrap()
+    class Guarded(types.ModuleType): pass
+    sys.modules[__name__].__class__ = Guarded
+"""
+"""It is built as mpmath is."""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "exact.digits()",
+        pytest.param(
+            "digits()", id="W310", marks=pytest.mark.xfail(reason="W310", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_a_task_uses_a_library_whose_module_has_a_class_of_its_own(site, call):
+    for machine in ("driver", "node"):
+        site.write(f"{machine}/site-packages/exact.py", LIBRARY)
+    site.add_nodes()
+    script = f"import exact; from exact import digits; exact.context.digits = 50; report(run(lambda: {call}))"
+    driver = site.start(script)
+    assert driver.read() == 50, driver.output()

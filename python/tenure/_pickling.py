@@ -8,6 +8,7 @@ import contextlib
 import copy
 import copyreg
 import functools
+import importlib
 import io
 import marshal
 import pickle
@@ -33,7 +34,7 @@ from tenure import (
     _ufuncs,
     _wrappers,
 )
-from tenure._code import sender
+from tenure._code import local, sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
 from tenure._reach import Reach, Variable
@@ -83,6 +84,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 reach.note(obj, is_by_value=reduced is not NotImplemented)
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
                 return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
+            if reduced is NotImplemented and _is_librarys_own_kind_of_module(obj):
+                return importlib.import_module, (obj.__name__,)
             return reduced
         if (mock := _patches.reduce_mock(obj)) is not None:
             return mock
@@ -125,6 +128,19 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reach is not None:
             reach.note(function, is_by_value=True)
         return self._dynamic_function_reduce(function)
+
+
+def _is_librarys_own_kind_of_module(value: Any) -> bool:
+    """As mpmath is. The job's own still raise, since changes to their variables are not followed."""
+    kind = type(value)
+    if kind is ModuleType or not issubclass(kind, ModuleType) or kind in copyreg.dispatch_table:
+        return False
+    if kind.__reduce__ is not object.__reduce__ or kind.__reduce_ex__ is not object.__reduce_ex__:
+        return False
+    file = vars(value).get("__file__")
+    if not isinstance(file, str) or local.is_local(file):
+        return False
+    return _classes.is_importable(value) and sys.modules.get(value.__name__) is value
 
 
 def _reduce_exception(error: BaseException) -> Any:

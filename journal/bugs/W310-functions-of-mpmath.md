@@ -1,0 +1,26 @@
+# W310: a task cannot use mpmath through a global of the script (partly open)
+
+## How it showed
+
+With mpmath 1.4.1, a function of the script that called `mpmath.sqrt` failed with "cannot pickle '_MPMathModule' object". After `from mpmath import sqrt`, its task raises `AttributeError`.
+cloudpickle alone fails in both cases. By reading, the pickler of d808c23 had no rule for either.
+
+## Cause
+
+mpmath gives its module a class of its own, and cloudpickle sends a module by name only if its class is exactly `ModuleType`.
+`sqrt` is a closure over mpmath's context. It cannot be found under its own name, so it travels by value with that context, whose parts need it before it is restored.
+
+## Fix
+
+An installed package's module of such a class goes by name, if it can be imported and has no way of its own to be pickled (`_pickling.py`). With mpmath, a task and a pool then agreed with one process, also after `mpmath.mp.dps = 20` and under `workdps`.
+The job's own modules of such a class still raise, since changes to their variables are not followed. This fix has had no review.
+
+**Still open:** `from mpmath import sqrt`. No fix has been tried, for lack of time. One is left to try: send a library's closure as the name under which its package exports it.
+
+## Tests
+
+`test_a_task_uses_a_library_whose_module_has_a_class_of_its_own` fails without the fix. Its case `W310` is expected to fail. Both use a small library that is built as mpmath is.
+
+## Cost
+
+None.
