@@ -370,6 +370,16 @@ AGREEING = {
             """
         },
     ),
+    "a wrapper that is installed twice": (
+        ["tasks"],
+        """
+        import functools, rates
+        def flat(): return 0.25
+        for _ in range(2): rates.rate = functools.wraps(rates.rate)(flat)
+        see(each(rates.price, [5]))
+        """,
+        {"rates": "def rate(): return 0\ndef price(size): return size / (1 + rate())"},
+    ),
     "a spy that has recorded a lock": (
         ["tasks", "executor"],
         """

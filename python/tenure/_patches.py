@@ -45,7 +45,10 @@ def _is_scripts(function: Any, own: object) -> bool:
     def is_foreign(it: Any) -> bool:
         return type(it) is FunctionType and it.__globals__.get("__name__", "__main__") != "__main__"
 
-    last = inspect.unwrap(function, stop=lambda it: it is own or is_foreign(it))
+    try:
+        last = inspect.unwrap(function, stop=lambda it: it is own or is_foreign(it))
+    except ValueError:  # It was installed twice, and so wraps itself.
+        return True
     return last is own or not is_foreign(last)
 
 
