@@ -934,3 +934,7 @@ The wider fix for W91, W134 and W155 was undone, and their tests are as they wer
 Checked by somebody who did not write them. No rule of the oracle changed. The cases of K83 and K86 lost only their marks.
 Three expected failures of K13 became passing cases, which have more timings and forbid the error. The handle inside is now in a task's output, where it was in a `put`. That `put` is the first half of `…two_levels_down`, and must be kept.
 Their helper `is_freed_behind_a_cut` now runs for longer, and asks the same. All are as strict as before.
+
+## The tests of W256
+
+The expected failures `W256-tasks` and `W256-executor` became "mocks with autospec", which begins with the same patch and compares with one process in the same two ways. The reviewer found it as strict, and saw the fix's four tests fail without it.

@@ -286,6 +286,124 @@ AGREEING = {
             """
         },
     ),
+    "mocks with autospec": (
+        ["tasks", "executor"],
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
+        with mock.patch("rates.price", autospec=True, return_value=3): see(each(rates.price, [5]))
+        with mock.patch.object(rates.Bond, "fee", autospec=True, return_value=2): see(each(rates.price, [5]))
+        with mock.patch("rates.rate", autospec=True, side_effect=rates.rate):
+            see([rates.price(5), each(rates.price, [5])])
+        """,
+        {
+            "rates": """
+                class Bond:
+                    def fee(self): return 0
+                def rate(): return 0
+                def price(size): return size / (1 + rate()) + Bond().fee()
+            """
+        },
+    ),
+    "wrappers that take a function's name": (
+        ["tasks", "executor"],
+        """
+        import functools, threading, rates
+        def shocked(function): return functools.wraps(function)(lambda: function() + SHOCK)
+        def price(size): return rates.install(), setattr(rates, "SCALE", size), rates.price(size)
+        SHOCK, LOCK, real = 1, threading.Lock(), rates.rate
+        rates.rate = shocked(shocked(real))
+        rates.install()
+        see(each(price, [5, 6]))
+        rates.SCALE, rates.rate = 1, functools.wraps(real)(lambda: LOCK and real())
+        see(each(price, [5]))
+        """,
+        {
+            "rates": """
+                import functools
+                SCALE = 1
+                def rate(): return SCALE / 4
+                def price(size): return size / (1 + rate())
+                def install():
+                    global price
+                    if not hasattr(real := price, "__wrapped__"):
+                        price = functools.wraps(real)(lambda size: real(size) * SCALE)
+            """
+        },
+    ),
+    "wrappers inside and around a cache": (
+        ["tasks", "executor"],
+        """
+        import functools, rates
+        def shocked(function): return functools.wraps(function)(lambda: function() + 1)
+        rates.rate, rates.fee = functools.cache(shocked(rates.rate)), shocked(rates.fee)
+        see(each(rates.price, [5]))
+        """,
+        {
+            "rates": """
+                import functools
+                def rate(): return 0
+                @functools.cache
+                def fee(): return 2
+                def price(size): return size / (1 + rate()) + fee()
+            """
+        },
+    ),
+    "wrappers that a module or a library installs": (
+        ["tasks", "executor"],
+        """
+        import numpy, rates
+        rates.price(1)
+        rates.price = numpy.errstate(all="ignore")(rates.price)
+        see(each(rates.price, [5]))
+        """,
+        {
+            "rates": """
+                import functools
+                def rate(): return 0
+                @functools.cache
+                def set_up():
+                    global rate
+                    rate = functools.wraps(real := rate)(lambda: real() + 1)
+                def price(size): return set_up() or size / (1 + rate())
+            """
+        },
+    ),
+    "a wrapper that is installed twice": (
+        ["tasks"],
+        """
+        import functools, rates
+        def flat(): return 0.25
+        for _ in range(2): rates.rate = functools.wraps(rates.rate)(flat)
+        see(each(rates.price, [5]))
+        """,
+        {"rates": "def rate(): return 0\ndef price(size): return size / (1 + rate())"},
+    ),
+    "a spy that has recorded a lock": (
+        ["tasks", "executor"],
+        """
+        import threading, rates
+        from unittest import mock
+        with mock.patch("rates.rate", autospec=True, side_effect=rates.rate):
+            rates.rate(threading.Lock())
+            see(each(rates.price, [5]))
+        """,
+        {"rates": "def rate(lock=None): return 1\ndef price(size): return size / (1 + rate())"},
+    ),
+    "an import under a patch that has ended": (
+        ["tasks", "executor"],
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", lambda: 3): import stressed
+        see(each(lambda size: (stressed.price(size), rates.rate()), [5]))
+        """,
+        {
+            "rates": "def rate(): return 0",
+            "stressed": "from rates import rate\ndef price(size): return size * rate()",
+        },
+    ),
     "positions that are shocked in place": (
         ["tasks"],
         """
@@ -393,6 +511,67 @@ DIFFERING = {
         """,
         {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
     ),
+    "W256-lock": (
+        "tasks",
+        *with_rates(
+            """
+            import functools, threading
+            LOCK = threading.Lock()
+            rates.rate = functools.wraps(rates.rate)(lambda: LOCK and 0.25)
+            see(each(rates.price, [5]))
+            """,
+            "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+        ),
+    ),
+    "W256-module": (
+        "tasks",
+        "import rates, stress; see(each(rates.price, [5]))",
+        {
+            "rates": "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+            "stress": "import functools, rates\nrates.rate = functools.wraps(rates.rate)(lambda: 0.25)",
+        },
+    ),
+    "W256-twice": (
+        "executor",
+        *with_rates(
+            """
+            import functools
+            @functools.cache
+            def set_up(): rates.rate = functools.wraps(real := rates.rate)(lambda: real() + 1)
+            set_up()
+            see(each(lambda _: set_up() or rates.rate(), [5]))
+            """,
+            "def rate(): return 0",
+        ),
+    ),
+    "W256-class": (
+        "executor",
+        """
+        import rates
+        from unittest import mock
+        class Stressed:
+            def price(self): return 1
+        with mock.patch("rates.Bond", Stressed): import book
+        see(each(lambda _: book.Bond().price(), [5]))
+        """,
+        {"rates": "class Bond:\n    def price(self): return 5", "book": "from rates import Bond"},
+    ),
+    **{
+        f"W311-{name}": (
+            "executor",
+            f"""
+            import functools, rates
+            rates.rate = {patch}
+            import pricer
+            see(each(lambda _: pricer.LABELS.get(rates.rate), [5]))
+            """,
+            {"rates": "def rate(): return 0", "pricer": "from rates import rate\nLABELS = {rate: 'base'}"},
+        )
+        for name, patch in {
+            "lambda": "lambda: 2",
+            "wrapper": "functools.wraps(rates.rate)(lambda: 0)",
+        }.items()
+    },
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),
@@ -508,19 +687,6 @@ DIFFERING = {
             "import threading\nSTATE = {'shock': 1, 'lock': threading.Lock()}",
         ),
     ),
-    **{
-        f"W256-{way}": (
-            way,
-            *with_rates(
-                """
-                from unittest import mock
-                with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
-                """,
-                "def rate(): return 0\ndef price(size): return size / (1 + rate())",
-            ),
-        )
-        for way in ("tasks", "executor")
-    },
 }
 
 
@@ -533,3 +699,37 @@ DIFFERING = {
 )
 def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
     compare(site, *DIFFERING[bug])
+
+
+LIBRARY = """
+    import sys, types
+    class Number:
+        def __init__(self, context): self.context, self.digits = context, context.digits
+        def __reduce__(self): return Number, (self.context,)
+    class Context:
+        def __init__(self): self.digits = 15; self.one = Number(self)
+        def wrap(self): return lambda: self.digits
+    context = Context()
+    digits = context.wrap()
+    class Guarded(types.ModuleType): pass
+    sys.modules[__name__].__class__ = Guarded
+"""
+"""It is built as mpmath is."""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "exact.digits()",
+        pytest.param(
+            "digits()", id="W310", marks=pytest.mark.xfail(reason="W310", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_a_task_uses_a_library_whose_module_has_a_class_of_its_own(site, call):
+    for machine in ("driver", "node"):
+        site.write(f"{machine}/site-packages/exact.py", LIBRARY)
+    site.add_nodes()
+    script = f"import exact; from exact import digits; exact.context.digits = 50; report(run(lambda: {call}))"
+    driver = site.start(script)
+    assert driver.read() == 50, driver.output()
