@@ -114,13 +114,21 @@ fn expire(slots: &mut Slots, pool: &Pool, services: &mut Services) {
 }
 
 fn has_stayed_blocked(worker: &Worker, now: Time) -> bool {
-    !worker.reads.is_empty() && now - worker.blocked_since >= LONGEST_BLOCK
+    has_been_blocked_for(LONGEST_BLOCK, worker, now)
+}
+
+fn has_been_blocked_for(span: Duration, worker: &Worker, now: Time) -> bool {
+    !worker.reads.is_empty() && now - worker.blocked_since >= span
 }
 
 fn take_next(slots: &mut Slots, pool: &Pool, services: &mut Services) {
     let now = services.cx.now;
     while let Some(&(id, terms, since)) = slots.isolation.waiting.front() {
-        let has_other_work = slots.queue.len() > 0 || pool.iter().any(|worker| worker.grant.is_some());
+        // A blocked task may be waiting for this very attempt. It needs a turn only if it holds what the attempt needs.
+        let fits = slots.get(id).is_some_and(|slot| pool.fits(&slot.template.needs, slot.attempt.rank));
+        let is_aside = |worker: &Worker| fits && has_been_blocked_for(PATIENCE, worker, now);
+        let has_other_work =
+            slots.queue.len() > 0 || pool.iter().any(|worker| worker.grant.is_some() && !is_aside(worker));
         let is_its_turn = !slots.isolation.is_on() && (now >= slots.isolation.open_until || !has_other_work);
         if !is_its_turn && now - since < PATIENCE {
             return;

@@ -203,7 +203,6 @@ fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
 
 /// The reader keeps an isolation from beginning, and so gets a turn as long. It spends that blocked on the isolated task.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn an_isolation_begins_once_the_only_other_task_is_blocked() {
     let script = |work| {
         let mut large = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
