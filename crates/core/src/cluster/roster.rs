@@ -4,10 +4,14 @@
 //! order, and nobody's old news can revive a dead incarnation. Nor can it once the verdict is forgotten,
 //! since that happens only below the [`Horizon`], where whoever is not listed as alive is dead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use super::changelog::{Changelog, Position};
-use crate::{Horizon, Incarnation, Member, NodeId, Peer, RosterRecord, Verdict};
+use crate::{Horizon, Incarnation, Member, NodeId, Peer, Profile, RosterRecord, Verdict};
+
+/// The profiles of this many forgotten nodes are kept, in case they were only silent.
+const FORGOTTEN_LIMIT: usize = 4096;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Roster {
@@ -18,6 +22,8 @@ pub(crate) struct Roster {
     rejoined: Changelog,
     /// The dead that `forget` has passed over once.
     long_dead: BTreeSet<NodeId>,
+    /// The latest of the forgotten that may yet join again, oldest first.
+    forgotten: VecDeque<(NodeId, Option<Arc<Profile>>)>,
     horizon: Horizon,
 }
 
@@ -129,11 +135,20 @@ impl Roster {
         for Incarnation { node, .. } in covered {
             if !self.long_dead.insert(node) && !is_needed(node) {
                 self.long_dead.remove(&node);
-                self.members.remove(&node);
+                let dead = self.members.remove(&node).expect("it is among the dead");
+                if dead.verdict == Some(Verdict::Silent) {
+                    self.forgotten.push_back((node, dead.profile));
+                }
                 forgotten.push(node);
             }
         }
+        self.forgotten.drain(..self.forgotten.len().saturating_sub(FORGOTTEN_LIMIT));
         forgotten
+    }
+
+    /// What a node could run before it was forgotten. If it joins again, there may be no head to say so.
+    pub fn former_profile(&self, node: NodeId) -> Option<Arc<Profile>> {
+        self.forgotten.iter().rev().filter(|(it, _)| *it == node).find_map(|(_, profile)| profile.clone())
     }
 
     /// Whether the horizon says that it is dead.

@@ -197,7 +197,11 @@ impl Node {
 
     /// A peer shows that this incarnation has been admitted. The head's news of it may be on its way, or lost.
     pub(super) fn learn_from_peer(&mut self, peer: Peer) {
-        let news = Member { peer, profile: None, verdict: None };
+        let (roster, node) = (&self.services.cx.roster, peer.incarnation.node);
+        let may_be_back =
+            roster.get(node).is_none_or(|it| it.profile.is_none()) && !roster.is_past(peer.incarnation);
+        let profile = may_be_back.then(|| roster.former_profile(node)).flatten();
+        let news = Member { peer, profile, verdict: None };
         self.membership.on_hearsay(&news, &self.services.cx);
         self.learn(news);
     }

@@ -170,7 +170,6 @@ fn a_task_that_only_waits_for_a_silent_drivers_handle_may_show_its_loss() {
 /// The driver hears the verdict on its only node, and loses its head before that node has joined again. With odd seeds the
 /// dead are forgotten by then.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_driver_with_no_head_uses_a_node_that_has_joined_again() {
     let script = |span| {
         let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
