@@ -78,6 +78,8 @@ pub(crate) struct Context {
     pub now: Time,
     pub me: Incarnation,
     pub roster: Roster,
+    /// As of the last tick. If not, a node that the roster lacks may be alive, and only new.
+    pub is_roster_current: bool,
     pub suspicion: Suspicion,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -150,6 +152,7 @@ impl Context {
         Self {
             now,
             me,
+            is_roster_current: false,
             roster: Roster::default(),
             suspicion: Suspicion::default(),
             signals: VecDeque::new(),

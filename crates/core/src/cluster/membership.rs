@@ -97,6 +97,11 @@ impl Membership {
         now < self.verdicts_expected_until
     }
 
+    /// Whether a head has been in touch for long enough to have told this node of every member.
+    pub fn is_roster_current(&self, now: Time) -> bool {
+        self.expects_verdicts(now) && now >= self.reconnecting_until
+    }
+
     /// Whether some peer may have given up on this node, and have yet to reach it again.
     ///
     /// A silent driver may be running behind a cut. It counts only until its verdict, since it is then probably dead.

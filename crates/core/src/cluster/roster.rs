@@ -146,6 +146,11 @@ impl Roster {
         forgotten
     }
 
+    /// Whether this roster once had a verdict of silence on the node, as far back as it remembers.
+    pub fn was_silent(&self, node: NodeId) -> bool {
+        self.forgotten.iter().any(|(it, _)| *it == node)
+    }
+
     /// What a node could run before it was forgotten. If it joins again, there may be no head to say so.
     pub fn former_profile(&self, node: NodeId) -> Option<Arc<Profile>> {
         self.forgotten.iter().rev().filter(|(it, _)| *it == node).find_map(|(_, profile)| profile.clone())

@@ -25,6 +25,7 @@ impl Node {
 
     pub(super) fn watch_peers(&mut self, gap: Duration) {
         let Services { cx, borrows, locator, placement, .. } = &mut self.services;
+        cx.is_roster_current = self.membership.is_roster_current(cx.now);
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);

@@ -82,7 +82,10 @@ pub(super) fn stall(
 
 fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services: &mut Services) {
     // A node forgets its verdict on a driver that has lent it nothing, though its tasks may wait for that one through others.
-    let is_forgotten = services.cx.roster.get(failure.node).is_none();
+    // With no head, a driver may instead never have been known. Its handles would then be retained for nothing.
+    let Context { roster, is_roster_current, .. } = &services.cx;
+    let is_forgotten =
+        roster.get(failure.node).is_none() && (*is_roster_current || roster.was_silent(failure.node));
     let has_had_verdict =
         failure.cause == Cause::OwnerLost && (is_forgotten || is_away(failure.node, &services.cx));
     // A shelved attempt may yet make the input though the driver never returns, and nothing would then wake the task.

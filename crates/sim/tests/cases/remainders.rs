@@ -137,7 +137,6 @@ fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
 
 /// The head goes before the first driver has heard of the second, whose handle it then cannot read for a while.
 #[test]
-#[should_panic(expected = "NoLeftovers")]
 fn a_stalled_task_that_is_dropped_leaves_nothing_with_an_owner_that_was_only_unknown() {
     let script = |is_dropped| {
         let task = submit(Task::new([], vec![value(SMALL, &[])]), &[0], &[]);
