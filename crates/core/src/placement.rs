@@ -14,8 +14,8 @@ use crate::policy::{
 };
 use crate::supervised::Supervised;
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, Profile,
-    RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning, WorkerGroup,
+    Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, ProcessId,
+    Profile, RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning, WorkerGroup,
 };
 
 #[derive(Clone, Debug)]
@@ -116,10 +116,18 @@ impl Placement {
         }
     }
 
-    pub fn take_withheld(&mut self) -> Vec<(NodeId, AttemptId, Outcome)> {
+    /// Whether an outstanding attempt is known to have returned, so that it can no longer be writing.
+    pub fn has_returned(&self, node: NodeId, attempt: AttemptId) -> bool {
+        self.outstanding.get(&node).is_some_and(|lanes| lanes.withheld.contains_key(&attempt))
+    }
+
+    /// The driver's outcomes that other nodes have withheld.
+    pub fn take_withheld(&mut self, me: NodeId) -> Vec<(NodeId, AttemptId, Outcome)> {
         let mut all = Vec::new();
-        for (&node, lanes) in &mut self.outstanding {
-            all.extend(std::mem::take(&mut lanes.withheld).into_iter().map(|(id, it)| (node, id, it)));
+        for (&node, lanes) in self.outstanding.iter_mut().filter(|(node, _)| **node != me) {
+            let withheld = std::mem::take(&mut lanes.withheld).into_iter();
+            let is_drivers = |id| lanes.task_of(id).is_some_and(|it| it.owner.process == ProcessId::DRIVER);
+            all.extend(withheld.filter(|&(id, _)| is_drivers(id)).map(|(id, it)| (node, id, it)));
         }
         all
     }

@@ -330,7 +330,7 @@ impl Node {
     fn end_withheld_attempts(&mut self) -> Vec<(NodeId, Ended, Outcome)> {
         let services = &mut self.services;
         let mut returned = Vec::new();
-        for (runner, attempt, outcome) in services.placement.take_withheld() {
+        for (runner, attempt, outcome) in services.placement.take_withheld(services.cx.me.node) {
             let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
             returned.push((

@@ -76,9 +76,10 @@ pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, service
     let Some(held) = books.repeats.held.get_mut(&seq) else { return false };
     let run = books.tasks.run(seq);
     let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
-    let in_reach = run.attempts.iter().filter(|&&(node, _)| is_in_reach(node));
+    let may_write = || run.attempts.iter().filter(|&&(node, it)| !services.placement.has_returned(node, it));
+    let in_reach = may_write().filter(|&&(node, _)| is_in_reach(node));
     held.awaited_from = in_reach.fold(held.awaited_from, |first, &(_, attempt)| first.min(attempt));
-    let awaited = || run.attempts.iter().filter(|&&(_, attempt)| attempt >= held.awaited_from);
+    let awaited = || may_write().filter(|&&(_, attempt)| attempt >= held.awaited_from);
     let is_any_silent = awaited().any(|&(node, _)| !is_in_reach(node));
     let is_overdue = services.cx.now >= held.until;
     if awaited().next().is_none() || (is_overdue && !is_any_silent) {

@@ -7,7 +7,7 @@ use super::Runner;
 use super::slot::{SlotId, Stage};
 use super::worker::{Doom, State};
 use crate::context::{Services, Signal};
-use crate::timing::ORPHAN_GRACE;
+use crate::timing::{ORPHAN_GRACE, PING_AFTER};
 use crate::{Cancellation, Outcome, OwnerId, ProcessId, Reply, Stop};
 
 /// Why an attempt is no longer wanted, from the mildest reason to the strongest.
@@ -57,7 +57,12 @@ impl Runner {
             | Stage::Shelved => self.slots.end(id, Outcome::HandedBack, services),
             // Whether it has started is known only once the turnstile has been closed.
             Stage::Assigned(process) => self.pool.worker(process).revoke(&mut services.cx),
-            Stage::Listing(_) => {}
+            // Another attempt's outputs may be waiting to hear that this one has stopped writing.
+            Stage::Listing(ref outcome) => {
+                if halt == Halt::Superseded && matches!(**outcome, Outcome::Returned { .. }) {
+                    slot.report_at.get_or_insert(services.cx.now + PING_AFTER);
+                }
+            }
         }
     }
 

@@ -56,7 +56,7 @@ pub(super) struct Slot {
     /// How many workers died before they could start it.
     pub false_starts: u8,
     pub activity: Activity,
-    /// When to send its driver a `Withheld`, if its outcome is still waiting then.
+    /// When to send its submitter a `Withheld`, if its outcome is still waiting then.
     pub report_at: Option<Time>,
     /// When it was last given to a worker, and on what ground.
     pub admitted: (Time, Admission),

@@ -355,7 +355,8 @@ impl Slots {
             // Only a driver outlives its verdict, and only the outcomes that other nodes have are lost with that.
             let is_remote_drivers =
                 slot.attempt.task.owner.process == ProcessId::DRIVER && id.submitter != services.cx.me.node;
-            slot.report_at = (is_remote_drivers && outputs.is_some()).then(|| services.cx.now + PING_AFTER);
+            let is_wanted = is_remote_drivers || slot.halt == Some(Halt::Superseded);
+            slot.report_at = (is_wanted && outputs.is_some()).then(|| services.cx.now + PING_AFTER);
             slot.stage = Stage::Listing(Box::new(outcome));
             self.all.insert(id, slot);
         } else if slot.halt != Some(Halt::SubmitterGone) {

@@ -68,7 +68,8 @@ pub enum Message {
         outcome: Outcome,
     },
     /// To a driver: this outcome's `Ended` has long been waiting for the runner to be listed. It ends no cover. The driver
-    /// uses it only if it hears its own verdict first, since that `Ended` will then never come.
+    /// uses it only if it hears its own verdict first, since that `Ended` will then never come. Any submitter that has
+    /// said `Stop` is told too, so that another attempt's outputs need not wait for this one.
     Withheld {
         attempt: AttemptId,
         outcome: Outcome,

@@ -121,7 +121,6 @@ fn a_task_that_was_doubted_eight_times_does_not_wait_for_a_dead_node_with_no_ver
 /// The first attempt's outcome waits on node 1, which cannot reach the owner of a handle that it has returned. A reset
 /// starts a second attempt on node 2, whose result then waits for the first.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     let script = |span| {
         let task = Task::new([stall(0..1, 2.0)], vec![value(SMALL, &[0])]);
