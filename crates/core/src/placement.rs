@@ -344,7 +344,7 @@ impl Placement {
         let mut report = |demand| cx.effects.push(Effect::ToHead(ToHead::Demand(demand)));
         let borrowing = if cx.suspicion.is_fleet_overloaded(cx.now) {
             Borrowing::Suspended
-        } else if membership.expects_verdicts(cx.now) {
+        } else if membership.expects_allocations(cx.now) {
             Borrowing::FromHead
         } else {
             Borrowing::ByTrial

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::timing::{HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
+use crate::timing::{CATCH_UP, HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
     RosterUpdate, RosterVersion, TermId, Time, ToHead, Unheard, Usage, Violation,
@@ -41,6 +41,8 @@ pub(crate) struct Membership {
     verdicts_expected_until: Time,
     /// After a time with no head, peers have until then to reach this node again.
     reconnecting_until: Time,
+    /// A head that has just been found may listen until then, before it allocates any node.
+    listening_until: Time,
     silent_drivers: Vec<Incarnation>,
     /// The drivers that a head has lately called silent, and by when each would have reached this node again.
     awaited_drivers: BTreeMap<Incarnation, Time>,
@@ -77,6 +79,7 @@ impl Membership {
             hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
             reconnecting_until: Time::default(),
+            listening_until: Time::default(),
             silent_drivers: Vec::new(),
             awaited_drivers: BTreeMap::new(),
             quiet: Default::default(),
@@ -95,6 +98,11 @@ impl Membership {
     /// Whether a head is in touch that would give a verdict on a silent peer.
     pub fn expects_verdicts(&self, now: Time) -> bool {
         now < self.verdicts_expected_until
+    }
+
+    /// Whether a head is in touch that would lend this node's jobs an idle node.
+    pub fn expects_allocations(&self, now: Time) -> bool {
+        self.expects_verdicts(now) && now >= self.listening_until
     }
 
     /// Whether a head has been in touch for long enough to have told this node of every member.
@@ -119,6 +127,9 @@ impl Membership {
     fn expect_verdicts(&mut self, now: Time) {
         if self.has_missed_head(now) {
             self.reconnecting_until = now + VERDICT_AFTER;
+        }
+        if self.standing != Standing::New && !self.expects_verdicts(now) {
+            self.listening_until = now + CATCH_UP + HEAD_SILENCE;
         }
         self.verdicts_expected_until = now + HEAD_SILENCE;
     }
@@ -200,6 +211,7 @@ impl Membership {
                     self.expect_verdicts(cx.now);
                 }
             }
+            FromHead::Advice(_) => self.listening_until = cx.now,
             FromHead::CheckQuorum(stamp) => cx.effects.push(Effect::ToHead(ToHead::InTouch(stamp))),
             FromHead::Probe(member, stamp) if cx.roster.is_alive(member) => {
                 cx.send(member.node, Message::Probe(stamp))

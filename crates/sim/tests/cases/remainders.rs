@@ -184,7 +184,6 @@ fn a_driver_with_no_head_uses_a_node_that_has_joined_again() {
 /// With no head the driver borrows only some of the idle nodes, and a new head listens before it allocates the rest. In some
 /// timings a task is first checked on its way to one of those.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     let script = |millis| {
         let task = submit(Task::new([sleep(20.0)], vec![value(SMALL, &[])]), &[], &[]);
