@@ -1,6 +1,6 @@
-//! What some fixes do not cover. Each case is expected to panic, and has a row in the README's known issues.
+//! What some fixes did not cover at first. Each case that is still expected to panic has a row in the README's known issues.
 //!
-//! Each script is first run without the circumstance that defeats the fix, to show that the case could pass.
+//! Each script is first run without the circumstance that defeated the fix, to show that the case could pass.
 
 use std::time::Duration;
 
@@ -119,7 +119,7 @@ fn a_task_that_was_doubted_eight_times_does_not_wait_for_a_dead_node_with_no_ver
 }
 
 /// The first attempt's outcome waits on node 1, which cannot reach the owner of a handle that it has returned. A reset
-/// starts a second attempt on node 2, whose result then waits for the first.
+/// starts a second attempt on node 2, whose result must not wait for the first.
 #[test]
 fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     let script = |span| {
@@ -129,6 +129,36 @@ fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
         script.0.nodes[2].starts_after = Duration::from_millis(1500);
         let cut = Fault::Cut { from: Some(Place::Node(1)), to: Some(Place::Node(3)), span: seconds(span) };
         script.at(0.9, cut).at(2.8, Fault::Reconnect(0))
+    };
+    script(3).check(|_| {});
+    script(20).check(|_| {});
+}
+
+/// Open: S32. The first attempt is queued on node 1, which reads nothing from the driver but keeps asking it for values. So
+/// that node is in reach, and cannot be told to hand the attempt back.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear() {
+    let script = |span| {
+        let places: Vec<_> = (0..60).collect();
+        let peek = |&place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(300));
+        let peeks = [vec![sleep(1.0)], places.iter().map(peek).collect()].concat();
+        let mut talker = task_on(1, peeks, value(SMALL, &[]));
+        let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
+        (talker.needs.cpu, filler.needs.cpu) = (0, 2 * filler.needs.cpu);
+        let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let rest = vec![
+            sleep(1.0),
+            submit(talker, &[], &places),
+            submit(filler, &[], &[]),
+            sleep(0.5),
+            task,
+            get(62),
+        ];
+        let mut script = Script::new(2, [vec![put(LARGE, &[]); 60], rest].concat());
+        script.0.nodes[2].starts_after = Duration::from_millis(3500);
+        let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: seconds(span) };
+        script.at(2.0, cut).at(2.5, Fault::Pause(Place::Node(1), seconds(2)))
     };
     script(3).check(|_| {});
     script(20).check(|_| {});
@@ -180,8 +210,8 @@ fn a_driver_with_no_head_uses_a_node_that_has_joined_again() {
     script(30).check(|_| {});
 }
 
-/// With no head the driver borrows only some of the idle nodes, and a new head listens before it allocates the rest. In some
-/// timings a task is first checked on its way to one of those.
+/// With no head the driver borrows only some of the idle nodes, and a new head listens before it allocates the rest. The
+/// driver must go on borrowing meanwhile, or its tasks wait for 5 s.
 #[test]
 fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     let script = |millis| {
@@ -196,7 +226,7 @@ fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
 }
 
-/// The reader keeps an isolation from beginning, and so gets a turn as long. It spends that blocked on the isolated task.
+/// The reader keeps an isolation from beginning, and so gets a turn as long. That ends once it is blocked on the isolated task.
 #[test]
 fn an_isolation_begins_once_the_only_other_task_is_blocked() {
     let script = |work| {
