@@ -226,6 +226,24 @@ fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
 }
 
+/// Open: S43. Another job keeps most nodes busy, so the driver backs off before it has found the idle ones. In some timings a
+/// task is first checked on its way to a node that the new head has just allocated.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_is_sent_as_a_new_head_allocates_a_busy_fleet_has_not_starved() {
+    let script = |millis| {
+        let task = submit(Task::new([sleep(20.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let job =
+            |at, count| [vec![sleep(at)], vec![task.clone(); count], (0..count).map(get).collect()].concat();
+        let mut script = Script::new(26, job(7.0, 4)).driver(job(1.0, 48));
+        script.0.pace.link = Duration::from_millis(20);
+        let (manner, restart_after) = (Manner::Silent, Duration::from_millis(millis));
+        script.at(6.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+    };
+    passes(&script(1000).0);
+    (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
+}
+
 /// The reader keeps an isolation from beginning, and so gets a turn as long. That ends once it is blocked on the isolated task.
 #[test]
 fn an_isolation_begins_once_the_only_other_task_is_blocked() {
