@@ -34,8 +34,9 @@ const ASK_HEAD_AFTER: Duration = Duration::from_secs(3);
 /// A peer that has been silent this long is late. One that has been heard within this long is on time.
 const LATE_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
 
-/// A roll call passes over a peer that has been heard within this long.
-const KNOWN_FOR: Duration = Duration::from_secs(3);
+/// A roll call passes over a peer that has been heard within this long. If that peer has died since, a task that is sent to it
+/// may wait three times [`SUSPECT_AFTER`] more, and the sum must be under 5 s.
+const KNOWN_FOR: Duration = SUSPECT_AFTER;
 
 /// Fewer late peers than this say nothing about the node that waits for them.
 const MANY: usize = 4;

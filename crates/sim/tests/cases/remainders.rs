@@ -257,3 +257,16 @@ fn an_isolation_begins_once_the_only_other_task_is_blocked() {
     passes(&script(86.0).0);
     passes(&script(92.0).0);
 }
+
+/// Six nodes lose power, so suspicion is slow. Node 2 answers the roll call and dies too, before the task is sent on.
+#[test]
+fn a_task_does_not_go_to_a_node_that_died_seconds_ago_after_a_roll_call() {
+    let dies = |slot| Fault::CrashNode { slot, manner: Manner::Silent, restart_after: seconds(30) };
+    let pinned = (3..=8).map(|slot| submit(task_on(slot, [sleep(10.0)], value(SMALL, &[])), &[], &[]));
+    let task = submit(Task::new([sleep(1.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let steps = [vec![sleep(1.0)], pinned.collect(), vec![sleep(1.7), task, get(6)]].concat();
+    for at in [3.3, 3.6, 4.2, 4.8] {
+        let script = (3..=8).fold(Script::new(8, steps.clone()), |it, slot| it.at(2.6, dies(slot)));
+        script.at(at, dies(2)).check(|_| {});
+    }
+}
