@@ -325,7 +325,7 @@ These had one or two cores, beside the runs above.
 
 **`plant.py` itself was not run**, but for `text`. It builds the core once for each of the 134 bugs, which takes about four minutes of a core each time. So all of them were built into one copy of the core, each behind a switch
 that is read as the program starts, and were turned on one at a time. The changes, cases, seeds and scenarios were those of `bugs.toml`.
-With its default of 20,000 seeds, `plant.py simulator` would refuse to start, since seed 7924 fails with nothing planted (K35). `--seeds 4000` avoids that.
+With its default of 20,000 seeds, `plant.py simulator` would then have refused to start, since seed 7924 failed with nothing planted (K35). `--seeds 4000` avoided that.
 
 | Of 134, in the simulator | Result |
 |---|---|

@@ -18,6 +18,12 @@ an attempt is void only after its read has waited 8 s, and a check can fall betw
 
 So the oracle was made to look, for one audit, also at the node that a task had just left. The case then passed.
 
+A change to the core was built later. A node handed back a void attempt 11 s after it began, and did not keep it until the owner answered, so that the task ran again before it had waited 5 s.
+The case passed, but three others failed before the run was stopped: `tasks_of_other_jobs_fail_in_time_without_a_verdict`, `another_job_is_told_in_time_that_a_workers_task_needs_its_silent_drivers_value` and
+`a_task_that_raises_because_it_read_a_paused_drivers_value_runs_again`. It also repeats a task for as long as a cut lasts. So it was undone.
+
+No fix is left to try. A node either keeps such an attempt for over 5 s, and a check can then fall on its way to the next node, or the task keeps running again. Seed 7924 itself passes now, since other changes have moved its timing.
+
 ## Tests
 
 `a_task_that_is_handed_back_as_a_cut_heals_has_not_starved`, in the simulator's `cases`, scripts the seed's cut with 25 lengths, and is expected to panic.

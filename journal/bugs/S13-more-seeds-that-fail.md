@@ -35,13 +35,13 @@ These were run later, in parts, while the fixes to K34 and S30 were made, and on
 | 16065, 26324, 29086, 32750, 33160, 38963 | [S30](S30-views-taken-for-a-disk-fault.md), which is fixed. |
 | 71337 | [S33](S33-horizon-before-a-drivers-grace-period.md), which is fixed. |
 | 36339, 75002 | **Open**, as [S31](S31-doubted-eight-times.md). |
-| 45393, 56599, 62430 | **Open**, as [S32](S32-result-waits-for-an-idle-attempt.md). |
+| 45393, 56599, 62430 | [S32](S32-result-waits-for-an-idle-attempt.md), which is fixed for 62430 and **open** for the others. |
 | 43634, 44741, 46136, 64799 | **Open**, as [L8](L8-innocent-tasks.md). In 43634 the last crash took four nodes at once, which one task cannot do. No rule uses that yet. |
 | 49150 | **Open.** A rebuild had been sent out 22 times as its nodes paused, and then waited while three of them were dead with no verdict. That is how [S31](S31-doubted-eight-times.md) shows, but the owner's count was not read. S33 has changed its timing, and it passes. |
-| 78267 | **Open**, as [S40](S40-wait-for-a-silent-driver.md). |
-| 79711 | **Open**, as [S41](S41-retained-for-an-unknown-owner.md). |
-| 70505 | **Open**, as [S42](S42-forgotten-node-that-is-back.md). |
-| 42359 | **Open**, as [S43](S43-checked-as-a-head-allocates.md). |
+| 78267 | [S40](S40-wait-for-a-silent-driver.md), which is fixed. |
+| 79711 | [S41](S41-retained-for-an-unknown-owner.md), which is fixed. |
+| 70505 | [S42](S42-forgotten-node-that-is-back.md), which is fixed. |
+| 42359 | [S43](S43-checked-as-a-head-allocates.md), which is fixed for this seed, and **open** for a busy fleet. |
 
 ## Why the core cannot mend 62238
 
@@ -51,6 +51,9 @@ To pass in the one, it must therefore never leave the CPU idle for 5 s in the ot
 Now let a node of two CPUs have an endless supply of small tasks, whose lengths it cannot know. If a free CPU is refilled within 5 s, the large task can start only when two of them end within
 5 s of each other, and their lengths can always be such that none do. So it would starve, unless the node killed a running task or overcommitted its CPUs. Each of those is worse than this wait,
 which ends with the reservation. Only a wider exemption would make the case pass, and that has been refused.
+
+A limit of 4 s on each reservation was built all the same. The small task then did not wait, and the case failed only its check that the node had saved up. The cases in `busy` and `allocation` passed otherwise.
+It was undone, since by this argument two streams of 10 s tasks, 5 s apart, would keep a large task from ever starting. That was not run. No fix is left to try.
 
 ## Tests
 

@@ -11,10 +11,24 @@ Simulator seeds 45393, 56599 and 62430 broke `NoStarvation`. In each, a task had
 A result waits for the task's other attempts, which may be writing the same file ([W9](W9-repeat-cut-short.md)). Its owner knows only that they have not ended. In 62430 the other attempt had returned, and its node
 kept the outcome while it could not reach the owner of a handle. In the other two, its node was swamped or cut off. The wait lasts for up to 10 s plus three times the function's longest run.
 
-## What was tried
+## Fix, for an attempt that has returned
 
-Nothing was built. A node could end such an attempt at once when it is told that another has returned, as long as it still reports one that raised. That would not help if the node cannot hear.
+A runner that holds back an outcome, and has been told to stop that attempt, says after 250 ms that it has returned. It uses `Withheld`, which before went only to a driver on another node.
+The owner then no longer waits for that attempt, since it has stopped writing. An attempt that raised is still waited for. The messages' formats are unchanged.
+
+## What is left, and why no fix is left to try
+
+In 45393 the other node keeps talking, but reads nothing. The owner hears the same whether the attempt is queued there or is rewriting the task's file, and the node cannot know that it is asked.
+So any rule that ends the wait in the one run hands out the result in the other too, beside a file that is half written. That would trade a wait for a wrong answer. Running the task again does not help,
+since the next outputs have the same attempt to wait for.
 
 ## Tests
 
-`a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running`, in the simulator's `cases`, scripts 62430, and is expected to panic. It first passes with a shorter cut.
+Both are in the simulator's `cases`, and first pass with a shorter cut.
+
+- `a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running` scripts 62430. It failed before, and passes unchanged.
+- `a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear` scripts 45393, and is expected to panic.
+
+## Cost
+
+One more message for each such attempt.

@@ -1,4 +1,4 @@
-# S42: a driver with no head does not use a forgotten node that is back (open)
+# S42: a driver with no head does not use a forgotten node that is back
 
 No value was wrong.
 
@@ -11,10 +11,15 @@ Simulator seed 70505 broke `NoStarvation`, before [S33](S33-horizon-before-a-dri
 The node had been declared dead, and a horizon had made the driver forget it. The driver then lost its head, and the node joined again. Only a head tells a driver what a node can run, so it sent that node nothing, though the two could talk.
 A node that is still remembered is used at once. A real cluster remembers the dead for at least 10 minutes.
 
-## What was tried
+## Fix
 
-Nothing was built. The oracle excuses a node of which the submitter has yet to hear, but not one that it has forgotten. To mend the core, nodes would have to describe themselves to each other.
+A roster keeps the profiles of the last 4,096 nodes that it forgot after a verdict of silence. When a peer shows that one of them is back, the node uses that profile (`learn_from_peer`).
+The driver must still hear from that node, or of it from another, as it must for one that it remembers.
 
 ## Tests
 
-`a_driver_with_no_head_uses_a_node_that_has_joined_again`, in the simulator's `cases`, is expected to panic. It first passes with a short cut.
+`a_driver_with_no_head_uses_a_node_that_has_joined_again`, in the simulator's `cases`, failed before and passes unchanged. Seed 70505 already passed.
+
+## Cost
+
+Each node and head keeps up to 4,096 more profiles. A node that stays silent for longer than that many others take to be forgotten still needs a head to describe it.

@@ -1,4 +1,4 @@
-# S44: a task waits for its isolation on an idle node (open)
+# S44: a task waits for its isolation on an idle node
 
 No value was wrong.
 
@@ -10,12 +10,16 @@ and four excuses were narrowed. Which of those exposed it was not found.
 ## Cause
 
 The task was to run in isolation. Its first attempt on that node was handed back after 14 s, and each of its later ones after 2 s.
-After an isolation that could not begin, a node gives its other tasks as long to run (`runner/isolation.rs`). A task that is blocked counts as such work, even if it waits for this very result. The wait ends with that turn.
+After an isolation that could not begin, a node gives its other tasks as long to run (`runner/isolation.rs`). A task that was blocked counted as such work, even if it waited for this very result. The wait ended with that turn.
 
-## What was tried
+## Fix
 
-Nothing was built.
+A task that has been blocked for 2 s no longer counts as other work, if the isolated attempt fits beside it. One that holds what the attempt needs still gets its turn.
 
 ## Tests
 
-`an_isolation_begins_once_the_only_other_task_is_blocked`, in the simulator's `cases`, is expected to panic. It first passes with a reader that blocks before the isolation is given up.
+`an_isolation_begins_once_the_only_other_task_is_blocked`, in the simulator's `cases`, failed before and passes unchanged. So does seed 9311.
+
+## Cost
+
+Reasoned, not measured. A task that is blocked for 2 s can lose the rest of its turn. What it submits to that node later then waits for the isolation.
