@@ -43,6 +43,8 @@ These were run later, in parts, while the fixes to K34 and S30 were made, and on
 | 70505 | [S42](S42-forgotten-node-that-is-back.md), which is fixed. |
 | 42359 | [S43](S43-checked-as-a-head-allocates.md), which is fixed for this seed, and **open** for a busy fleet. |
 
+After the fixes to S32 and S40 to [S45](S45-old-answer-to-a-roll-call.md), seeds 0 to 19,999 all pass. The rest were not run again.
+
 ## Why the core cannot mend 62238
 
 Take two runs that are the same until the large task's driver loses power in one of them, just before a check. The node has heard the same in both, so it does the same in both.
