@@ -38,12 +38,12 @@ These were run later, in parts, while the fixes to K34 and S30 were made, and on
 | 45393, 56599, 62430 | [S32](S32-result-waits-for-an-idle-attempt.md), which is fixed for 62430 and **open** for the others. |
 | 43634, 44741, 46136, 64799 | **Open**, as [L8](L8-innocent-tasks.md). In 43634 the last crash took four nodes at once, which one task cannot do. No rule uses that yet. |
 | 49150 | Taken for [S31](S31-doubted-eight-times.md), whose row and test stand for it. A rebuild had been sent out 22 times as its nodes paused, and then waited while three of them were dead with no verdict. That is how S31 shows, but the owner's count was not read. It passes now, and also at 908ddf86, which recorded it, so that could not be confirmed. |
-| 78267 | [S40](S40-wait-for-a-silent-driver.md), which is fixed. |
+| 78267 | **Open**, as [S40](S40-wait-for-a-silent-driver.md). |
 | 79711 | [S41](S41-retained-for-an-unknown-owner.md), which is fixed. |
 | 70505 | [S42](S42-forgotten-node-that-is-back.md), which is fixed. |
 | 42359 | [S43](S43-checked-as-a-head-allocates.md), which is fixed for this seed, and **open** for a busy fleet. |
 
-After the fixes to S32 and S40 to [S45](S45-old-answer-to-a-roll-call.md), seeds 0 to 19,999 all pass. The rest were not run again.
+After the fixes to S32 and S40 to [S45](S45-old-answer-to-a-roll-call.md), seeds 0 to 19,999 all passed. The rest were not run again. The fix to S40 was undone after that.
 
 ## Why the core cannot mend 62238
 

@@ -140,11 +140,6 @@ impl Membership {
         cx.now - self.quiet.1 < HEAD_SILENCE && self.silent_drivers.iter().any(is_listed)
     }
 
-    /// When a head last said which drivers are silent.
-    pub fn silence_reported_at(&self) -> Time {
-        self.quiet.1
-    }
-
     pub fn on_connected(&mut self, cx: &mut Context) {
         self.connection = Some(Connection { beat: cx.now, unanswered: 0, is_welcomed: false });
         self.say_hello(self.version, cx);

@@ -73,16 +73,9 @@ impl Node {
             // A load is no read. If a driver that is itself cut off ended one, a live owner could free the result under it.
             borrows.on_silent_lender(node, |process| process != ProcessId::DRIVER || is_driver_in_touch, cx);
         }
-        let Self { services, runner, bearings, membership, .. } = self;
+        let Self { services, runner, bearings, .. } = self;
         let is_lost = |node| lost.contains(&node) || silent_drivers.contains(&node);
-        // The driver may have come back since a report that is older than the attempt.
-        let is_sure = |node, job, began| {
-            if silent_drivers.contains(&node) {
-                membership.silence_reported_at() > began
-            } else {
-                bearings.is_in_touch(job, now)
-            }
-        };
+        let is_sure = |node, job| silent_drivers.contains(&node) || bearings.is_in_touch(job, now);
         runner.review_shelved(is_lost, is_sure, services);
         // The job's own readers ask again after each report, so there is not one on every tick.
         if now >= self.report_missed_at {

@@ -114,7 +114,7 @@ impl Runner {
     pub fn review_shelved(
         &mut self,
         is_lost: impl Fn(NodeId) -> bool,
-        is_sure: impl Fn(NodeId, JobId, Time) -> bool,
+        is_sure: impl Fn(NodeId, JobId) -> bool,
         services: &mut Services,
     ) {
         for (id, node) in std::mem::take(&mut self.slots.shelved) {
@@ -134,7 +134,7 @@ impl Runner {
             // A worker passes on the loss of its own driver only to other jobs.
             if !miss.is_reported
                 && node != id.submitter
-                && (is_hearsay || node == job.driver() || is_sure(node, job, slot.admitted.0))
+                && (is_hearsay || node == job.driver() || is_sure(node, job))
             {
                 miss.is_reported = true;
                 cx.send(id.submitter, Message::Shelved { attempt: id.attempt, missed: miss.result, node });

@@ -364,6 +364,15 @@ fn tasks_of_other_jobs_fail_in_time_without_a_verdict() {
     }
 }
 
+/// The head reports the silence, and goes just before the task begins. No newer report will come.
+#[test]
+fn another_jobs_task_fails_in_time_on_a_heads_last_report() {
+    let no_head = Fault::CrashHead { manner: Silent, restart_after: seconds(30.0), folder: Folder::Current };
+    let reader = Task::new([get(0)], vec![value(SMALL, &[])]);
+    let script = borrower([&[sleep(7.3)], &fails_in_time(reader, &[], &[0])[..]].concat());
+    script.at(2.0, crash(3, Silent)).at(10.0, no_head).check(|report| saw(report, "get: expired", ..1));
+}
+
 /// With no word from the head, it would fail only after eight seconds.
 #[test]
 fn the_heads_report_of_a_silence_fails_another_jobs_task_sooner() {
