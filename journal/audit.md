@@ -890,3 +890,8 @@ Its script with a cut of 14 s loses the value without the rule. No rule of the o
 
 In `tests/test_risk_programs.py`, the expected failures `W242` and `W243-module` now import by a whole string, which is still open. Their old forms, and the closure, the `partial` and the view, are now tests that must pass,
 with the same comparison against one process. The reviewer found them as strict as before.
+
+## The fixes to S32 and S40 to S45
+
+Checked by somebody who did not write them. No rule of the oracle changed. The cases of S32 and S41 to S44 lost only their mark as expected to panic, and their scripts are the same.
+One planted bug follows a renamed function, and is the same fault. The fix to [S40](bugs/S40-wait-for-a-silent-driver.md) was undone, and its case and planted bug are as they were.

@@ -32,3 +32,8 @@ Both are in the simulator's `cases`, and first pass with a shorter cut.
 ## Cost
 
 One more message for each such attempt.
+
+## Review
+
+Kept. It was read against [W9](W9-repeat-cut-short.md), with three attempts in each order. Only an attempt that has returned is passed over, and its outcome cannot change, so the owner decides as it would after that attempt's `Ended`.
+At a rejoin, `take_withheld` gives the same outcomes as before: the driver's, from other nodes. A draining node now sends `Withheld` too, for any outcome that it holds back. No new script was written.

@@ -23,3 +23,7 @@ Otherwise the task stays awake, as it does for any owner that has had no verdict
 ## Cost
 
 Reasoned, not measured. If a node joined after a dead driver was forgotten, and has no head, a task that stalls there for that driver holds its handles until a head is back.
+
+## Review
+
+Kept, after reading only. With no head, the task holds its handles as it does for a known owner that has had no verdict. It is pending, so promise 3 does not cover them. It looks again within 10 s, and can then sleep if a head is back.

@@ -23,3 +23,7 @@ The driver must still hear from that node, or of it from another, as it must for
 ## Cost
 
 Each node and head keeps up to 4,096 more profiles. A node that stays silent for longer than that many others take to be forgotten still needs a head to describe it.
+
+## Review
+
+Kept, after reading only. The profile is taken as for a dead node that is still remembered. It changes no verdict, and is not used for an incarnation below the horizon.

@@ -35,3 +35,7 @@ Both are in the simulator's `cases`, and first pass with a head that is back soo
 ## Cost
 
 Reasoned, not measured. After any time with no head, a job may take nodes outside its share for up to 3 s longer.
+
+## Review
+
+Kept, after reading only. It prolongs what a job already does with no head, and changes only where tasks go. An overloaded fleet still suspends all borrowing.

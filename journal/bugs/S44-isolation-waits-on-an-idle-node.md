@@ -23,3 +23,7 @@ A task that has been blocked for 2 s no longer counts as other work, if the isol
 ## Cost
 
 Reasoned, not measured. A task that is blocked for 2 s can lose the rest of its turn. What it submits to that node later then waits for the isolation.
+
+## Review
+
+Kept, after reading only. The isolated attempt still starts only once every other task has settled, so blame is as before. A queued or running task still gets its turn.

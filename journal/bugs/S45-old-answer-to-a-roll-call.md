@@ -22,3 +22,8 @@ An answer to a roll call is trusted for 1.2 s (`KNOWN_FOR`). The node is then as
 ## Cost
 
 Reasoned, not measured. While attempts wait on silent nodes, a submitter pings its idle nodes up to two and a half times as often.
+
+## Review
+
+Kept, after reading only. Only nodes with no attempt of this submitter's are pinged, one ping at a time, and none while peers are slow. With 2,000 idle nodes in scope that is at most about 1,700 pings a second
+from one submitter once the silence is 1.5 s old, where it was about 670 after 3 s. That was not measured.
