@@ -938,3 +938,8 @@ Their helper `is_freed_behind_a_cut` now runs for longer, and asks the same. All
 ## The tests of W256
 
 The expected failures `W256-tasks` and `W256-executor` became "mocks with autospec", which begins with the same patch and compares with one process in the same two ways. The reviewer found it as strict, and saw the fix's four tests fail without it.
+
+## The fixes to S32 and S40 to S45
+
+Checked by somebody who did not write them. No rule of the oracle changed. The cases of S32 and S41 to S44 lost only their mark as expected to panic, and their scripts are the same.
+One planted bug follows a renamed function, and is the same fault. The fix to [S40](bugs/S40-wait-for-a-silent-driver.md) was undone, and its case and planted bug are as they were.

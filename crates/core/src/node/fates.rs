@@ -25,6 +25,7 @@ impl Node {
 
     pub(super) fn watch_peers(&mut self, gap: Duration) {
         let Services { cx, borrows, locator, placement, .. } = &mut self.services;
+        cx.is_roster_current = self.membership.is_roster_current(cx.now);
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
         let overdue = cx.suspicion.tick(gap, cx.now);
@@ -197,7 +198,11 @@ impl Node {
 
     /// A peer shows that this incarnation has been admitted. The head's news of it may be on its way, or lost.
     pub(super) fn learn_from_peer(&mut self, peer: Peer) {
-        let news = Member { peer, profile: None, verdict: None };
+        let (roster, node) = (&self.services.cx.roster, peer.incarnation.node);
+        let may_be_back =
+            roster.get(node).is_none_or(|it| it.profile.is_none()) && !roster.is_past(peer.incarnation);
+        let profile = may_be_back.then(|| roster.former_profile(node)).flatten();
+        let news = Member { peer, profile, verdict: None };
         self.membership.on_hearsay(&news, &self.services.cx);
         self.learn(news);
     }
@@ -329,7 +334,7 @@ impl Node {
     fn end_withheld_attempts(&mut self) -> Vec<(NodeId, Ended, Outcome)> {
         let services = &mut self.services;
         let mut returned = Vec::new();
-        for (runner, attempt, outcome) in services.placement.take_withheld() {
+        for (runner, attempt, outcome) in services.placement.take_withheld(services.cx.me.node) {
             let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
             returned.push((

@@ -1,6 +1,6 @@
-//! What some fixes do not cover. Each case is expected to panic, and has a row in the README's known issues.
+//! What some fixes did not cover at first. Each case that is still expected to panic has a row in the README's known issues.
 //!
-//! Each script is first run without the circumstance that defeats the fix, to show that the case could pass.
+//! Each script is first run without the circumstance that defeated the fix, to show that the case could pass.
 
 use std::time::Duration;
 
@@ -112,9 +112,8 @@ fn a_task_that_was_doubted_eight_times_does_not_wait_for_a_dead_node_with_no_ver
 }
 
 /// The first attempt's outcome waits on node 1, which cannot reach the owner of a handle that it has returned. A reset
-/// starts a second attempt on node 2, whose result then waits for the first.
+/// starts a second attempt on node 2, whose result must not wait for the first.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     let script = |span| {
         let task = Task::new([stall(0..1, 2.0)], vec![value(SMALL, &[0])]);
@@ -128,9 +127,38 @@ fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     script(20).check(|_| {});
 }
 
+/// Open: S32. The first attempt is queued on node 1, which reads nothing from the driver but keeps asking it for values. So
+/// that node is in reach, and cannot be told to hand the attempt back.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear() {
+    let script = |span| {
+        let places: Vec<_> = (0..60).collect();
+        let peek = |&place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(300));
+        let peeks = [vec![sleep(1.0)], places.iter().map(peek).collect()].concat();
+        let mut talker = task_on(1, peeks, value(SMALL, &[]));
+        let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
+        (talker.needs.cpu, filler.needs.cpu) = (0, 2 * filler.needs.cpu);
+        let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let rest = vec![
+            sleep(1.0),
+            submit(talker, &[], &places),
+            submit(filler, &[], &[]),
+            sleep(0.5),
+            task,
+            get(62),
+        ];
+        let mut script = Script::new(2, [vec![put(LARGE, &[]); 60], rest].concat());
+        script.0.nodes[2].starts_after = Duration::from_millis(3500);
+        let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: seconds(span) };
+        script.at(2.0, cut).at(2.5, Fault::Pause(Place::Node(1), seconds(2)))
+    };
+    script(3).check(|_| {});
+    script(20).check(|_| {});
+}
+
 /// The head goes before the first driver has heard of the second, whose handle it then cannot read for a while.
 #[test]
-#[should_panic(expected = "NoLeftovers")]
 fn a_stalled_task_that_is_dropped_leaves_nothing_with_an_owner_that_was_only_unknown() {
     let script = |is_dropped| {
         let task = submit(Task::new([], vec![value(SMALL, &[])]), &[0], &[]);
@@ -163,7 +191,6 @@ fn a_task_that_only_waits_for_a_silent_drivers_handle_may_show_its_loss() {
 /// The driver hears the verdict on its only node, and loses its head before that node has joined again. With odd seeds the
 /// dead are forgotten by then.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_driver_with_no_head_uses_a_node_that_has_joined_again() {
     let script = |span| {
         let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
@@ -177,10 +204,9 @@ fn a_driver_with_no_head_uses_a_node_that_has_joined_again() {
     script(30).check(|_| {});
 }
 
-/// With no head the driver borrows only some of the idle nodes, and a new head listens before it allocates the rest. In some
-/// timings a task is first checked on its way to one of those.
+/// With no head the driver borrows only some of the idle nodes, and a new head listens before it allocates the rest. The
+/// driver must go on borrowing meanwhile, or its tasks wait for 5 s.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     let script = |millis| {
         let task = submit(Task::new([sleep(20.0)], vec![value(SMALL, &[])]), &[], &[]);
@@ -194,9 +220,26 @@ fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
     (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
 }
 
-/// The reader keeps an isolation from beginning, and so gets a turn as long. It spends that blocked on the isolated task.
+/// Open: S43. Another job keeps most nodes busy, so the driver backs off before it has found the idle ones. In some timings a
+/// task is first checked on its way to a node that the new head has just allocated.
 #[test]
 #[should_panic(expected = "NoStarvation")]
+fn a_task_that_is_sent_as_a_new_head_allocates_a_busy_fleet_has_not_starved() {
+    let script = |millis| {
+        let task = submit(Task::new([sleep(20.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let job =
+            |at, count| [vec![sleep(at)], vec![task.clone(); count], (0..count).map(get).collect()].concat();
+        let mut script = Script::new(26, job(7.0, 4)).driver(job(1.0, 48));
+        script.0.pace.link = Duration::from_millis(20);
+        let (manner, restart_after) = (Manner::Silent, Duration::from_millis(millis));
+        script.at(6.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+    };
+    passes(&script(1000).0);
+    (3000..3600).step_by(20).for_each(|millis| drop(passes(&script(millis).0)));
+}
+
+/// The reader keeps an isolation from beginning, and so gets a turn as long. That ends once it is blocked on the isolated task.
+#[test]
 fn an_isolation_begins_once_the_only_other_task_is_blocked() {
     let script = |work| {
         let mut large = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
@@ -207,4 +250,17 @@ fn an_isolation_begins_once_the_only_other_task_is_blocked() {
     };
     passes(&script(86.0).0);
     passes(&script(92.0).0);
+}
+
+/// Six nodes lose power, so suspicion is slow. Node 2 answers the roll call and dies too, before the task is sent on.
+#[test]
+fn a_task_does_not_go_to_a_node_that_died_seconds_ago_after_a_roll_call() {
+    let dies = |slot| Fault::CrashNode { slot, manner: Manner::Silent, restart_after: seconds(30) };
+    let pinned = (3..=8).map(|slot| submit(task_on(slot, [sleep(10.0)], value(SMALL, &[])), &[], &[]));
+    let task = submit(Task::new([sleep(1.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let steps = [vec![sleep(1.0)], pinned.collect(), vec![sleep(1.7), task, get(6)]].concat();
+    for at in [3.3, 3.6, 4.2, 4.8] {
+        let script = (3..=8).fold(Script::new(8, steps.clone()), |it, slot| it.at(2.6, dies(slot)));
+        script.at(at, dies(2)).check(|_| {});
+    }
 }
