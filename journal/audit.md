@@ -915,3 +915,8 @@ is the one that catches the error, and it writes its note before it ends. The dr
 A node that is suspected on an overloaded machine could still repeat a task with no note. That would have failed the old count too.
 
 It passed five times with a restart of the head and five times without, on three cores that ran other tests too. Each had four attempts that gave up, and ten runs.
+
+## The reviewers' last five mends
+
+Somebody who wrote none of them compared about 60 programs in one process, before the mends and after: those of W169, W152, W233, W42 and W232. All five stay. No test was changed.
+Four rare programs that were right are wrong, and are expected to fail: `W232-once`, `W304-kept`, `W304-older-pool` and `W42-view`. Each passes before the mends. The pages say why the old bugs are worse.

@@ -76,6 +76,8 @@ MODULES = {
     "adds": "import os; os.environ['SCENARIO'] = SEEN = os.environ.get('SCENARIO', '') + '+'",
     "outer": "import os, sets; SEEN = os.environ['SCENARIO']",
     "climbs": "import os; os.chdir('..')\ndef read(): return open('rate').read()",
+    "once": "import os\nif 'MOVED' not in os.environ: os.chdir('..'); os.environ['MOVED'] = '1'\n"
+    "RATE = open('rate').read()\ndef rate(): return RATE",
     "twice": "import os, climbs; BETWEEN = climbs.read(); os.chdir('..')",
     "around": "import climbs; AFTER = climbs.read()",
     "goes_up": "import os; os.chdir(os.environ['UP'])",
@@ -366,6 +368,11 @@ import goes_up, reads
 os.chdir(".."), tenure.shutdown(), tenure.init()
 seen.append(call(lambda: reads.RATE))
 """,
+        ["1"],
+    ),
+    "W232-once": (
+        IN_A_SHARED_FOLDER
+        + "import once\nwith tenure.Executor(1) as pool: seen.append(pool.submit(once.rate).result(60))",
         ["1"],
     ),
     "W232-joblib": (

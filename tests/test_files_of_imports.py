@@ -313,6 +313,28 @@ report(seen)"""
     assert driver.read() == ["6", "7", "8"], driver.output()
 
 
+@pytest.mark.xfail(reason="W304", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("module", "between"),
+    [
+        pytest.param("if sys.argv[-1].isdigit(): SIZE = sys.argv.pop()", "pass", id="W304-kept"),
+        pytest.param("SIZE = sys.argv[-1]", "sys.argv[-1] = '7'", id="W304-older-pool"),
+    ],
+)
+def test_a_reload_leaves_what_the_first_import_took_from_the_command_line(site, module, between):
+    program = f"""
+tenure.init()
+import importlib, cli
+def size(): return getattr(__import__("cli"), "SIZE", None)
+with tenure.Executor(1) as pool:
+    pool.submit(int).result(60)
+    {between}
+    importlib.reload(cli)
+    report(pool.submit(size).result(60))"""
+    driver = start(site, module, program, ["5"])
+    assert driver.read() == "5", driver.output()
+
+
 def test_an_import_writes_in_its_nodes_copy_of_the_working_dir(site):
     site.write("home/job/table.txt", "old")
     program = """

@@ -1181,6 +1181,31 @@ def test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to(script, t
     driver.succeed()
 
 
+@pytest.mark.xfail(reason="W42", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("size", "view"),
+    [
+        pytest.param(100, "mapped", id="W42-small"),
+        pytest.param(17 << 20, "numpy.asarray(mapped).view(numpy.memmap)", id="W42-view"),
+    ],
+)
+def test_a_task_writes_to_a_map_that_is_small_or_has_no_mode(script, tmp_path, size, view):
+    (tmp_path / "results.py").write_text(
+        "import numpy\nFILE = None\ndef file():\n global FILE\n"
+        f" if FILE is None: mapped = numpy.memmap(__file__ + '.bin', mode='r+'); FILE = {view}\n"
+        " return FILE\ndef write(): file()[1] = 2"
+    )
+    (tmp_path / "results.py.bin").write_bytes(bytes(size))
+    driver = script("""
+        import results, tenure
+        tenure.init(num_cpus=1)
+        results.file()[0] = 1
+        tenure.get(tenure.remote(results.write).remote())
+        """)
+    driver.succeed()
+    assert (tmp_path / "results.py.bin").read_bytes()[:2] == bytes([1, 2])
+
+
 def test_a_task_sees_a_change_to_a_large_copy_of_a_mapped_file(script, tmp_path):
     (tmp_path / "data.py").write_text(
         "import numpy\nTABLE = None\ndef table():\n global TABLE\n"

@@ -55,8 +55,11 @@ The command line of each import was read by somebody else, and its tests fail wi
 A module took its arguments out of `sys.argv` after `init`. Tasks were right, but a pool's worker had the shortened command line, and so the defaults, as it had before the fix.
 The driver now offers the imports' lines whenever its own has changed (`arguments_that_it_took_after_init`). Reloads, a task's own `sys.argv` and arguments beside a move were right.
 
-## Third review
+## Later reviews
 
 A script set `sys.argv` for each scenario, reloaded the module or imported it afresh, and made a pool. Every pool had the first scenario's arguments, with no error, and had been right before the fix.
 The lines were offered only when the number of modules had changed. They now are after any search for a module (`reloaded_for_each_command_line`). For tasks, see [W304](W304-reload-with-other-input.md).
 Six other programs that changed `sys.argv` after `init` were right.
+
+A fourth review kept that mend, after eleven programs with reloads. Three wrong ones are right, and two right ones are wrong (W304): a module that keeps an argument over a reload, and a pool that began before the reload
+and imports the module after it. A pool for each scenario is likelier than either. A call that follows a failed import took the driver 1.1 ms, against 0.5 ms, with 300 modules on a busy machine.

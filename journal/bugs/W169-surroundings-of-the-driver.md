@@ -81,10 +81,13 @@ Moves were tried together with files and arguments that imports read, write and 
 In the other, an installed package read a relative path as it was imported, and the script moved later. Such a package is now imported where the worker started
 ("a package that was imported before a move"). Its modules that are imported later, and a package that was imported between two moves, have the present directory.
 
-## Third review
+## Later reviews
 
 Twenty-three programs attacked those mends. Renamed, removed and linked directories were right. The import of an installed package where the worker started moved the task's other threads too. With two threads that imported
 Polars and pandas, the worker never moved back, and later tasks read the wrong files with no error. Beside threads, such an import no longer moves ("a thread beside the import").
 What is left is [W300](W300-packages-imported-before-a-move.md) and [W301](W301-threads-beside-an-import.md).
 
 A formatter that the script sets can still be dropped: see [W305](W305-formatter-from-a-module.md).
+
+A fourth review kept the rule about threads. A worker had no other thread after printing, logging, children, an Executor, `asyncio`, joblib's threads, NumPy, pandas or Polars. Dask's own scheduler leaves one, and later tasks of that worker meet W300.
+That needs a package that reads a relative path as it is imported. The old bug is worse and likelier: with `import pandas` in four threads, three read the old directory's file.

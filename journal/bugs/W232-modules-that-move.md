@@ -44,3 +44,6 @@ In a pool, a module that moved and then imported another that moved read the wro
 So the fix was narrowed to an Executor, whose other imports have their own directories, and to a single move that tenure has seen. "A module reads where another has moved to" is the guard.
 Then 34 programs with pools were compared: relative and absolute moves, nested and sibling imports, a later move, a `working_dir`, an initializer, children and a pool in a task.
 None was worse than before, and nine that had failed or been wrong were right.
+
+A third review ran 17 more, and kept the narrowed fix: eight are now right, and one is now wrong (`W232-once`). That module moves only if an environment variable is unset, sets it, and reads a relative path.
+The worker has the variable, so it reads where the import began. A move with no such guard is likelier, and was as silently wrong.

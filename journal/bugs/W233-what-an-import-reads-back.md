@@ -32,3 +32,5 @@ as it did before W200's fix ([W91](W91-imports-that-no-call-needs.md)).
 Somebody else ran 24 imports that remove or empty a file or a folder, in tasks and pools. After `unlink` and `Path.touch`, the import read the driver's contents, with no error: the new time made the file pass for a new one.
 `os.utime` now takes it for absent too ("what it has touched"). What native code makes again without writing is [W302](W302-what-native-code-makes-again.md).
 Two imports lost the driver's rows, as in W91. One had Polars write the removed file if it was missing, which is the cost above. The other made it again with a command.
+
+A second review kept the rule for `os.utime`. Of eight imports that touch, copy or rename onto a removed file, none was worse than before. `touch(exist_ok=False)` passes for a lock, and loses the driver's rows as it did before (W91).

@@ -5,6 +5,9 @@
 In a review of [W152](W152-command-line-of-tasks.md). A module reads the command line or a file as it is imported. The script changes that for each scenario, and calls `importlib.reload`.
 A worker that has imported the module gives the first scenario's numbers for all, with no error. With a file, it did so before W152's fix too. Each new pool was right with the command line.
 
+A worker that has not imported it does so once, with the reload's command line. That is wrong in a pool that began before the reload, and for a module that keeps what its first import took out of `sys.argv`.
+Both were right until the lines were offered after a reload. That stays, since without it each new pool has the first scenario's arguments.
+
 ## Cause
 
 What a reload has made counts as the module's state at import, so no variable seems changed. The source is the same, so there is no warning either.
@@ -15,4 +18,4 @@ Nothing was built. A fix is left to try: give calls other workers after each rel
 
 ## Tests
 
-`reloaded_for_each_command_line_has_it[W304]` in `tests/test_files_of_imports.py` is expected to fail.
+The `W304` cases in `tests/test_files_of_imports.py` are expected to fail.

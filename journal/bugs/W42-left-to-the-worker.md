@@ -57,3 +57,6 @@ That is mended (`mapped_file_that_the_script_has_written_to`). The cost above no
 
 A fourth review found that this mend also left behind a large copy of a map, as from `astype` or `copy`, which has the type `memmap` and no file. Tasks missed the script's change to it, with no error.
 That is mended (`large_copy_of_a_mapped_file`). Maps with the modes `r+` and `c` were right.
+
+A fifth review kept that mend: of eleven programs with large maps, three wrong ones are right. But `asarray(map).view(memmap)` has no mode either, so it now travels as a copy, and a task's writes miss the file. That is far rarer than `copy`.
+A small map that the script has written to loses a task's writes too, as it did before. Both are expected to fail (`small_or_has_no_mode`). Left to try: look for an `mmap` among the array's bases, at any size.
