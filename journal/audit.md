@@ -943,3 +943,8 @@ The expected failures `W256-tasks` and `W256-executor` became "mocks with autosp
 
 Checked by somebody who did not write them. No rule of the oracle changed. The cases of S32 and S41 to S44 lost only their mark as expected to panic, and their scripts are the same.
 One planted bug follows a renamed function, and is the same fault. The fix to [S40](bugs/S40-wait-for-a-silent-driver.md) was undone, and its case and planted bug are as they were.
+
+## The reviewers' last five mends
+
+Somebody who wrote none of them compared about 60 programs in one process, before the mends and after: those of W169, W152, W233, W42 and W232. All five stay. No test was changed.
+Four rare programs that were right are wrong, and are expected to fail: `W232-once`, `W304-kept`, `W304-older-pool` and `W42-view`. Each passes before the mends. The pages say why the old bugs are worse.
