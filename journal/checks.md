@@ -385,7 +385,7 @@ The build had no link-time optimisation, and the installed package had no valid 
 | D | D1: 25,419; D2: 3,785; D3: 110; D4: 162,820; D5: 129; D6: 136; D8: 21,649; D9: 786; D10: 13,069; D15: 1,106; D16: 1,511; D21: 15; D29: 370,756 |
 | F | F1: 1,195; F2: 4,589 |
 
-With `--jobs 2`, 39 of the 40 fault scenarios passed. **`thousands_of_drivers` failed**, with no verdict after its 400 s, so it did not judge whether the head and nodes grow. It was not run again.
+With `--jobs 2`, 39 of the 40 fault scenarios passed. **`thousands_of_drivers` failed**, with no verdict after its 400 s, so it did not judge whether the head and nodes grow. It passed when it was run once more, alone, with the same seed at b55e7803.
 
 Nothing had hung. 1,257 of its 2,000 drivers had ended, and they came faster as the load fell: from 1 to 8 a second. It is meant to run alone, but the check ran on its cores for all but the last 45 s.
 The missing bytecode also doubled each driver's cost. 80 of the same drivers, 8 at once on those cores, were timed twice in each way:
@@ -397,6 +397,35 @@ The missing bytecode also doubled each driver's cost. 80 of the same drivers, 8 
 | 26446a94, with bytecode, in another build | 0.24 and 0.28 s | 11.2 and 13.0 |
 
 The scenario needs about 6 a second. The machine was too busy to say whether the gap between the last two rows is real.
+
+## The check and the audit at b55e7803
+
+Each was run once, by people who wrote none of the fixes. No judge was changed. In both runs of the check all 49 promises were exercised, and the judge caught its 93 forged records.
+
+`check.py --seed 27221 --jobs 10`, on an idle machine: 18 of 20 themes were clean, and 43 promises held in every theme. 18 provisional errors were not judged, since their readers died first.
+Both causes were confirmed from the records.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 85 errors: 77 reads of `put` values, and 8 of tasks. |
+| C7 in `majority`, once | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). A worker outlived its driver by 56 s. |
+
+`check.py --seed 27301 --jobs 3`, on 9 cores of a machine with a load of about 40: 15 of 20 themes were clean, and 40 promises held in every theme. 33 provisional errors were not judged.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 123 reads raised `ObjectLostError`: 95 of `put` values, and 28 of tasks that took one. Each belonged to one of the two drivers whose disks had been damaged, and came after that damage. |
+| C7 in `majority`, once | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). A worker outlived its driver by 57 s. The head heard too few members until they were back, and ended the driver 6 s later. |
+| C7 in `everything`, twice | The cause of [K21](bugs/K21-driver-that-dies-with-no-head.md), whose description was widened. The driver lost power, and the head was muted and then paused. Its verdict came 17 s after it woke, and two workers outlived the driver by 70 s. |
+| B10 and D1 in `partitions`, 9 times | A new bug, K90, which was fixed afterwards. A driver and the head were cut off together for 7 s, and nine finished tasks ran again. |
+| D4 in `sick`, 60 times | K91. Tasks waited for 5.9 to 7.0 s while the head was cut off. That this is the exception `NodeNotAllocated` is inferred. |
+
+`audit_all.py --seed 27301 --at-once 3`, on the same cores: 9 of 12 passed.
+
+| Failed | Cause |
+|---|---|
+| `audit_jobs.py --theme=sickness --seed=27310` | One task waited for 48 s while its job ran 60 tasks a second. The simulator then showed [K96](bugs/K96-sliver-of-a-node.md), which is open. That it was the cause here is inferred. |
+| `audit.py --crowd --seed=27302` and `audit.py --seed=27305` | [K95](bugs/K95-audit-and-pending-tasks.md), a gap in the audit's judge. Six reads of pending tasks got a provisional `OwnerLostError`, which C30 allows. Those tasks were not read again after the cut. |
 
 ## A search for silent wrong answers
 

@@ -7,6 +7,9 @@
 `check.py --theme everything --seed 27031` broke C7. A driver was killed 9 s before a cut of the head healed, and one of its workers outlived it by 34 s.
 No node that was still running had a fault that explains it. Cut down, the worker ends 25 s after the cut has healed. With no cut it ends 0.1 s after the driver.
 
+It also shows if the driver loses power, or the head is paused. With `check.py --seed 27301`, a driver in `everything` lost power, and the head was muted and then paused.
+The verdict came 17 s after the head woke, and two workers outlived the driver by 70 s. The tests below have only the kill and the cut.
+
 ## Cause
 
 Only a head's verdict ends a driver's workers, and three waits add up:

@@ -166,3 +166,16 @@ fn a_job_that_has_lost_its_part_of_a_node_to_long_tasks_keeps_its_place_there() 
     partition.remove_job(job(1));
     assert_eq!(partition.weights_on(NodeId(0)).count(), 1);
 }
+
+#[test]
+#[should_panic(expected = "19999")] // K96
+fn a_job_that_is_left_a_sliver_of_a_node_still_gets_turns_there() {
+    let mut partition = fleet(1, 2);
+    (0..2).for_each(|number| ask(&mut partition, number, PLENTY));
+    for (number, held) in [(0, 1), (1, 2 * UNIT - 1)] {
+        partition.set(NodeId(0), Grant { held, ..Grant::none(job(number)) });
+    }
+    let weights: BTreeMap<_, _> = partition.weights_on(NodeId(0)).collect();
+    assert!(16 * weights[&job(0)] >= weights[&job(1)], "{weights:?}");
+    assert_eq!(share_of(&partition, 0), 1);
+}
