@@ -25,6 +25,10 @@ def rate():
     global is_loaded, RATE
     if not is_loaded: is_loaded, RATE = True, 1
     return RATE
+is_strict = False
+def be_strict():
+    global is_strict
+    is_strict = True
 antithetic, paths = None, {}
 def use_antithetic():
     global antithetic
@@ -81,6 +85,7 @@ MODULES = {
     "goes_up": "import os; os.chdir(os.environ['UP'])",
     "reads": "import goes_up; RATE = open('rate').read()",
     "log": LOG,
+    "reads_first": "RATE = open('rate').read()\nimport climbs",
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
 
@@ -407,6 +412,10 @@ seen += [call(lambda: log.set_up()), open("down/log").read()]
 """,
         [None, "row"],
     ),
+    "W232-outer": (
+        IN_A_SHARED_FOLDER + "import reads_first; seen.append(call(lambda: reads_first.RATE))",
+        ["2"],
+    ),
     "a package that was imported before a move": (
         IN_A_SHARED_FOLDER + "import rated; os.chdir('..'); seen.append(call(lambda: rated.RATE))",
         ["2"],
@@ -504,6 +513,15 @@ seen.append(call(load))
         seen += [tables.rate(), call(tables.rate)]
         """,
         [1, 1],
+    ),
+    "W224-option": (
+        """
+        import tables
+        tables.is_strict = False
+        tables.be_strict()
+        seen.append(call(lambda: tables.is_strict))
+        """,
+        [True],
     ),
     "W169-helper": (
         """

@@ -221,6 +221,87 @@ def test_an_import_that_clears_a_named_database_is_refused(site, tmp_path, line)
     assert driver.read() == "error" and "not at import" in driver.output()
 
 
+DATABASE_HELPER = """
+import sqlite3, sys
+from sqlite3 import connect
+def reset(it, line=None):
+    it.execute(TABLE), it.execute(line or "drop table if exists trades"), it.execute(TABLE), it.commit()
+def drop(it, table):
+    it.execute("drop table " + table)
+TABLE = "create table if not exists trades(size)"
+SHARED = sqlite3.connect(sys.argv[2], uri=True)
+"""
+
+ADDS_A_TRADE = """
+import cli
+cli.DB.execute("insert into trades values (7)"), cli.DB.commit()
+def read(): return [__import__(it) for it in cli_imports][-1].RATE
+cli_imports = getattr(cli, "IMPORTS", ["cli"])
+report([run(read), cli.DB.execute("select count(*) from trades where size = 7").fetchone()[0]])
+"""
+
+CONNECTS = "DB = sqlite3.connect(OUT, uri=True)\n"
+RESETS = {
+    "a helper": CONNECTS + "helper.reset(DB)",
+    "a helper that deletes": CONNECTS + "helper.reset(DB, 'delete ' + 'from trades')",
+    "pandas": CONNECTS + "import pandas; pandas.DataFrame({'size': [1]}).to_sql('trades', DB, "
+    "if_exists='replace', index=False)",
+    "a log ahead": CONNECTS + "DB.execute('pragma journal_mode = wal'); helper.reset(DB)",
+    "a URI": CONNECTS + "helper.reset(DB)",
+    "a caught error": CONNECTS + "try: helper.reset(DB)\nexcept sqlite3.Error: pass",
+    "an earlier connection": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.SHARED)",
+    "W155-derived": "helper.reset(DB := sqlite3.connect(OUT + '.db'))",
+    "W155-engine": "import _sqlite3; helper.reset(DB := _sqlite3.connect(OUT))",
+    "W155-kept": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.connect(OUT))",
+}
+
+
+def with_a_database(site, source: str, argument: object):
+    site.write("home/job/helper.py", DATABASE_HELPER)
+    return start(site, f"import helper, sqlite3; OUT = sys.argv[2]\n{source}", ADDS_A_TRADE, [argument])
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        pytest.param(
+            it, marks=[pytest.mark.xfail(reason=it[:4], raises=AssertionError, strict=True)] * (it[0] == "W")
+        )
+        for it in RESETS
+    ],
+)
+def test_an_import_that_resets_a_database_leaves_the_drivers_rows(site, tmp_path, way):
+    argument = f"file:{tmp_path}/out?mode=rwc" if way == "a URI" else tmp_path / "out"
+    driver = with_a_database(site, RESETS[way], argument)
+    assert driver.read() == ["error", 1], driver.output()
+    assert "not at import" in driver.output()
+
+
+KEEPS_THE_ROWS = {
+    "read it": "DB.execute('select * from trades').fetchall()",
+    "make a view again": "helper.reset(DB, 'drop view if exists a'); DB.execute('create view a as select 1')",
+    "use a temporary table": "DB.execute('create temp table a(b)'); helper.drop(DB, 'a')",
+    "reset one in memory": "helper.reset(sqlite3.connect(':memory:'))",
+    "read an R-tree": "DB.execute('create virtual table if not exists a using rtree(id, low, high)')\n"
+    "DB.execute('select * from a').fetchall()",
+}
+
+
+@pytest.mark.parametrize("what", KEEPS_THE_ROWS)
+def test_an_import_with_a_named_database_may(site, tmp_path, what):
+    driver = with_a_database(
+        site, f"{CONNECTS}DB.execute(helper.TABLE)\n{KEEPS_THE_ROWS[what]}", tmp_path / "out"
+    )
+    assert driver.read() == [3, 1], driver.output()
+
+
+def test_a_task_may_reset_a_database_that_its_import_has_opened(site, tmp_path):
+    site.write("home/job/helper.py", DATABASE_HELPER)
+    source = "import helper\ndef reset(): return helper.reset(helper.SHARED) or RATE"
+    driver = start(site, source, "import cli; report(run(cli.reset))", [tmp_path / "out"])
+    assert driver.read() == 3, driver.output()
+
+
 NOW_FAILS = {
     "named": "import numpy; numpy.savez(OUT, rates=[3])",
     "folder": "new = tempfile.mkdtemp(dir=os.path.dirname(OUT)); open(new + '/rates', 'w').close()\n"

@@ -36,6 +36,10 @@ A temporary file that native code makes at import, inside a folder that an argum
 Native code or a subprocess still empties a file whose path is only made from an argument, if the import does not keep it open. `no_longer_emptied[W155]` shows that.
 Comparing whole folders would blame an import for what other programs write there. By reading, an import that is refused only once its file has grown loses rows that are added while it runs.
 
+A database is still reset if its path is only made from an argument, if another engine opens it, as DuckDB does, or if the import calls a `connect` that an earlier one took with
+`from sqlite3 import connect`. The `W155` cases of `resets_a_database` show these, with `_sqlite3` in DuckDB's place. By reading, so is an attached one. Nothing was built for them, and fixes are left to try:
+`connect` could be wrapped for good, and [W320](W320-database-that-an-import-resets.md)'s refusal could cover more paths, at the price of imports that only rebuild a table there.
+
 Undoing W152 would end this only for paths that come from arguments: with a fixed path it is [W91](W91-imports-that-no-call-needs.md), which earlier versions had too.
 It would also give every module that reads the command line its defaults again, with no error. That is the far more common program, so W152 is kept.
 

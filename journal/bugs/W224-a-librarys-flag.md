@@ -22,7 +22,8 @@ W5g's fix stays. A task that ignores `mpmath.mp.dps = 50` is silent too, and far
 
 ## Cost
 
-If the script assigns `False`, and then has the library set that option to `True`, tasks miss that, as they did before.
+If the script assigns `False`, and then has the library set that option to `True`, tasks miss that, as they did before W5g's fix. That is a regression of this rule (`W224-option`, expected to fail).
+The source of the script looks the same in both programs, so deleting the rule would bring back the empty table. No narrower rule was built.
 
 ## Review
 

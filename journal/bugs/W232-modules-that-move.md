@@ -23,6 +23,9 @@ These are older than W169's fix.
 A fix for these was built and taken out: see the review. Left to try for tasks: give every import before `init` its own directory, as an Executor does. The same goes for joblib and Dask.
 For two modules: let an outer import keep an inner one's move, though that has its own directory. Nobody saw where an import before tenure's began.
 
+A module that reads a relative file, and then imports one that moves, reads it in the new directory in a worker (`W232-outer`). That is a regression. Only the innermost import that moves is given
+its first directory, and its move is undone as it ends, so giving the outer one its own would spoil what it reads afterwards. Nothing was built. A fix is left to try: let the inner move last until the outer import ends.
+
 ## Tests
 
 The cases about modules that move in `tests/test_drivers_surroundings.py`. The `W232` cases and `does_not_repeat_a_move` there are expected to fail.

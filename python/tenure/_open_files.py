@@ -10,6 +10,7 @@ import builtins
 import contextlib
 import errno
 import fcntl
+import importlib
 import io
 import os
 import re
@@ -22,7 +23,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple
 
-from tenure import _command_line
+from tenure import _command_line, _databases
 from tenure._code import questions
 from tenure._native import Client
 
@@ -143,7 +144,19 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
         claim = _Claim(*answer)
         return claim._replace(is_output=claim.is_output or status.st_ctime < start)
 
-    with _standing_in(_Opened(set(), ask)) if _client and not names else contextlib.nullcontext():
+    def is_the_drivers(path: str) -> bool:
+        if _client is None or not names or (status := _status_of(path)) is None:
+            return False
+        return bool(questions.ask(_client, "shares", names[-1], path, status.st_ino))
+
+    with contextlib.ExitStack() as stack:
+        if _client and not names:
+            stack.enter_context(_standing_in(opened := _Opened(set(), ask)))
+            if sys.argv[1:]:
+                stack.callback((guard := _databases.Guard(is_the_drivers)).finish)
+                with contextlib.suppress(ImportError):  # Python may be built without it.
+                    homes = map(importlib.import_module, ("sqlite3", "sqlite3.dbapi2"))
+                    opened.stand_in_for({(it, "connect"): guard.connect for it in homes})
         names.append(module)
         try:
             yield

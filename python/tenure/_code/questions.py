@@ -34,6 +34,7 @@ def answer(key: str, job_start: float) -> bytes:
         "imported": _imported,
         "has_imported": lambda name: name in sys.modules,
         "claim": _claim,
+        "shares": _shares,
         "size": os.path.getsize,
         "stamp": stamp_of,
         "age": lambda: time.monotonic() - job_start,
@@ -60,6 +61,13 @@ def _claim(module: str, path: str, inode: int) -> object:
     if b"partition_cols" in record.source():  # A keyword is not among the names.
         names.add("partition_cols")
     return _open_files.claim_on(path, inode, record.start_time, names)
+
+
+def _shares(module: str, path: str, inode: int) -> bool:
+    """Whether the driver has imported that module, and has that very file."""
+    from tenure import _modules  # That module needs this one.
+
+    return module in _modules.records and os.stat(path).st_ino == inode
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
