@@ -938,3 +938,8 @@ Their helper `is_freed_behind_a_cut` now runs for longer, and asks the same. All
 ## The tests of W256
 
 The expected failures `W256-tasks` and `W256-executor` became "mocks with autospec", which begins with the same patch and compares with one process in the same two ways. The reviewer found it as strict, and saw the fix's four tests fail without it.
+
+## The tests of W320
+
+Checked by somebody who did not write them. No existing test changed. The cases of W224 and W232 that came with them are new expected failures.
+The author's record shows seven cases failing without the fix. The reviewer saw such programs lose their rows before it, and keep them with it.

@@ -247,17 +247,22 @@ RESETS = {
     "pandas": CONNECTS + "import pandas; pandas.DataFrame({'size': [1]}).to_sql('trades', DB, "
     "if_exists='replace', index=False)",
     "a log ahead": CONNECTS + "DB.execute('pragma journal_mode = wal'); helper.reset(DB)",
+    "for any thread": "helper.reset(DB := sqlite3.connect(OUT, check_same_thread=False))",
     "a URI": CONNECTS + "helper.reset(DB)",
     "a caught error": CONNECTS + "try: helper.reset(DB)\nexcept sqlite3.Error: pass",
     "an earlier connection": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.SHARED)",
     "W155-derived": "helper.reset(DB := sqlite3.connect(OUT + '.db'))",
     "W155-engine": "import _sqlite3; helper.reset(DB := _sqlite3.connect(OUT))",
+    "W155-threads": "import threading; DB = sqlite3.connect(OUT, check_same_thread=False)\n"
+    "threading.Thread().start(); helper.reset(DB)",
+    "W155-callback": "IMPORTS = ['traces', 'cli']; import traces; helper.reset(DB := helper.SHARED)",
     "W155-kept": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.connect(OUT))",
 }
 
 
 def with_a_database(site, source: str, argument: object):
     site.write("home/job/helper.py", DATABASE_HELPER)
+    site.write("home/job/traces.py", "import helper; helper.SHARED.set_trace_callback(len)")
     return start(site, f"import helper, sqlite3; OUT = sys.argv[2]\n{source}", ADDS_A_TRADE, [argument])
 
 
@@ -284,6 +289,13 @@ KEEPS_THE_ROWS = {
     "reset one in memory": "helper.reset(sqlite3.connect(':memory:'))",
     "read an R-tree": "DB.execute('create virtual table if not exists a using rtree(id, low, high)')\n"
     "DB.execute('select * from a').fetchall()",
+    "read it in threads": "from concurrent.futures import ThreadPoolExecutor\n"
+    "DB = sqlite3.connect(OUT, check_same_thread=False)\nwith ThreadPoolExecutor(4) as pool:\n"
+    " list(pool.map(lambda it: DB.execute(f'select {it} from trades').fetchall(), range(2000)))",
+    "have its own authorizer": "class Masked(sqlite3.Connection):\n def __init__(self, path, **_):\n"
+    "  super().__init__(path); self.set_authorizer(lambda action, *_: 2 * (action == 20))\n"
+    "DB.execute('insert into trades values (1)'); DB.commit()\n"
+    "assert sqlite3.connect(OUT, factory=Masked).execute('select size from trades').fetchone() == (None,)",
 }
 
 
@@ -293,6 +305,21 @@ def test_an_import_with_a_named_database_may(site, tmp_path, what):
         site, f"{CONNECTS}DB.execute(helper.TABLE)\n{KEEPS_THE_ROWS[what]}", tmp_path / "out"
     )
     assert driver.read() == [3, 1], driver.output()
+
+
+@pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("table", ["table if not exists a(b)", "virtual table if not exists a using fts5(b)"])
+def test_an_import_may_write_the_same_again_to_a_database(site, tmp_path, table):
+    line = "'insert or replace into a(rowid, b) values (1, 2)'" if "fts5" in table else "'delete ' + 'from a'"
+    source = f"{CONNECTS}DB.execute('create {table}'); helper.reset(DB, {line})"
+    assert with_a_database(site, source, tmp_path / "out").read() == [3, 1]
+
+
+def test_an_import_works_with_a_stub_for_sqlite(site):
+    site.write("home/job/stub.py", "import sys; sys.modules['sqlite3'] = type(sys)('sqlite3')")
+    program = "import stub, cli; report(run(lambda: [__import__(it) for it in ('stub', 'cli')][1].RATE))"
+    driver = start(site, "", program, ["fast"])
+    assert driver.read() == 3, driver.output()
 
 
 def test_a_task_may_reset_a_database_that_its_import_has_opened(site, tmp_path):

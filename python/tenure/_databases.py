@@ -6,11 +6,14 @@ ask, until the import ends.
 
 import contextlib
 import gc
+import importlib
 import os
 import re
 import sys
+import threading
 import weakref
 from collections.abc import Callable
+from types import ModuleType
 from typing import Any
 
 from tenure import _command_line
@@ -20,8 +23,8 @@ _URI = re.compile(r"(?:sqlite[+\w]*:///(?:file:)?|file:)([^?]+)")
 _OF_AN_INDEX = ("_node", "_parent", "_rowid")
 """An R-tree prepares a `delete` for each of these tables, even if it is only read."""
 
-_of_earlier_imports: set[int] = set()
-"""Connections by their ids, since they cannot be held weakly."""
+_of_earlier_imports: dict[int, bool] = {}
+"""Connections by their ids, since they cannot be held weakly, each with whether threads may share it."""
 
 
 def _is_named(path: str) -> bool:
@@ -42,13 +45,38 @@ class Guard:
         kind = getattr(sys.modules.get("sqlite3"), "Connection", ())
         for it in gc.get_objects() if _of_earlier_imports else ():
             if id(it) in _of_earlier_imports and issubclass(type(it), kind):
-                self._watch(it)
+                self._watch(it, _of_earlier_imports.get(id(it), True))
 
-    def connect(self, real: Any, /, *args: Any, **options: Any) -> Any:
-        self._watch(connection := real(*args, **options))
+    def stand_ins(self) -> dict[tuple[Any, str], Any]:
+        with contextlib.suppress(ImportError):  # Python may be built without it.
+            importlib.import_module("sqlite3")
+        methods: dict[tuple[Any, str], Any] = {
+            (sys.modules.get(it), "connect"): self._connect for it in ("sqlite3", "sqlite3.dbapi2")
+        }
+        methods |= {(threading, it): self._start for it in ("_start_new_thread", "_start_joinable_thread")}
+        return {at: it for at, it in methods.items() if at[1] in getattr(at[0], "__dict__", ())}
+
+    def _connect(self, real: Any, /, *args: Any, **options: Any) -> Any:
+        is_shared = not options.get("check_same_thread", all(args[4:5]))
+        self._watch(connection := real(*args, **options), is_shared)
         return connection
 
-    def _watch(self, connection: Any) -> None:
+    def _start(self, real: Any, /, *args: Any, **options: Any) -> Any:
+        for connection, authorize in self._watched:
+            if _of_earlier_imports.get(id(connection)) and authorize() is not None:
+                with contextlib.suppress(Exception):
+                    connection.set_authorizer(None)
+                    if self._refused:
+                        connection.rollback()
+        return real(*args, **options)
+
+    def _watch(self, connection: Any, is_shared: bool) -> None:
+        """Threads that share an authorizer deadlock: one has SQLite's lock, and another the interpreter's."""
+        if is_shared and threading.active_count() > 1:
+            return
+        # It refers to its module only through a callback. That may be an authorizer, which we cannot restore.
+        if any(type(it) is ModuleType for it in gc.get_referents(connection)):
+            return
         views: set[str] = set()  # SQLite also asks for a `delete` from each that is dropped.
 
         def authorize(action: int, table: str, _: object, database: str, trigger: str | None) -> bool:
@@ -69,13 +97,13 @@ class Guard:
             if _is_named(path):
                 connection.set_authorizer(authorize)
                 self._watched.append((connection, weakref.ref(authorize)))
-                _of_earlier_imports.add(id(connection))
+                _of_earlier_imports[id(connection)] = is_shared
 
     def finish(self) -> None:
         while self._watched:
             connection, authorize = self._watched.pop()
-            if authorize() is None:  # The import has closed it, or has set its own authorizer.
-                _of_earlier_imports.discard(id(connection))
+            if authorize() is None:  # It is closed, or shared, or has the import's own authorizer.
+                _of_earlier_imports.pop(id(connection), None)
                 continue
             with contextlib.suppress(Exception):
                 connection.set_authorizer(None)

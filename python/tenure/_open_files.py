@@ -10,7 +10,6 @@ import builtins
 import contextlib
 import errno
 import fcntl
-import importlib
 import io
 import os
 import re
@@ -154,9 +153,7 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
             stack.enter_context(_standing_in(opened := _Opened(set(), ask)))
             if sys.argv[1:]:
                 stack.callback((guard := _databases.Guard(is_the_drivers)).finish)
-                with contextlib.suppress(ImportError):  # Python may be built without it.
-                    homes = map(importlib.import_module, ("sqlite3", "sqlite3.dbapi2"))
-                    opened.stand_in_for({(it, "connect"): guard.connect for it in homes})
+                opened.stand_in_for(guard.stand_ins())
         names.append(module)
         try:
             yield
