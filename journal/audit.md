@@ -948,3 +948,8 @@ One planted bug follows a renamed function, and is the same fault. The fix to [S
 
 Somebody who wrote none of them compared about 60 programs in one process, before the mends and after: those of W169, W152, W233, W42 and W232. All five stay. No test was changed.
 Four rare programs that were right are wrong, and are expected to fail: `W232-once`, `W304-kept`, `W304-older-pool` and `W42-view`. Each passes before the mends. The pages say why the old bugs are worse.
+
+## The tests of W320
+
+Checked by somebody who did not write them. No existing test changed. The cases of W224 and W232 that came with them are new expected failures.
+The author's record shows seven cases failing without the fix. The reviewer saw such programs lose their rows before it, and keep them with it.
