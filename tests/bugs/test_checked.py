@@ -898,6 +898,46 @@ def test_two_drivers_that_are_cut_off_together_repeat_no_work(sandboxed):
     sandboxed(two_drivers_are_cut_off_together)
 
 
+def driver_and_head_are_cut_off_together():
+    with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
+        first, *others = (network.add_host() for _ in range(5))
+        for host in others:
+            cluster.add_node(cpus=2, store_bytes=512 * MIB, host=host.address, prefix=host.prefix)
+        start_driver(cluster, first, "a", """
+            @tenure.remote
+            def step(number, _):
+                with open(folder / "runs", "a") as runs:
+                    print(number, file=runs)
+                time.sleep(0.05)
+                return bytes(400_000)
+
+            tenure.get([step.remote(-1 - number, None) for number in range(16)])
+            tell("ready")
+            hear("go")
+            steps = []
+            for number in range(120):
+                steps.append(step.remote(number, steps[-1] if number % 40 else None))
+            hear("cut")
+            tenure.get(steps, timeout=60)
+            tell("done")
+            time.sleep(1000)
+        """)  # fmt: skip
+        hear("ready")
+        (scratch() / "go").touch()
+        time.sleep(1)
+        heal = network.cut([first, network.hub], others)
+        (scratch() / "cut").touch()
+        time.sleep(7)
+        heal()
+        hear("done")
+        repeats = len(runs := hear("runs").split()) - len(set(runs))
+        assert not repeats, f"{repeats} of its tasks ran again"
+
+
+def test_a_driver_that_is_cut_off_with_the_head_repeats_no_work(sandboxed):
+    sandboxed(driver_and_head_are_cut_off_together)
+
+
 def test_a_read_in_a_background_thread_does_not_lend_a_running_tasks_cpu(site):
     site.add_nodes(cpus=1)
     driver = site.start("""

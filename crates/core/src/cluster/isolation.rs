@@ -5,7 +5,10 @@
 //! as a cut, so the driver pings other members too, until one of them answers. Only an answer counts: a driver that can
 //! hear but not send still gets other messages for a while. Another driver's answer does not, since both may be behind one cut.
 //!
-//! Nor do its own tasks show an owner as lost while it hears nobody, since the error would end a job that has lost
+//! The head may be behind that cut too. A driver that hears only the head does suspect its nodes, since a task may have
+//! brought them all down. But it moves none of their work until a node answers, and the others have had time to reconnect.
+//!
+//! Its own tasks show no owner as lost while it hears nobody, since the error would end a job that has lost
 //! nothing. That is so unless the head's machine shows that the network works.
 
 use std::collections::BTreeMap;
@@ -18,7 +21,7 @@ use crate::{Incarnation, Time};
 /// A shorter cut ends before TCP's third try, which would come after a peer is suspected.
 const SHORT_CUT_AFTER: Duration = Duration::from_millis(600);
 
-/// The head's answer to a heartbeat is overdue, so other members are pinged.
+/// An answer is overdue, so other members are pinged.
 const PING_OTHERS_AFTER: Duration = Duration::from_millis(700);
 
 /// With no head, they are pinged soon enough for an answer to come before the silence passes for a short cut.
@@ -38,10 +41,15 @@ pub(super) struct Isolation {
     /// When a runner or the head last answered, and when the head did.
     answered: Time,
     head_answered: Time,
+    runner_answered: Time,
     /// When answers last began again, after none for a long time.
     resumed: Option<Time>,
     /// How long the driver had waited with no answer, at the last tick.
     silence: Duration,
+    /// The same, but leaving out the head's answers.
+    runner_silence: Duration,
+    /// It has lately heard only the head, so its suspects keep their work until then.
+    work_stays_until: Time,
     reviewed: Time,
     until: Time,
     /// When it last chose a member to ping.
@@ -59,7 +67,12 @@ pub(super) struct Isolation {
 }
 
 impl Isolation {
-    pub fn on_answered(&mut self, now: Time) {
+    pub fn on_runner_answered(&mut self, now: Time) {
+        self.on_answered(now);
+        self.runner_answered = now;
+    }
+
+    fn on_answered(&mut self, now: Time) {
         if self.answered != Time::default() && now - self.answered >= CUT_OFF_AFTER {
             self.resumed = Some(now);
         }
@@ -86,6 +99,10 @@ impl Isolation {
         self.reviewed = now;
         self.refusals.retain(|_, refused| now - *refused < POSTPONE_AFTER);
         self.silence = waited.min(now - self.answered);
+        self.runner_silence = waited.min(now - self.runner_answered);
+        if self.runner_silence >= POSTPONE_AFTER && self.silence < POSTPONE_AFTER {
+            self.work_stays_until = now + RECONNECTING_TAKES.min(self.runner_silence + PING_AFTER);
+        }
         if self.silence >= CUT_OFF_AFTER && !self.is_head_down {
             self.cut_off = Some(now);
         }
@@ -113,6 +130,11 @@ impl Isolation {
     /// After a pause, events may come ahead of the first tick.
     pub fn is_isolated(&self, now: Time) -> bool {
         now < self.until || now - self.reviewed >= CUT_OFF_AFTER
+    }
+
+    /// Whether a cut round this driver and the head may be why its suspects are silent.
+    pub fn has_heard_only_head(&self, now: Time) -> bool {
+        now < self.work_stays_until
     }
 
     /// Whether an owner's long silence may be taken for its death. After a cut, owners and the head first have as long
@@ -151,6 +173,8 @@ impl Isolation {
     pub fn take_ping(&mut self, now: Time) -> bool {
         let silence =
             if self.wants_news { (now - self.answered).min(PRESUME_LOST_AFTER) } else { self.silence };
+        // While the head answers, a new node may join, and work stays where it is until that node has been pinged.
+        let silence = silence.max(self.runner_silence.min(PRESUME_LOST_AFTER));
         let has_head = now - self.head_answered < HEAD_SILENCE;
         let is_due = silence >= if has_head { PING_OTHERS_AFTER } else { PING_OTHERS_WITHOUT_HEAD_AFTER }
             && self.tested.is_none_or(|last| now - last >= silence / 8);

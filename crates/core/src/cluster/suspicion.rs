@@ -98,7 +98,7 @@ impl Suspicion {
 
     /// A member that could run work has answered a ping.
     pub fn on_runner_answered(&mut self, now: Time) {
-        self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_runner_answered(now));
     }
 
     pub fn want_news(&mut self) {
@@ -151,7 +151,7 @@ impl Suspicion {
         self.last_heard.insert(node, now);
         // Answers may be waiting unread, behind this.
         if self.arrears.is_behind(now) {
-            self.isolation.iter_mut().for_each(|isolation| isolation.on_answered(now));
+            self.isolation.iter_mut().for_each(|isolation| isolation.on_runner_answered(now));
         }
         self.reassure(node);
         let Some(Watch {
@@ -236,7 +236,12 @@ impl Suspicion {
     /// Whether a suspect may only have stalled, so that its results are worth waiting for.
     pub fn may_have_stalled(&self, node: NodeId, now: Time) -> bool {
         self.watches.get(&node).is_some_and(|watch| !watch.is_refused)
-            && self.silence(node, now) < REBUILD_AFTER
+            && (self.silence(node, now) < REBUILD_AFTER || self.has_heard_only_head(now))
+    }
+
+    /// Whether this is a driver that may be, or have just been, cut off together with the head.
+    pub fn has_heard_only_head(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_some_and(|isolation| isolation.has_heard_only_head(now))
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {

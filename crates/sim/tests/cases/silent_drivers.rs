@@ -662,6 +662,47 @@ fn two_drivers_that_are_cut_off_together_repeat_no_work() {
     }
 }
 
+/// The driver runs three chains on its nodes, and is cut off from all of those. It always reaches the head.
+fn hearing_only_the_head(nodes: usize, span: f32, is_head_cut_off: bool) -> Script {
+    let link = || Task::new([sleep(0.2)], vec![value(LARGE, &[])]);
+    let chains = (0..60usize).map(|place| submit(link(), place.checked_sub(3).as_slice(), &[]));
+    let steps = chains.chain([sleep(2.6), Step::Get((0..60).map(Pick::At).collect())]);
+    let mut script = Script::new(nodes, steps.collect::<Vec<_>>());
+    for &inside in &[Place::Node(0), Place::Head][..1 + usize::from(is_head_cut_off)] {
+        for node in (1..=nodes).map(Place::Node) {
+            for (from, to) in [(Some(inside), Some(node)), (Some(node), Some(inside))] {
+                script = script.at(2.5, Fault::Cut { from, to, span: seconds(span) });
+            }
+        }
+    }
+    script
+}
+
+#[test]
+fn a_driver_that_hears_only_the_head_repeats_no_work() {
+    for (span, is_head_cut_off) in [(2.0, true), (7.0, true), (15.0, true), (7.0, false)] {
+        hearing_only_the_head(4, span, is_head_cut_off).check(|report| {
+            for what in ["task: run again", "task: rebuilt", "error"] {
+                saw(report, what, ..1);
+            }
+        });
+    }
+}
+
+/// If four die, the head is in a minority, and gives no verdict. The only node's death has one.
+#[test]
+fn a_driver_that_hears_only_the_head_soon_rebuilds_on_a_new_node_if_all_have_died() {
+    for (nodes, joins) in [(1, 4.0), (1, 60.0), (4, 4.0), (4, 60.0)] {
+        let anywhere = Task::new([], vec![value(LARGE, &[])]);
+        let mut script = Script::new(nodes + 1, [submit(anywhere, &[], &[]), finish(0), sleep(3.0), get(0)]);
+        script.0.nodes[nodes + 1].starts_after = seconds(joins);
+        for slot in 1..=nodes {
+            script = script.at(2.0, Fault::CrashNode { slot, manner: Silent, restart_after: seconds(100.0) });
+        }
+        script.check(|report| assert!(report.took < seconds(joins + 7.0), "{nodes}: {:?}", report.took));
+    }
+}
+
 /// The load gives up 6 s into the owner's silence. The owner lets go after that, while it is cut off or as it wakes.
 #[test]
 fn a_name_that_was_loaded_during_a_silence_outlasts_its_owners_handle() {
