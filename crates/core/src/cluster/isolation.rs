@@ -48,8 +48,8 @@ pub(super) struct Isolation {
     silence: Duration,
     /// The same, but leaving out the head's answers.
     runner_silence: Duration,
-    /// It has lately heard only the head, so its suspects keep their work until then.
-    work_stays_until: Time,
+    /// When it last began to hear only the head, and until when its suspects keep their work for that.
+    only_head: Range<Time>,
     reviewed: Time,
     until: Time,
     /// When it last chose a member to ping.
@@ -101,7 +101,8 @@ impl Isolation {
         self.silence = waited.min(now - self.answered);
         self.runner_silence = waited.min(now - self.runner_answered);
         if self.runner_silence >= POSTPONE_AFTER && self.silence < POSTPONE_AFTER {
-            self.work_stays_until = now + RECONNECTING_TAKES.min(self.runner_silence + PING_AFTER);
+            let began = Time { micros: now.micros - self.runner_silence.as_micros() as u64 };
+            self.only_head = began..now + RECONNECTING_TAKES.min(self.runner_silence + PING_AFTER);
         }
         if self.silence >= CUT_OFF_AFTER && !self.is_head_down {
             self.cut_off = Some(now);
@@ -132,9 +133,10 @@ impl Isolation {
         now < self.until || now - self.reviewed >= CUT_OFF_AFTER
     }
 
-    /// Whether a cut round this driver and the head may be why its suspects are silent.
-    pub fn has_heard_only_head(&self, now: Time) -> bool {
-        now < self.work_stays_until
+    /// Whether a cut round this driver and the head may be why a suspect is silent. It is no excuse for one that had fallen
+    /// silent before, or a node that is slow to answer would keep the work of the dead where it is.
+    pub fn may_be_cut_with_head(&self, silent_since: Time, now: Time) -> bool {
+        now < self.only_head.end && silent_since + HEARTBEAT > self.only_head.start
     }
 
     /// Whether an owner's long silence may be taken for its death. After a cut, owners and the head first have as long

@@ -236,12 +236,13 @@ impl Suspicion {
     /// Whether a suspect may only have stalled, so that its results are worth waiting for.
     pub fn may_have_stalled(&self, node: NodeId, now: Time) -> bool {
         self.watches.get(&node).is_some_and(|watch| !watch.is_refused)
-            && (self.silence(node, now) < REBUILD_AFTER || self.has_heard_only_head(now))
+            && (self.silence(node, now) < REBUILD_AFTER || self.may_be_cut_with_head(node, now))
     }
 
-    /// Whether this is a driver that may be, or have just been, cut off together with the head.
-    pub fn has_heard_only_head(&self, now: Time) -> bool {
-        self.isolation.as_ref().is_some_and(|isolation| isolation.has_heard_only_head(now))
+    /// Whether this is a driver that may be, or have just been, cut off from the node together with the head.
+    pub fn may_be_cut_with_head(&self, node: NodeId, now: Time) -> bool {
+        let both = self.isolation.as_ref().zip(self.watches.get(&node));
+        both.is_some_and(|(isolation, watch)| isolation.may_be_cut_with_head(watch.silent_since, now))
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {

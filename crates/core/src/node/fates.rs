@@ -42,7 +42,8 @@ impl Node {
         let Services { cx, placement, .. } = &self.services;
         // Whatever more a shunned node makes will be stranded there.
         let shunned = placement.policy.shunned().filter(|_| !cx.suspicion.is_fleet_overloaded(cx.now));
-        let suspects = cx.suspicion.suspects().filter(|_| !cx.suspicion.has_heard_only_head(cx.now));
+        let suspects =
+            cx.suspicion.suspects().filter(|&node| !cx.suspicion.may_be_cut_with_head(node, cx.now));
         for node in shunned.chain(suspects).collect::<Vec<_>>() {
             self.abandon_attempts(node);
         }

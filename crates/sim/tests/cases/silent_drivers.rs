@@ -703,6 +703,19 @@ fn a_driver_that_hears_only_the_head_soon_rebuilds_on_a_new_node_if_all_have_die
     }
 }
 
+/// The head is in a minority, and gives no verdict. Between the answers of the last node, the driver hears only the head.
+#[test]
+fn a_node_that_is_slow_to_answer_takes_over_the_work_of_the_dead() {
+    let task = submit(Task::new([stall(0..1, 10.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let steps = [vec![sleep(8.0)], vec![task; 8], (0..8).map(get).collect()].concat();
+    let swamp = Fault::Swamp { place: Place::Node(4), round: seconds(1.2), span: seconds(200.0) };
+    let mut script = Script::new(4, steps).at(15.0, swamp);
+    for slot in 1..4 {
+        script = script.at(16.0, Fault::CrashNode { slot, manner: Silent, restart_after: seconds(100.0) });
+    }
+    script.check(|report| assert!(report.took < seconds(28.0), "{:?}", report.took));
+}
+
 /// The load gives up 6 s into the owner's silence. The owner lets go after that, while it is cut off or as it wakes.
 #[test]
 fn a_name_that_was_loaded_during_a_silence_outlasts_its_owners_handle() {
