@@ -895,3 +895,7 @@ with the same comparison against one process. The reviewer found them as strict 
 
 Checked by somebody who did not write them. The later fixes for all three were undone, and their expected failures are as they were. The tests of what those fixes did went with them.
 The case `W174` became `W174-del`, with the same program and mark.
+
+## The tests of K90
+
+Checked by somebody who did not write them. The fix changed no earlier test and no rule of the oracle. Its scene with real processes has since gained a firewall that rejects, for K93, and is otherwise as it was.

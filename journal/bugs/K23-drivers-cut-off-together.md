@@ -16,7 +16,7 @@ Only an answer from the head, or from a member that is more than a driver, count
 
 A driver that is cut off together with some *nodes* still runs the other nodes' work on those. From where it stands, the head and the other nodes may have lost power,
 and then the job must go on. That is the guarantees' "a cut is harmless only to the side with most members". Such a repeat is the rebuild for a silent node of
-[W9](W9-repeat-cut-short.md), with the protection and the gaps that W9 and [W70](W70-running-attempt-behind-a-cut.md) list. That is from reading the code.
+[W9](W9-repeat-cut-short.md), with the protection and the gaps that W9 and [W70](W70-running-attempt-behind-a-cut.md) list. It is open as [K92](K92-driver-cut-off-with-a-node.md).
 
 ## Tests
 

@@ -13,14 +13,14 @@ and queued their attempts and rebuilds of their results. Those all ran on the fi
 ## Fix
 
 A driver that no node answers pings other members, even while the head answers. If none has answered after 1 s, its suspects keep their attempts, and their results are not rebuilt.
-It has nowhere to run those anyway. That lasts for as long again after a node has answered, and 3 s at most, so that the other links can come back. A verdict or a refused connection acts at once, as before,
+A suspect that had fallen silent before is not spared. The driver has nowhere to run the others' work anyway. That lasts for as long again after a node has answered, and 3 s at most, so that the other links can come back. A verdict or a refused connection acts at once, as before,
 and reads of a silent owner's handles give up when they did.
 
 A first version did not count the head's answer at all, so that such a driver suspected nobody. It was undone. A task that freezes every node is found out by suspicion, and
 `a_poison_task_fails_after_four_nodes` cost 15 nodes. A task starved in `seeds_that_once_failed…` too.
 
-A driver that is cut off together with some *nodes* still runs the other nodes' work on those, as K23 says. That includes a node on the head's machine.
-From reading the code, so does one behind a firewall that rejects connections, if the head is behind it too: that looks like a crash of every node.
+A driver that is cut off together with some *nodes* still runs the other nodes' work on those, which is [K92](K92-driver-cut-off-with-a-node.md). That includes a node on the head's machine.
+A firewall that rejects connections, round both the head and the driver, is [K93](K93-firewall-round-head-and-driver.md).
 
 ## Tests
 
@@ -29,4 +29,14 @@ From reading the code, so does one behind a firewall that rejects connections, i
 
 ## Cost
 
-If every node has died silently and has had no verdict, their work starts on a new node up to 4 s later. While a driver waits for a silent node and no other answers it, it pings another about every 0.7 s.
+If every node has died silently or is out of reach, and has had no verdict, their work starts on a new node up to 4 s later. While a driver waits for a silent node and no other answers it, it pings another about every 0.7 s.
+
+## Review
+
+By somebody who did not write the fix, with simulator scripts that were run with and without it. All nodes, or the only one, died or paused for 2 to 30 s, or were out of reach until a new one joined.
+No job hung, and none ended more than 3.4 s later. Reads of a dead owner's handle failed when they did before, and no poison task cost more nodes.
+
+One thing broke. If most nodes had died and the last took about a second to answer, the driver heard only the head between each two answers, and so kept the work of the dead where it was.
+A job that had taken 26 to 28 s took 29 to 44 s. Now only a suspect that fell silent as that silence began, or later, keeps its work. `slow_to_answer_takes_over` in `cases/silent_drivers.rs` fails without that.
+
+A driver that was cut off from every node sent as many pings with 2,000 nodes as with 100. The two cases that the fix leaves were run, and both are real: K92 and K93.

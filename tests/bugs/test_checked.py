@@ -898,7 +898,7 @@ def test_two_drivers_that_are_cut_off_together_repeat_no_work(sandboxed):
     sandboxed(two_drivers_are_cut_off_together)
 
 
-def driver_and_head_are_cut_off_together():
+def driver_and_head_are_cut_off_together(rejects=False):
     with Network() as network, Cluster("tenure", host=network.hub.address) as cluster:
         first, *others = (network.add_host() for _ in range(5))
         for host in others:
@@ -925,6 +925,9 @@ def driver_and_head_are_cut_off_together():
         hear("ready")
         (scratch() / "go").touch()
         time.sleep(1)
+        for host in network.hosts if rejects else ():
+            host.nft("insert rule ip cuts input ip saddr @blocked meta l4proto tcp reject with tcp reset",
+                     "insert rule ip cuts input tcp flags & rst == rst accept")  # fmt: skip
         heal = network.cut([first, network.hub], others)
         (scratch() / "cut").touch()
         time.sleep(7)
@@ -936,6 +939,11 @@ def driver_and_head_are_cut_off_together():
 
 def test_a_driver_that_is_cut_off_with_the_head_repeats_no_work(sandboxed):
     sandboxed(driver_and_head_are_cut_off_together)
+
+
+@pytest.mark.xfail(reason="K93", strict=True)
+def test_a_firewall_that_rejects_round_the_head_and_a_driver_repeats_no_work(sandboxed):
+    sandboxed(driver_and_head_are_cut_off_together, True)
 
 
 def test_a_read_in_a_background_thread_does_not_lend_a_running_tasks_cpu(site):

@@ -215,3 +215,46 @@ fn an_isolation_begins_once_the_only_other_task_is_blocked() {
     passes(&script(86.0).0);
     passes(&script(92.0).0);
 }
+
+/// Another job fills every node from 4 s to 14 s. From then on there is a free CPU for each of the driver's tasks.
+#[test]
+#[should_panic(expected = "K91: a task waited")]
+fn a_job_with_no_head_finds_every_idle_node_within_five_seconds() {
+    let longest_wait = |has_head: bool| {
+        let task = submit(Task::new([sleep(30.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let steps = [vec![sleep(6.0)], vec![task; 12], (0..12).map(get).collect()].concat();
+        let fill = (1..=6)
+            .flat_map(|slot| vec![submit(task_on(slot, [sleep(10.0)], value(SMALL, &[])), &[], &[]); 2]);
+        let other = [sleep(4.0)].into_iter().chain(fill).chain((0..12).map(get));
+        let mut script = Script::new(6, steps).driver(Vec::from_iter(other));
+        for (from, to) in [(Some(Place::Head), None), (None, Some(Place::Head))] {
+            script = script.at(3.0, Fault::Cut { from, to, span: seconds(if has_head { 0 } else { 60 }) });
+        }
+        passes(&script.0).took - seconds(14 + 30)
+    };
+    assert!(longest_wait(true) < seconds(5));
+    let wait = longest_wait(false);
+    assert!(wait < seconds(5), "K91: a task waited {wait:?} beside an idle node");
+}
+
+/// The driver runs three chains, and is cut off for 7 s together with the head. Nobody is declared dead.
+#[test]
+#[should_panic(expected = "K92: finished tasks")]
+fn a_driver_that_is_cut_off_together_with_a_node_repeats_no_work() {
+    let rebuilds = |nodes_inside: usize| {
+        let link = Task::new([sleep(0.2)], vec![value(LARGE, &[])]);
+        let chains = (0..60usize).map(|place| submit(link.clone(), place.checked_sub(3).as_slice(), &[]));
+        let steps = chains.chain([sleep(2.6), Step::Get((0..60).map(Pick::At).collect())]);
+        let mut script = Script::new(5, Vec::from_iter(steps));
+        for near in (0..=nodes_inside).map(Place::Node).chain([Place::Head]) {
+            for far in (nodes_inside + 1..=5).map(Place::Node) {
+                for (from, to) in [(Some(near), Some(far)), (Some(far), Some(near))] {
+                    script = script.at(2.5, Fault::Cut { from, to, span: seconds(7) });
+                }
+            }
+        }
+        passes(&script.0).coverage.total("task: rebuilt")
+    };
+    assert_eq!(rebuilds(0), 0);
+    assert_eq!(rebuilds(1), 0, "K92: finished tasks ran again");
+}
