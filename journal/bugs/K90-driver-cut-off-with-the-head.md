@@ -39,4 +39,4 @@ No job hung, and none ended more than 3.4 s later. Reads of a dead owner's handl
 One thing broke. If most nodes had died and the last took about a second to answer, the driver heard only the head between each two answers, and so kept the work of the dead where it was.
 A job that had taken 26 to 28 s took 29 to 44 s. Now only a suspect that fell silent as that silence began, or later, keeps its work. `slow_to_answer_takes_over` in `cases/silent_drivers.rs` fails without that.
 
-A driver that was cut off from every node sent as many pings with 2,000 nodes as with 100. The two cases that the fix leaves were run, and both are real: K92 and K93.
+A driver that was cut off from every node sent as many pings with 2,000 nodes as with 100. The two cases that the fix leaves were run, and both are real: K92 and K93. The review also found K94, which is older than the fix.

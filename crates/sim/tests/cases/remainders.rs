@@ -258,3 +258,19 @@ fn a_driver_that_is_cut_off_together_with_a_node_repeats_no_work() {
     assert_eq!(rebuilds(0), 0);
     assert_eq!(rebuilds(1), 0, "K92: finished tasks ran again");
 }
+
+/// Seven of eight nodes die under their tasks, so the head is in a minority and gives no verdict.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn the_last_node_soon_takes_over_though_every_link_is_slow() {
+    let script = |millis| {
+        let task = submit(Task::new([stall(0..1, 10.0)], vec![value(SMALL, &[])]), &[], &[]);
+        let mut script =
+            Script::new(8, [vec![sleep(8.0)], vec![task; 16], (0..16).map(get).collect()].concat());
+        script.0.pace.link = Duration::from_millis(millis);
+        let death = |slot| Fault::CrashNode { slot, manner: Manner::Silent, restart_after: seconds(400) };
+        (1..8).fold(script, |it, slot| it.at(16.0, death(slot)))
+    };
+    assert!(tenure_sim::run(&script(20).0).violation.is_none());
+    script(300).check(|_| {});
+}
