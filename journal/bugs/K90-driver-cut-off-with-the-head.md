@@ -40,3 +40,6 @@ One thing broke. If most nodes had died and the last took about a second to answ
 A job that had taken 26 to 28 s took 29 to 44 s. Now only a suspect that fell silent as that silence began, or later, keeps its work. `slow_to_answer_takes_over` in `cases/silent_drivers.rs` fails without that.
 
 A driver that was cut off from every node sent as many pings with 2,000 nodes as with 100. The two cases that the fix leaves were run, and both are real: K92 and K93. The review also found K94, which is older than the fix.
+
+Of the simulator's seeds from 210,000 to 214,999, one failed: 214831, with `NoStarvation`. It fails in the same way without the fix. Its task had waited 6 s on a node with a full store, and was on its way to another.
+It was not cut down to a script, and belongs with the seeds of [S13](S13-more-seeds-that-fail.md).
