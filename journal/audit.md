@@ -953,3 +953,7 @@ Four rare programs that were right are wrong, and are expected to fail: `W232-on
 
 Checked by somebody who did not write them. No existing test changed. The cases of W224 and W232 that came with them are new expected failures.
 The author's record shows seven cases failing without the fix. The reviewer saw such programs lose their rows before it, and keep them with it.
+
+## The tests of K90
+
+Checked by somebody who did not write them. The fix changed no earlier test and no rule of the oracle. Its scene with real processes has since gained a firewall that rejects, for K93, and is otherwise as it was.

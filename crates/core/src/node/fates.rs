@@ -43,7 +43,9 @@ impl Node {
         let Services { cx, placement, .. } = &self.services;
         // Whatever more a shunned node makes will be stranded there.
         let shunned = placement.policy.shunned().filter(|_| !cx.suspicion.is_fleet_overloaded(cx.now));
-        for node in shunned.chain(cx.suspicion.suspects()).collect::<Vec<_>>() {
+        let suspects =
+            cx.suspicion.suspects().filter(|&node| !cx.suspicion.may_be_cut_with_head(node, cx.now));
+        for node in shunned.chain(suspects).collect::<Vec<_>>() {
             self.abandon_attempts(node);
         }
     }
