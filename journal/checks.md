@@ -472,3 +472,22 @@ The counts are no estimate of how often a real program goes wrong. The first 52 
 and are all about state in modules: 14 met one. The search did not dry up, since its last 18 programs still found two bugs. The new bugs were not compared with earlier versions.
 
 14 more programs tried the fixes to W240 and W241, and are not counted. `tests/test_risk_programs.py` keeps five of the programs that agreed, and each new bug.
+
+## A third search, near the first 14 wrong answers
+
+Somebody who wrote none of the fixes wrote 69 new programs at 45281a8c, as neighbours of W1 to W14: seeds and libraries' generators, closures and class attributes between runs,
+initializers, pools, tasks that write files, data files and old checkouts. They use NumPy, SciPy, pandas, Polars, Arrow, scikit-learn, joblib, Dask, SQLite and YAML. The nodes could not see the driver's files.
+
+Each ran three times: with a loop, `ProcessPoolExecutor`, loky or Dask's process scheduler (forked); on one node of 2 CPUs; and with that node killed and replaced. A program ran only in the ways that it was written for.
+Tasks lost their node after their first batch, whose results were then rebuilt. Programs with pools alone lost it at a random time before they ended, which may have been before their first call. Numbers were compared to nine digits.
+
+| Programs | Result |
+|---|---|
+| 64 | Agreed, with and without the kill |
+| 3 | Differed from Dask's process scheduler: [W330](bugs/W330-graphs-that-share-workers.md). One of them was written to try its fix |
+| 2 | Read a package's old data file: [W331](bugs/W331-data-that-the-script-rewrites.md) |
+
+Killing the node changed no answer. The five gave the same answers before the latest batch of fixes, and were not run at d808c23. A fix was tried for each bug, and neither was kept.
+
+The first 64 programs were written after reading the README's known issues, with no aim of meeting them, and before reading the runtime's code. Three of them differed. The last five followed up on those.
+The search found two bugs, so it did not dry up. `tests/test_neighbours.py` keeps short forms of four programs that agreed, and both bugs.
