@@ -935,6 +935,11 @@ Checked by somebody who did not write them. No rule of the oracle changed. The c
 Three expected failures of K13 became passing cases, which have more timings and forbid the error. The handle inside is now in a task's output, where it was in a `put`. That `put` is the first half of `…two_levels_down`, and must be kept.
 Their helper `is_freed_behind_a_cut` now runs for longer, and asks the same. All are as strict as before.
 
+## The tests of W256, once its fix was undone
+
+This came after the next section. `W256-tasks` and `W256-executor` are back as they were. The passing tests of the fix became `W256-script` and `W256-ended`, or went with it, as did `W256-lock`.
+`W256-twice` and `W311-wrapper` now must pass. `W256-class` passed without the fix, so it also checks the module whose patch has ended, and is still expected to fail.
+
 ## The tests of W256
 
 The expected failures `W256-tasks` and `W256-executor` became "mocks with autospec", which begins with the same patch and compares with one process in the same two ways. The reviewer found it as strict, and saw the fix's four tests fail without it.

@@ -286,70 +286,6 @@ AGREEING = {
             """
         },
     ),
-    "mocks with autospec": (
-        ["tasks", "executor"],
-        """
-        import rates
-        from unittest import mock
-        with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
-        with mock.patch("rates.price", autospec=True, return_value=3): see(each(rates.price, [5]))
-        with mock.patch.object(rates.Bond, "fee", autospec=True, return_value=2): see(each(rates.price, [5]))
-        with mock.patch("rates.rate", autospec=True, side_effect=rates.rate):
-            see([rates.price(5), each(rates.price, [5])])
-        """,
-        {
-            "rates": """
-                class Bond:
-                    def fee(self): return 0
-                def rate(): return 0
-                def price(size): return size / (1 + rate()) + Bond().fee()
-            """
-        },
-    ),
-    "wrappers that take a function's name": (
-        ["tasks", "executor"],
-        """
-        import functools, threading, rates
-        def shocked(function): return functools.wraps(function)(lambda: function() + SHOCK)
-        def price(size): return rates.install(), setattr(rates, "SCALE", size), rates.price(size)
-        SHOCK, LOCK, real = 1, threading.Lock(), rates.rate
-        rates.rate = shocked(shocked(real))
-        rates.install()
-        see(each(price, [5, 6]))
-        rates.SCALE, rates.rate = 1, functools.wraps(real)(lambda: LOCK and real())
-        see(each(price, [5]))
-        """,
-        {
-            "rates": """
-                import functools
-                SCALE = 1
-                def rate(): return SCALE / 4
-                def price(size): return size / (1 + rate())
-                def install():
-                    global price
-                    if not hasattr(real := price, "__wrapped__"):
-                        price = functools.wraps(real)(lambda size: real(size) * SCALE)
-            """
-        },
-    ),
-    "wrappers inside and around a cache": (
-        ["tasks", "executor"],
-        """
-        import functools, rates
-        def shocked(function): return functools.wraps(function)(lambda: function() + 1)
-        rates.rate, rates.fee = functools.cache(shocked(rates.rate)), shocked(rates.fee)
-        see(each(rates.price, [5]))
-        """,
-        {
-            "rates": """
-                import functools
-                def rate(): return 0
-                @functools.cache
-                def fee(): return 2
-                def price(size): return size / (1 + rate()) + fee()
-            """
-        },
-    ),
     "wrappers that a module or a library installs": (
         ["tasks", "executor"],
         """
@@ -370,16 +306,6 @@ AGREEING = {
             """
         },
     ),
-    "a wrapper that is installed twice": (
-        ["tasks"],
-        """
-        import functools, rates
-        def flat(): return 0.25
-        for _ in range(2): rates.rate = functools.wraps(rates.rate)(flat)
-        see(each(rates.price, [5]))
-        """,
-        {"rates": "def rate(): return 0\ndef price(size): return size / (1 + rate())"},
-    ),
     "a spy that has recorded a lock": (
         ["tasks", "executor"],
         """
@@ -390,19 +316,6 @@ AGREEING = {
             see(each(rates.price, [5]))
         """,
         {"rates": "def rate(lock=None): return 1\ndef price(size): return size / (1 + rate())"},
-    ),
-    "an import under a patch that has ended": (
-        ["tasks", "executor"],
-        """
-        import rates
-        from unittest import mock
-        with mock.patch("rates.rate", lambda: 3): import stressed
-        see(each(lambda size: (stressed.price(size), rates.rate()), [5]))
-        """,
-        {
-            "rates": "def rate(): return 0",
-            "stressed": "from rates import rate\ndef price(size): return size * rate()",
-        },
     ),
     "positions that are shocked in place": (
         ["tasks"],
@@ -495,6 +408,57 @@ def after_a_set_up(module: str) -> tuple[str, dict[str, str]]:
     return script, {"formats": formats, "late": model, "models/__init__": "", "models/chosen": model}
 
 
+def keyed_by(patch: str) -> tuple[str, dict[str, str]]:
+    script = f"""
+        import functools, rates
+        rates.rate = {patch}
+        import pricer
+        see(each(lambda _: pricer.LABELS.get(rates.rate), [5]))
+    """
+    pricer = "from rates import rate\nLABELS = {rate: 'base'}"
+    return script, {"rates": "def rate(): return 0", "pricer": pricer}
+
+
+def cleared_cache(decorator: str) -> tuple[str, dict[str, str]]:
+    script = f"""
+        import functools
+        CACHE, real = {{}}, rates.rate
+        {decorator}
+        def cached(year): return CACHE.setdefault(year, real(year))
+        def run(shocks):
+            for rates.SHOCK in shocks: CACHE.clear(); price = rates.price(1)
+            return price
+        rates.rate = cached
+        see(each(run, [[1, 2]]))
+    """
+    module = "SHOCK = 0\ndef rate(year): return year * SHOCK\ndef price(year): return 100 + rate(year)"
+    return with_rates(script, module)
+
+
+WRAPPED = {
+    "a cache that tasks clear": ("tasks", *cleared_cache("@functools.wraps(real)")),
+    "a key": ("executor", *keyed_by("functools.wraps(rates.rate)(lambda: 0)")),
+    "a cached set-up": (
+        "executor",
+        *with_rates(
+            """
+            import functools
+            @functools.cache
+            def set_up(): rates.rate = functools.wraps(real := rates.rate)(lambda: real() + 1)
+            set_up()
+            see(each(lambda _: set_up() or rates.rate(), [5]))
+            """,
+            "def rate(): return 0",
+        ),
+    ),
+}
+
+
+@pytest.mark.parametrize("use", WRAPPED)
+def test_a_scripts_wrapper_of_a_modules_function_does_no_harm(site, use):
+    compare(site, *WRAPPED[use])
+
+
 DIFFERING = {
     "W258-statement": ("tasks", *after_a_set_up("import late as model")),
     "W258-package": ("tasks", *after_a_set_up("model = importlib.import_module('models.' + name)")),
@@ -511,17 +475,42 @@ DIFFERING = {
         """,
         {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
     ),
-    "W256-lock": (
+    **{
+        f"W256-{way}": (
+            way,
+            *with_rates(
+                """
+                from unittest import mock
+                with mock.patch("rates.rate", autospec=True, return_value=0.25): see(each(rates.price, [5]))
+                """,
+                "def rate(): return 0\ndef price(size): return size / (1 + rate())",
+            ),
+        )
+        for way in ("tasks", "executor")
+    },
+    "W256-script": (
         "tasks",
         *with_rates(
             """
-            import functools, threading
-            LOCK = threading.Lock()
-            rates.rate = functools.wraps(rates.rate)(lambda: LOCK and 0.25)
+            import functools
+            rates.rate = functools.wraps(rates.rate)(lambda: 0.25)
             see(each(rates.price, [5]))
             """,
             "def rate(): return 0\ndef price(size): return size / (1 + rate())",
         ),
+    ),
+    "W256-ended": (
+        "tasks",
+        """
+        import rates
+        from unittest import mock
+        with mock.patch("rates.rate", lambda: 3): import stressed
+        see(each(lambda size: (stressed.price(size), rates.rate()), [5]))
+        """,
+        {
+            "rates": "def rate(): return 0",
+            "stressed": "from rates import rate\ndef price(size): return size * rate()",
+        },
     ),
     "W256-module": (
         "tasks",
@@ -531,19 +520,6 @@ DIFFERING = {
             "stress": "import functools, rates\nrates.rate = functools.wraps(rates.rate)(lambda: 0.25)",
         },
     ),
-    "W256-twice": (
-        "executor",
-        *with_rates(
-            """
-            import functools
-            @functools.cache
-            def set_up(): rates.rate = functools.wraps(real := rates.rate)(lambda: real() + 1)
-            set_up()
-            see(each(lambda _: set_up() or rates.rate(), [5]))
-            """,
-            "def rate(): return 0",
-        ),
-    ),
     "W256-class": (
         "executor",
         """
@@ -552,26 +528,12 @@ DIFFERING = {
         class Stressed:
             def price(self): return 1
         with mock.patch("rates.Bond", Stressed): import book
-        see(each(lambda _: book.Bond().price(), [5]))
+        see(each(lambda _: (book.Bond().price(), rates.Bond().price()), [5]))
         """,
         {"rates": "class Bond:\n    def price(self): return 5", "book": "from rates import Bond"},
     ),
-    **{
-        f"W311-{name}": (
-            "executor",
-            f"""
-            import functools, rates
-            rates.rate = {patch}
-            import pricer
-            see(each(lambda _: pricer.LABELS.get(rates.rate), [5]))
-            """,
-            {"rates": "def rate(): return 0", "pricer": "from rates import rate\nLABELS = {rate: 'base'}"},
-        )
-        for name, patch in {
-            "lambda": "lambda: 2",
-            "wrapper": "functools.wraps(rates.rate)(lambda: 0)",
-        }.items()
-    },
+    "W311-lambda": ("executor", *keyed_by("lambda: 2")),
+    "W311-cache": ("tasks", *cleared_cache("")),
     "W240-records": (
         "tasks",
         *book_of("[{'trade': Bond(it)} for it in range(2000)]", "book.TRADES[number]['trade']"),

@@ -13,7 +13,7 @@ mpmath gives its module a class of its own, and cloudpickle sends a module by na
 ## Fix
 
 An installed package's module of such a class goes by name, if it can be imported and has no way of its own to be pickled (`_pickling.py`). With mpmath, a task and a pool then agreed with one process, also after `mpmath.mp.dps = 20` and under `workdps`.
-The job's own modules of such a class still raise, since changes to their variables are not followed. This fix has had no review.
+The job's own modules of such a class still raise, since changes to their variables are not followed.
 
 **Still open:** `from mpmath import sqrt`. No fix has been tried, for lack of time. One is left to try: send a library's closure as the name under which its package exports it.
 
@@ -24,3 +24,9 @@ The job's own modules of such a class still raise, since changes to their variab
 ## Cost
 
 None.
+
+## Review
+
+Kept. With mpmath, tasks and a pool agreed with one process after changes to `dps`, `prec`, `pretty`, `trap_complex` and `iv.dps`, and with its numbers as arguments and results. So did a small library whose module has a property.
+Two programs that used to fail in pickling now meet bugs that every library has, with no error. A function that the script assigns to `mpmath.sqrt` is missed ([W5g](W5g-changes-that-are-not-seen.md)), as one in `statistics` is.
+And a task has an earlier task's precision if the driver has only set the default ([W112](W112-what-a-child-misses.md)). It had that before too, if it imported mpmath itself.

@@ -1,19 +1,22 @@
-# W311: in a pool, one function of the script's becomes two (open)
+# W311: a function of the script's in a module's variable is a copy (open)
 
 ## How it showed
 
 The script has `rates.rate = lambda: 2`, and then imports a module with `from rates import rate`. In an Executor's call, `pricer.rate is rates.rate` gives `False`, and a dict that the import keyed by that function does not find it.
 Both copies compute the same. Tasks are right.
 
-Since the fix of [W256](W256-mocks-with-autospec.md#review), a wrapper with `functools.wraps` does the same, also if the script has put it in a module's dict. Workers used to ignore it, so both places had the real function.
+The script assigns a function that keeps a cache in one of the script's globals. Each task sets a rate, clears that cache and prices. It gets the worker's first price, with no error. A pool's calls did too.
+
+Both showed in the reviews of a fix for [W256](W256-mocks-with-autospec.md#review), and are the same without it. A wrapper with `functools.wraps` has neither, since workers ignore it.
 
 ## Cause
 
 By reading, a pool's worker loads the variable once for the import and again among the later changes, and each load makes a new function.
+The second has not been traced. The function behaves as if it had its own copy of the script's globals.
 
 ## Fix
 
-None has been tried, for lack of time. One is left to try: load each such function once in a worker. Until then, define it in a module, or compare names.
+None has been tried, for lack of time. One is left to try: load each such function once in a worker, with the globals of the call. Until then, define it and its cache in a module.
 
 ## Tests
 

@@ -439,11 +439,7 @@ class _Packer:
             if inspect.unwrap(default) is inspect.unwrap(value) or _pack_value(default) is None:
                 del registry[object]  # The worker keeps its own.
             return _pack_value(_inheritance._Registry(registry))
-        if not _is_definition(value):
-            return self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
-        # `from config import MODEL` may have found a function there that a worker's import will not.
-        found = _modules.records[variable.module].changes_found.values()
-        return _pack_value(value) if any(it and it.is_of(value) for it in found) else None
+        return None if _is_definition(value) else self._pack_entries(variable.path[-1], value, _DEEPEST_ENTRY)
 
     def _pack_new(self, name: str, value: object) -> _Packed | None:
         """With a copy of a module's generator all workers would draw the same numbers.

@@ -25,14 +25,13 @@ from tenure import (
     _loaders,
     _modules,
     _native,
-    _patches,
     _pickling,
     _reach,
     _replay,
 )
 from tenure._modules import Record, Variable
 from tenure._summaries import numbers_of, registry_of
-from tenure._writable import BY_VALUE, Reducer
+from tenure._writable import Reducer
 
 Pack = Callable[[object, Reducer | None], object]
 """Pickles a value. What it returns arrives as the function that loads it."""
@@ -287,12 +286,7 @@ class _Packer:
         return list(_links.find(self._values, sent, {it.variable for it in assignments if it.is_correction}))
 
     def _pack_whole(self, value: object, refer: Reducer) -> object:
-        def reduce(part: object) -> Any:
-            if _pickling.is_sent_patch(part):
-                return BY_VALUE
-            return _patches.reduce_original(part) or refer(part) or _pickling.reduce_with_attributes(part)
-
-        return self._pack_with(value, reduce)
+        return self._pack_with(value, lambda it: refer(it) or _pickling.reduce_with_attributes(it))
 
     def _is_plain(self, value: object, mark: _modules.Mark) -> bool:
         """A container or an instance may have a sentinel, which is no data but is sent as its name."""

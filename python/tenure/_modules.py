@@ -14,7 +14,6 @@ import re
 import sys
 import threading
 import time
-import weakref
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
@@ -74,8 +73,6 @@ class Record:
         """What the program changed between the previous import and this one."""
         self.marks: dict[Path, Mark] | None = None
         """As of the last look. `None` until its import has ended."""
-        self.functions: dict[Path, weakref.ref[object]] | None = None
-        """As its import left them."""
         self.changes: dict[Path, Change] = {}
         self.changes_found: dict[Variable, Mark | None] = {}
         """The changed variables of the modules that it uses, as its import found them."""
@@ -364,9 +361,6 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         marks[path] = _mark(name, value, known)
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
-    if record.functions is None:
-        functions = ((path, it.__func__ if type(it) is staticmethod else it) for path, it in values.items())
-        record.functions = {path: weakref.ref(it) for path, it in functions if is_function(it)}
     with contextlib.suppress(Exception):  # Another thread is changing a value.
         from tenure._parts import note_shared  # That module needs this one.
 
@@ -502,11 +496,6 @@ def _note_change(variable: Variable, change: Change, mark: Mark | None, value: o
                 copies.append(_copies.copy_of(value, records))
         is_in_place = change.is_in_place and _since_last_import.get(variable, change).is_in_place
         _since_last_import[variable] = Version(mark, is_in_place, copies)
-
-
-def is_function(value: object) -> bool:
-    """Comparing its class would run a metaclass's `__eq__`."""
-    return type(value) is FunctionType or type(value) is functools._lru_cache_wrapper
 
 
 def is_loaded(name: str) -> bool:

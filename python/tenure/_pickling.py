@@ -28,7 +28,6 @@ from tenure import (
     _globals,
     _mappings,
     _originals,
-    _patches,
     _quoted,
     _torch,
     _ufuncs,
@@ -87,8 +86,6 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if reduced is NotImplemented and _is_librarys_own_kind_of_module(obj):
                 return importlib.import_module, (obj.__name__,)
             return reduced
-        if (mock := _patches.reduce_mock(obj)) is not None:
-            return mock
         if type(obj).__name__ == "_MISSING_TYPE" and type(obj).__module__ == "dataclasses":
             return getattr, (
                 sys.modules["dataclasses"],
@@ -120,14 +117,6 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduce is not None and (reduced := reduce(obj)) is not None:
             return reduced
         return super().reducer_override(obj)
-
-    def reduce_by_value(self, function: Any) -> Any:
-        """For a patch."""
-        if type(function) is _wrappers.Cached:
-            return *_wrappers.recipe_for(function), _wrappers.attributes_of(function)
-        if reach is not None:
-            reach.note(function, is_by_value=True)
-        return self._dynamic_function_reduce(function)
 
 
 def _is_librarys_own_kind_of_module(value: Any) -> bool:
@@ -200,18 +189,11 @@ class _PicklerOfVariables(FunctionPickler):
         """Those that it has added. With `None` it adds none."""
 
     def reducer_override(self, obj: Any) -> Any:
-        if self.is_sent_patch(obj):
-            return self.reduce_by_value(obj)
-        if (original := _patches.reduce_original(obj)) is not None:
-            return original
         if self.attributes is None or not is_jobs_array(obj):
             return super().reducer_override(obj)
         reduced = reduce_with_attributes(obj)
         self.attributes.append(reduced[2][1])
         return reduced
-
-    def is_sent_patch(self, obj: object) -> bool:
-        return is_sent_patch(obj)
 
 
 def reduce_with_attributes(array: Any) -> Any:
@@ -274,21 +256,6 @@ class _PicklerWithoutGenerators(_PicklerOfVariables):
         if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")
         return super().reducer_override(obj)
-
-
-class _TrialOfPatch(_PicklerWithoutGenerators):
-    def is_sent_patch(self, obj: object) -> bool:
-        return _patches.is_patch(obj)
-
-
-def is_sent_patch(value: object) -> bool:
-    """A wrapper that cannot be sent may only keep a log under a lock, so workers do without it."""
-    if not _patches.is_patch(value):
-        return False
-    with contextlib.suppress(Exception):
-        dump(_TrialOfPatch(io.BytesIO(), protocol=5, buffer_callback=lambda _: None), value)
-        return True
-    return not hasattr(value, "__wrapped__") and not _patches.is_spy(value)
 
 
 def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:

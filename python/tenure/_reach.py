@@ -20,7 +20,7 @@ from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
-from tenure import _caches, _classes, _modules, _patches, _unimported
+from tenure import _caches, _classes, _modules, _unimported
 from tenure._summaries import _attribute_of
 from tenure._watch import Watch
 from tenure._wrappers import Cached
@@ -76,11 +76,7 @@ class Reach:
     def note(self, code: Any, is_by_value: bool, is_needed: bool = True) -> None:
         """A module, a class or a function has been pickled, or found in a variable."""
         is_module = issubclass(type(code), ModuleType)
-        home = (
-            object.__getattribute__(code, "__dict__").get("__name__")
-            if is_module
-            else _patches.module_of(code)
-        )
+        home = object.__getattribute__(code, "__dict__").get("__name__") if is_module else code.__module__
         if is_needed and (_is_users(home) or str(home) in _IMPORTERS):
             self.names.add(f"import {home}")
         if issubclass(type(code), type) and _is_users(code.__module__):
@@ -88,7 +84,7 @@ class Reach:
         if issubclass(type(code), ModuleType):
             self.names.update(filter(_is_users, [object.__getattribute__(code, "__dict__").get("__name__")]))
         elif not is_by_value:
-            if _classes.is_of_the_job(module := str(home)):
+            if _classes.is_of_the_job(module := str(code.__module__)):
                 self.names.update((module, code.__qualname__.partition(".")[0]))
         elif type(code) is FunctionType:
             self._note_names(code, is_needed)

@@ -27,11 +27,11 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _modules, _patches, _pickling, _quoted, _script_copy, _wrappers
+from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
-from tenure._writable import BY_VALUE, SMALL_BYTES, CallPickler, writes_to_shared_memory
+from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
 
 _LARGEST_BASE_BYTES = 16 << 20
 
@@ -351,7 +351,7 @@ class _HolderPickler(CallPickler):
             return self._refer_to(obj.holder)
         if isinstance(obj, enum.Enum) and _classes.is_made_of_attributes(type(obj)):
             return operator.getitem, (type(obj), obj._name_)  # Its value is a variable of its own.
-        if issubclass(type(obj), _DEFINITIONS) and _is_by_value(obj):
+        if isinstance(obj, _DEFINITIONS) and _is_by_value(obj):
             return self._refer_to(obj)
         return super().reducer_override(obj)
 
@@ -375,14 +375,7 @@ class ArgumentPickler(_HolderPickler):
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
 
     def reducer_override(self, obj: Any) -> Any:
-        if not _modules.is_function(obj):  # A mock may claim to be a function.
-            return super().reducer_override(obj)
-        if (reduced := self._reducer and self._reducer(obj)) is BY_VALUE:
-            if type(obj) is not FunctionType or obj.__globals__.get("__name__") != "__main__":
-                return self.reduce_by_value(obj)
-        elif reduced is not None and reduced[0] is _patches.original:
-            return reduced
-        elif type(obj) is not FunctionType or not _is_by_value(obj) or self._script.is_kept(obj):
+        if not isinstance(obj, FunctionType) or not _is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
         make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
         self._globals += ((obj.__globals__, name) for name in _globals_of(obj))

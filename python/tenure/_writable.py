@@ -15,8 +15,6 @@ T = TypeVar("T")
 
 Reducer = Callable[[Any], Any]
 """Is shown the objects of a call, as `reducer_override` is. `None` leaves one to be pickled as usual."""
-BY_VALUE = object()
-"""A reducer's answer for a function that is not to be pickled by its name."""
 
 SMALL_BYTES = 64 << 10
 """A pickle of this size is cheap to keep, or to send with every call."""
@@ -46,7 +44,7 @@ class CallPickler(WritablePickler):
 
     def reducer_override(self, obj: Any) -> Any:
         if self._reducer is not None and (reduced := self._reducer(obj)) is not None:
-            return self.reduce_by_value(obj) if reduced is BY_VALUE else reduced
+            return reduced
         if writes_to_shared_memory(obj):
             return read_only, (sys.modules["numpy"].array(obj),)
         return super().reducer_override(obj)
