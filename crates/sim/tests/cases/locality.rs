@@ -96,3 +96,48 @@ fn a_running_total_does_not_take_its_many_inputs_ahead_of_earlier_tasks() {
     steps.push(Step::Peek((0..EARLY).map(Pick::At).collect(), Duration::from_millis(1500)));
     Script::new(NODES, steps).check(|report| saw(report, "get: expired", ..1));
 }
+
+/// A job that keeps 16 tasks and a chain going, and meanwhile reads large blocks in three rounds of at most 10 s.
+fn busy_reader(mut draw: impl FnMut(usize) -> usize) -> Vec<Step> {
+    let mut steps = vec![sleep(START + draw(100) as f32 / 300.0)];
+    let flood: Vec<_> = (0..100).flat_map(|at| [submit(anywhere(0.05, SMALL), &[], &[]), get(at)]).collect();
+    steps.extend(vec![fork(&[], flood); 16]);
+    let mut chain = Vec::new();
+    for first in (0..15).map(|at| 16 * at) {
+        chain.push(submit(anywhere(0.01, SMALL), &[], &[]));
+        chain.extend((first..first + 15).map(|link| submit(anywhere(0.01, SMALL), &[link], &[])));
+        chain.push(get(first + 15));
+    }
+    steps.push(fork(&[], chain));
+    for _ in 0..4 {
+        let size = [8, 9, 16, 24][draw(4)] << 20;
+        steps.push(if draw(10) < 3 { put(size, &[]) } else { submit(anywhere(0.05, size), &[], &[]) });
+    }
+    for first in [4, 20, 36] {
+        for _ in 0..16 {
+            let block = draw(4);
+            let inputs = if draw(4) == 0 { vec![block, (block + 1 + draw(3)) % 4] } else { vec![block] };
+            steps.push(submit(anywhere(0.05, SMALL), &inputs, &[]));
+        }
+        steps.push(Step::Peek((first..first + 16).map(Pick::At).collect(), Duration::from_secs(10)));
+    }
+    steps.push(sleep(15.0));
+    steps
+}
+
+#[test]
+fn no_task_of_four_busy_jobs_starves_on_a_sliver_of_a_node() {
+    for seed in [27_u64, 3003, 3041] {
+        let mut state = seed.wrapping_mul(0x9E37_79B9_7F4A_7C15) | 1;
+        let mut draw = |below: usize| {
+            state ^= state << 13;
+            state ^= state >> 7;
+            state ^= state << 17;
+            (state >> 20) as usize % below
+        };
+        let mut job = || busy_reader(&mut draw);
+        let mut script = Script::new(6, job()).driver(job()).driver(job()).driver(job());
+        script.0.seed = seed;
+        saw(&passes(&script.0), "get: expired", ..1);
+    }
+}

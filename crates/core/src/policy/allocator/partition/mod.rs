@@ -20,6 +20,11 @@ use crate::{JobId, Map, NodeId, UNIT};
 /// A job that is over its fair share gets that only if it is spare, or it would start one more long task after another.
 const BESIDE_LONG_TASKS: u64 = UNIT / 16;
 
+/// A grant is a sliver if it is less than this, and its job has [`SLIVERS_PER_GRANT`] times as much on another node.
+/// In a crowd, where all of a job's grants are small, it keeps them.
+const SLIVER: u64 = UNIT / 16;
+const SLIVERS_PER_GRANT: u64 = 8;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Partition {
     hosts: Map<NodeId, Host>,
@@ -173,8 +178,23 @@ impl Partition {
             self.grow_on_new_nodes(step, &idle_cpu);
         }
         for job in self.claims.keys().copied().collect::<Vec<_>>() {
+            self.give_up_slivers(job);
             self.set_awaited(job, self.to_await(job));
         }
+    }
+
+    /// A job queues tasks wherever it has a grant, and they get turns in proportion to it. On a sliver they would wait
+    /// far longer than on the job's other nodes. A job that is not limited has full weight on any grant.
+    fn give_up_slivers(&mut self, job: JobId) {
+        let claim = &self.claims[&job];
+        if !claim.is_limited() {
+            return;
+        }
+        let grants = || claim.nodes.iter().map(|node| (*node, self.hosts[node].grant_of(job)));
+        let largest = grants().map(|(_, it)| it.held - it.occupied).max().unwrap_or(0);
+        let least = SLIVER.min(largest / SLIVERS_PER_GRANT);
+        let slivers: Vec<_> = grants().filter(|(_, it)| it.held < least && it.occupied == 0).collect();
+        slivers.into_iter().for_each(|(node, _)| self.set(node, Grant::none(job)));
     }
 
     /// A job that long tasks keep from its share must have tasks queued behind them. Otherwise their own job would replace

@@ -179,3 +179,18 @@ fn a_job_that_is_left_a_sliver_of_a_node_still_gets_turns_there() {
     assert!(16 * weights[&job(0)] >= weights[&job(1)], "{weights:?}");
     assert_eq!(share_of(&partition, 0), 1);
 }
+
+#[test]
+fn a_busy_job_gives_up_a_sliver_unless_it_has_nowhere_else_to_start_tasks() {
+    for occupied in [0, 2 * UNIT] {
+        let mut partition = fleet(2, 2);
+        (0..2).for_each(|number| partition.set_ask(job(number), Ask { demand: PLENTY, weight: UNIT }));
+        partition.set(NodeId(0), Grant { held: 2 * UNIT, occupied, ..Grant::none(job(0)) });
+        for (number, held) in [(0, 1), (1, 2 * UNIT - 1)] {
+            partition.set(NodeId(1), Grant { held, ..Grant::none(job(number)) });
+        }
+        partition.rebalance(|_| 0);
+        assert_eq!(nodes_of(&partition, 0).contains(&NodeId(1)), occupied > 0);
+        check(&partition, 0);
+    }
+}
