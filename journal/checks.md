@@ -487,7 +487,7 @@ Tasks lost their node after their first batch, whose results were then rebuilt. 
 | 3 | Differed from Dask's process scheduler: [W330](bugs/W330-graphs-that-share-workers.md). One of them was written to try its fix |
 | 2 | Read a package's old data file: [W331](bugs/W331-data-that-the-script-rewrites.md) |
 
-Killing the node changed no answer. The five gave the same answers before the latest batch of fixes, and were not run at d808c23. A fix was tried for each bug, and neither was kept.
+Killing the node changed no answer. The five gave the same answers before the latest batch of fixes, and were not run at d808c23. A fix was tried for each bug, and neither was kept at the time. That of W330 has since been taken.
 
 The first 64 programs were written after reading the README's known issues, with no aim of meeting them, and before reading the runtime's code. Three of them differed. The last five followed up on those.
 The search found two bugs, so it did not dry up. `tests/test_neighbours.py` keeps short forms of four programs that agreed, and both bugs.

@@ -90,7 +90,6 @@ def test_a_neighbour_gives_what_it_gives_in_one_process(site, name):
     compare(site, *AGREEING[name])
 
 
-@pytest.mark.xfail(reason="W330", raises=AssertionError, strict=True)
 def test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module(site):
     """Dask's process scheduler starts new workers for each graph."""
     site.write("home/job/market.py", "SPOT = [100]\ndef stress(): SPOT[0] = 50\ndef spot(): return SPOT[0]")

@@ -630,6 +630,15 @@ PROGRAMS = {
             start()
             print(dask.delayed(read)().compute(scheduler=SCHEDULER))
         """,
+    "a Dask graph does not see what an earlier one set in a library": """
+        import dask, decimal, random
+        def stress(): decimal.getcontext().prec, os.environ["DESK"] = 3, "rates"; random.seed(1)
+        def read(): return decimal.Decimal(1) / 3, os.getenv("DESK"), random.random() == 0.13436424411240122
+        if __name__ == "__main__":
+            start()
+            dask.compute(*(dask.delayed(stress)() for _ in range(8)), scheduler=SCHEDULER)
+            print(dask.delayed(read)().compute(scheduler=SCHEDULER))
+        """,
     "joblib and Dask start where the script is": """
         import dask, joblib, pathlib
         def read(): return pathlib.Path("positions").read_text(), os.getenv("DAY")

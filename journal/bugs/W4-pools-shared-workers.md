@@ -15,7 +15,7 @@ initializer. joblib also gives one backend object to every `Parallel` under a co
 
 A template may name a `WorkerGroup`. A worker is started for one group and is never given a task of another, whether it is idle,
 has a line, or runs a chain. Every Executor has a group, because calls leave state behind as initializers do. So has each `Parallel`
-and each Dask graph that has an initializer. Each `Parallel` gets its own copy of the backend.
+that has an initializer, and each Dask graph ([W330](W330-graphs-that-share-workers.md)). Each `Parallel` gets its own copy of the backend.
 
 When the pool ends or is collected, `EndGroup` goes to the nodes that its process has used. They retire the group's idle workers. Such a
 worker runs its `multiprocessing` finalizers and waits for its threads, as a process pool's does, and its node inherits the

@@ -3,7 +3,8 @@
 A *stateful* pool has workers of its own, which are retired with it. They run its initializer once, and keep
 a copy of the script's state (`_script`). Every Executor is stateful, as a `ProcessPoolExecutor` is. The other
 two are only if they have an initializer. Otherwise each call brings its own globals, as with loky and Dask's
-processes, to workers that are shared by all pools that would start them alike.
+processes. joblib's then go to workers that are shared by all pools that would start them alike. A Dask graph
+still has its own, as with Dask's processes, so that it sees nothing that an earlier one left in a module.
 
 All follow the program's directory and variables (`_surroundings`). An Executor's and Dask's also *inherit*
 its settings (`_settings`) and its changes to modules (`_inheritance`), since the standard ones fork, or run
@@ -151,12 +152,11 @@ class Pool:
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
         if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
             start = start._replace(moving_imports=_call_settings.moving_imports())
-        if start.is_stateful:
+        if start.is_stateful or self._inherits:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
-        elif start.changes != Changes() or inheritance is not None:
-            identity = repr((start.changes, inheritance and inheritance.checksum()))
-            self.group = int(_native.checksum(identity.encode())[:16], 16), False
+        elif start.changes != Changes():
+            self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
             inheritance is None or not (steps or imported) or inheritance.detach_if_small(_INLINE_START_BYTES)

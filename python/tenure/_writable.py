@@ -84,10 +84,6 @@ class Writable:
         self._parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
         return True
 
-    def checksum(self) -> str:
-        data, buffers, handles = self._parts
-        return _native.checksum(b"".join([data, *buffers, *(each.hex().encode() for each in handles)]))
-
     def __reduce__(self) -> tuple[Any, ...]:
         data, buffers, handles = self._parts
         return _load, (data, [pickle.PickleBuffer(buffer) for buffer in buffers], handles)
