@@ -33,6 +33,8 @@ Each graph starts workers and imports its libraries, and fills its modules' cach
 | One delayed call | 4 ms | 160 ms |
 | The sum of a frame in four parts | 19 ms | 1,280 ms |
 
+The 27 tests nearest to Dask took 63 s, against 55 s before. One of them went from 5 s to 15 s.
+
 ## Tests
 
 `test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module`, and the program "a Dask graph does not see what an earlier one set in a library"
