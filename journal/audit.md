@@ -962,3 +962,8 @@ The author's record shows seven cases failing without the fix. The reviewer saw 
 ## The tests of K90
 
 Checked by somebody who did not write them. The fix changed no earlier test and no rule of the oracle. Its scene with real processes has since gained a firewall that rejects, for K93, and is otherwise as it was.
+
+## The tests of W330
+
+Checked by somebody who did not write them. One test lost its mark as an expected failure, and is otherwise as it was. The author's record shows it and the new program failing without the fix,
+and the reviewer saw both pass with it. The reviewer added one test, with a mend of one line, which nobody else has checked.

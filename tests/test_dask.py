@@ -1,6 +1,7 @@
 """`tenure.dask.get` as Dask's scheduler."""
 
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from operator import add
 
@@ -10,6 +11,7 @@ import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+import psutil
 import pytest
 
 import tenure.dask
@@ -172,3 +174,14 @@ def test_the_caller_gets_the_exception_that_the_task_raised(local):
         dask.delayed(lambda: {}["trade"])().compute(scheduler=tenure.dask.get)
     assert (type(caught.value), str(caught.value)) == (KeyError, "'trade'")
     assert "<lambda>" in str(caught.value.__cause__)
+
+
+def test_a_graphs_worker_goes_although_its_task_has_left_threads(local):
+    """Idle ones, as of Dask's own threaded scheduler, or a daemon, as of a progress bar."""
+
+    def leave_threads():
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        return dask.delayed(os.getpid)().compute(scheduler="threads")
+
+    worker = dask.delayed(leave_threads)().compute(scheduler=tenure.dask.get)
+    eventually(lambda: not psutil.pid_exists(worker), "the worker to exit")

@@ -39,3 +39,13 @@ The 27 tests nearest to Dask took 63 s, against 55 s before. One of them went fr
 
 `test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module`, and the program "a Dask graph does not see what an earlier one set in a library"
 in `tests/test_pools.py`, which is compared with Dask's process scheduler.
+
+## Review
+
+**The fix leaked a worker for each graph whose task left a thread**, even an idle one or a daemon. A worker with threads is not retired unless it is a pool's own,
+and only a graph with an initializer counted as such a pool. 36 graphs that each used Dask's threaded scheduler left 36 workers, where there had been one.
+Now every graph's worker ends as a process pool's does (`has_this_worker`): it runs its `multiprocessing` finalizers, waits for threads that are not daemons, and exits.
+`test_a_graphs_worker_goes_although_its_task_has_left_threads` fails without that. As before the fix, `compute` does not wait for that exit, where Dask's process scheduler does.
+
+These were right: tasks that had run a graph, rebuilt after their node was killed; a persisted array, read after the same loss; and 30 graphs at once
+on one CPU, some with graphs inside, which left no worker. Only Dask reached the checksum that the fix removed. On a busy machine the slowest test of Dask took 32 s, and its script may take 90 s.

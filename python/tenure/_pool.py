@@ -280,7 +280,7 @@ def _initialize(of_first_call: State, state: State, number: int) -> None:
 
 
 def has_this_worker() -> bool:
-    return _started is not None and _started.is_stateful
+    return _started is not None and (_started.is_stateful or _started.inherits)
 
 
 def node_if_unfinished() -> int | None:
