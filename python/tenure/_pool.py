@@ -35,6 +35,7 @@ from tenure import (
     _settings,
 )
 from tenure._cluster import cluster_resources
+from tenure._code import rewrites
 from tenure._native import ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
@@ -70,6 +71,8 @@ class Start(NamedTuple):
     """A `Deferred` of the arguments of `_inherit`."""
     has_one_worker: bool = False
     moving_imports: Any = None
+    rewritten: Any = None
+    """The data files that had changed at the first call, which is when a fork runs the initializer."""
 
 
 # The caller's side
@@ -151,6 +154,8 @@ class Pool:
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
         if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
             start = start._replace(moving_imports=_call_settings.moving_imports())
+        if initializer is not None:
+            start = start._replace(rewritten=rewrites.current())
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
@@ -242,7 +247,7 @@ def prepare(start: Start, state: State | None) -> None:
             _modules.watch()
         _started = start._replace(load_initializer=None, load_inheritance=None)
     if start.load_initializer is not None and _initializer is None:
-        _initialize(*start.load_initializer())
+        rewrites.run_with(start.rewritten, lambda: _initialize(*start.load_initializer()))
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True

@@ -199,7 +199,7 @@ class Sender:
         except (OSError, ValueError) as error:
             return self._refuse(location, files, error)
         self._offer(archive)
-        self._reloads.watch_data(name, archive)
+        self._reloads.watch_data(archive)
         return Source.sent(location, archive.parcel)
 
     def _pack_zipped(self, loader: zipimporter) -> Source | None:
