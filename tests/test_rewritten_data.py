@@ -86,6 +86,52 @@ def test_imports_and_initializers_that_came_before_a_rewrite_have_the_old_conten
     assert driver.read() == [2, 2, 2, "error", 7]
 
 
+def test_a_module_that_is_reloaded_after_a_rewrite_does_not_keep_the_old_contents(site):
+    driver = start(
+        site,
+        """
+        import importlib, model
+        function = tenure.remote(lambda: model.at_import())
+        tenure.get([function.remote() for _ in range(20)])
+        model.FILE.write_text("50")
+        importlib.reload(model)
+        report(outcome(lambda: tenure.get(function.remote())))
+        """,
+    )
+    assert driver.read() in (50, "error")
+
+
+@pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
+def test_a_cache_that_was_filled_before_a_rewrite_has_the_old_contents(site):
+    site.write("home/job/cached.py", "import functools, model\nfactor = functools.cache(model.factor)")
+    driver = start(
+        site,
+        """
+        import cached, model
+        cached.factor()
+        tenure.get(tenure.remote(model.other).remote())
+        model.FILE.write_text("50")
+        report(outcome(lambda: tenure.get(tenure.remote(lambda: cached.factor()).remote())))
+        """,
+    )
+    assert driver.read() == 2
+
+
+def test_dask_sees_a_reload_that_follows_a_rewrite(site):
+    driver = start(
+        site,
+        """
+        import dask, importlib, model, tenure.dask
+        call = lambda: dask.delayed(model.at_import)().compute(scheduler=tenure.dask.get)
+        call()
+        model.FILE.write_text("50")
+        importlib.reload(model)
+        report(outcome(call))
+        """,
+    )
+    assert driver.read() in (50, "error")
+
+
 @pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("function", "change", "right"), [("natively", "write_text('50')", 50), ("exists", "unlink()", False)]

@@ -156,11 +156,12 @@ class Pool:
             start = start._replace(moving_imports=_call_settings.moving_imports())
         if initializer is not None:
             start = start._replace(rewritten=rewrites.current())
+        reloads = rewrites.group(rewrites.current())
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
-        elif start.changes != Changes() or inheritance is not None:
-            identity = repr((start.changes, inheritance and inheritance.checksum()))
+        elif start.changes != Changes() or inheritance is not None or reloads:
+            identity = repr((start.changes, inheritance and inheritance.checksum(), reloads))
             self.group = int(_native.checksum(identity.encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (

@@ -73,7 +73,8 @@ class Reloads:
     def find_spec(self, name: str, path: object, target: object = None) -> None:
         """Leaves the finding to the others. `importlib.reload` calls it too."""
         suspects.add(name)
-        rewrites.current()  # It must know which imports came before a change.
+        if (watcher := rewrites.watcher) is not None:
+            watcher.note_import(name, is_reload=target is not None)
 
     def _before_cell(self, *_: object) -> None:
         # `%autoreload` patches functions in place, and never imports.

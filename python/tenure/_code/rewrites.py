@@ -15,10 +15,16 @@ from typing import Any, NamedTuple
 
 from tenure._code import local, unsent
 from tenure._code.parcels import Archive
-from tenure._native import file_checksum
+from tenure._native import checksum, file_checksum
 
-Files = dict[str, tuple[str, ...]]
-"""By its name in the parcel, the modules that were imported before a file changed. Never changed in place."""
+
+class Change(NamedTuple):
+    imported_before: tuple[str, ...]
+    reloaded_since: tuple[str, ...] = ()
+
+
+Files = dict[str, Change]
+"""By their names in the parcels. It is never changed in place."""
 
 _IN_MODIFY_CLOSE_MOVE_CREATE_DELETE, _IN_ISDIR = 0xFCA, 0x40000000
 _EVENT = struct.Struct("4xI4xI")
@@ -38,6 +44,12 @@ _is_hooked = False
 def current() -> Files:
     """For a call that is made now."""
     return of_the_task if (it := watcher) is None else it.look()
+
+
+def group(files: Files) -> int:
+    """After a reload, a call must avoid the workers that have imported the module already."""
+    reloaded = sorted((name, it.reloaded_since) for name, it in files.items() if it.reloaded_since)
+    return int(checksum(repr(reloaded).encode())[:16], 16) if reloaded else 0
 
 
 # The driver's side
@@ -81,6 +93,16 @@ class Watcher:
                     self._folders.add(os.path.dirname(it))
             self._due = 0.0
 
+    def note_import(self, module: str, is_reload: bool) -> None:
+        """Looks now, to know which imports came before a change."""
+        if self.look() and is_reload and os.getpid() == self._process:
+            with self._lock:
+                self._files = self._files | {
+                    name: Change(tuple(it for it in before if it != module), (*since, module))
+                    for name, (before, since) in self._files.items()
+                    if module in before
+                }
+
     def look(self) -> Files:
         """Every call asks, so it takes one system call unless something has happened."""
         if os.getpid() == self._process:  # A forked child would take its parent's events.
@@ -115,13 +137,13 @@ class Watcher:
             self._compare(name)
 
     def _compare(self, name: str) -> None:
-        path, checksum, size_bytes = self._sent[name]
+        path, sent, size_bytes = self._sent[name]
         status = _status(path)
-        if status is not None and status[0] == size_bytes and file_checksum(path) == checksum:
+        if status is not None and status[0] == size_bytes and file_checksum(path) == sent:
             if name in self._files:
                 self._files = {other: it for other, it in self._files.items() if other != name}
         elif name not in self._files:
-            self._files = self._files | {name: _local_modules()}
+            self._files = self._files | {name: Change(_local_modules())}
             self._unmentioned += [name] if status is not None else []
         self._statuses[name] = status
 
@@ -183,7 +205,8 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     except (OSError, ValueError):
         return
     name = path.removeprefix(root).partition("/files/")[2] if path.startswith(root) else ""
-    if name in of_the_task and unsent.importing_module(sys._getframe()) not in of_the_task[name]:
+    change = of_the_task.get(name)
+    if change is not None and unsent.importing_module(sys._getframe()) not in change.imported_before:
         refusals.append(
             f"This task reads {name}, which has changed in the driver since it was sent with the module "
             f"{name.partition('/')[0]}. Nodes have only its first version. Give its content to the task, or "
