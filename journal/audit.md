@@ -962,3 +962,8 @@ The author's record shows seven cases failing without the fix. The reviewer saw 
 ## The tests of K90
 
 Checked by somebody who did not write them. The fix changed no earlier test and no rule of the oracle. Its scene with real processes has since gained a firewall that rejects, for K93, and is otherwise as it was.
+
+## The tests of W331
+
+The fix was undone in review, and its expected failure is back as it was. The tests that came with the fix went with it. No other test changed.
+`tests/test_rewritten_data.py` now has the warning that was kept, and programs that the fix made fail. The reviewer wrote it.

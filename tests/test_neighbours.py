@@ -103,6 +103,7 @@ def test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module(site):
     assert driver.read() == 100
 
 
+@pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 def test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten(site):
     site.write("home/job/model/factor.txt", "2")
     site.write(

@@ -1,4 +1,4 @@
-# W331: tasks read a package's old data file after the script has rewritten it (partly fixed)
+# W331: tasks read a package's old data file after the script has rewritten it (open)
 
 ## How it showed
 
@@ -9,38 +9,38 @@ The driver warned when it next sent a new function. If the script called a remot
 
 ## Cause
 
-A package's data is frozen with its code, so that a rebuild reads what the first run read. The driver compared it only when it sent a function (`_code/reloads.py`).
-By reading, d808c23 did the same.
+A package's data is frozen with its code, so that a rebuild reads what the first run read, and files can be edited while a job runs.
+The driver compared it only when it sent a function (`_code/reloads.py`). By reading, d808c23 did the same.
 
-## Fix
+## What was tried
 
-A first attempt made the warning an error. That refused functions that never read the file, and missed those that had been sent already. It was undone.
+1. The warning was made an error. That refused functions that never read the file, and missed those that had been sent already. It was undone.
+2. The driver watched the data with inotify and `stat`. Each call carried the files that differed when it was made, and failed if it opened one from Python.
+   That stopped the wrong number, except in native code. It was undone for the programs under "Review".
 
-Now the driver watches the folders of the data that it has sent with inotify, which also reports native code and subprocesses. It also looks at every file
-at least once a second while it makes calls (`_code/rewrites.py`). Each call carries the names of the files that differed when it was made, and its children inherit them.
-A task fails with an error that names the module if it opens the node's copy of one, even if it catches that error. The warning now comes with a function that was already used too.
+What stays is a warning, which is no fix. The driver hears of writes from inotify (`_code/rewrites.py`), so the next call warns even if its function was used before.
+Each file causes that once. Where the kernel refuses inotify, or the write is on another machine, through a memory map or by replacing a folder, the warning still waits for a new function.
 
-These go on as before: earlier calls and their rebuilds, calls that do not read the file, calls after the file has been put back, the import of a module that the driver
-had imported before the change, and the initializer of a pool that had begun. A module that the driver reloads after the change is imported again in other workers, and fails if it reads the file.
+**A fix is left to try:** send a changed package as a new version, with workers of its own, and give earlier imports the first version. It was not built.
+It ends the rule that a job has one version of each module: a `git pull` would change a running job's data under its frozen code.
 
 ## Cost
 
-About 3 µs for each call of a driver that has sent package data, measured on a busy machine, and one inotify instance. Where the kernel refuses that, or another machine changes the file,
-a call within a second of the change may miss it.
+One system call for each call of a driver that has sent package data, and one inotify instance, with a watch for each folder. Nothing waits for a worker.
 
-**One right program now fails.** If a `functools.cache` was filled from the file before the change, one process keeps the old value, and so did tasks. Now a worker that has to fill
-its own cache gets the error. The driver cannot tell that cache from one that was filled just after the change, where the old value is wrong. The fix is kept, since a wrong number is worse than this error.
+## Review
 
-## What is still open
+These programs were right before the second attempt, and raised with it:
 
-- Native code that opens the file itself, other than SQLite, reads the old contents. The driver only warns.
-- `exists`, `stat` and listings describe the package as it was sent.
-- The error for a cache, above.
+- The driver saves results in a table of the package's SQLite database, and tasks read rates from another table.
+- Somebody adds a comment to a data file while the job runs, or removes the checkout. The guide says that files may be edited then.
+- The driver adds to a file of remembered results, which tasks look in before they compute.
+- A `functools.cache` was filled from the file before the change. The attempt's author found this one.
 
-**A fix is left to try** for all but the cache: send the changed package as a new version, with workers of its own, and give earlier imports the first version. For the cache, the driver
-would have to note its own reads of the file. Neither was built.
+Every later call that opened the file failed, so a `git pull` could end a nightly job. The driver cannot tell such a change from a calibration.
+The old bug is worse when it happens, but not likelier, and now has a warning. So the errors were undone. The reviewer cut the watcher down to the warning, and nobody else has checked that.
 
 ## Tests
 
-`test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten`, and `tests/test_rewritten_data.py`. There `test_a_rewritten_file_that_python_does_not_open` and
-`test_a_cache_that_was_filled_before_a_rewrite_has_the_old_contents` are expected to fail.
+`test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten` is expected to fail. It accepts the new value, or an error.
+`tests/test_rewritten_data.py` has the warning, and programs like those above.

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType
 
 from tenure import _arguments, _classes, _globals, _surroundings, _torch
-from tenure._code import rewrites, unsent
+from tenure._code import unsent
 
 
 class Loaded:
@@ -27,7 +27,6 @@ class Loaded:
         self._missed: dict[str, str] = {}
         """The driver's files that its tasks went on without. Later ones may use what those have cached."""
         self._checked_imports: set[str] = set()
-        self._rewritten: rewrites.Files = {}
         self._generators: list[_torch.Copy] = []
         self._ignored_seeds: set[int] = set()
         self._code: set[CodeType] = set()
@@ -37,7 +36,7 @@ class Loaded:
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert _classes.running is not None and _globals.loading is not None
-        self._function, self._rewritten = function, rewrites.of_the_task
+        self._function = function
         self._generators, _torch.loading = _torch.loading, []
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
         overlays, _globals.loading = _globals.loading.values(), None
@@ -59,7 +58,6 @@ class Loaded:
         _classes.running.settled.clear()
         _classes.running.time = self._time = time
         _entered, self._in_use = self, []
-        rewrites.of_the_task = self._rewritten
         for cls, attributes in self._classes.items():
             _classes.restore(cls, attributes)
         for overlay in self._overlays:
@@ -89,8 +87,6 @@ class Loaded:
 
     def confirm(self) -> None:
         """Raises if the task's result must not count."""
-        if rewrites.refusals:
-            raise unsent.UnsentDataError(rewrites.refusals[0])
         for generator in self._generators:
             generator.confirm(self._ignored_seeds)
         _torch.confirm_others(self._ignored_seeds)
@@ -140,7 +136,6 @@ def definitions() -> Iterator[type | FunctionType]:
 def begin(lineage: int) -> None:
     global is_worker
     is_worker, _classes.running = True, _classes.Task(lineage)
-    rewrites.of_the_task, rewrites.refusals = {}, []
     unsent.begin_task()
     _surroundings.begin_task()
     _torch.begin_task()

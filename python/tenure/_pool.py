@@ -35,7 +35,6 @@ from tenure import (
     _settings,
 )
 from tenure._cluster import cluster_resources
-from tenure._code import rewrites
 from tenure._native import ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
@@ -71,8 +70,6 @@ class Start(NamedTuple):
     """A `Deferred` of the arguments of `_inherit`."""
     has_one_worker: bool = False
     moving_imports: Any = None
-    rewritten: Any = None
-    """The data files that had changed at the first call, which is when a fork runs the initializer."""
 
 
 # The caller's side
@@ -154,14 +151,11 @@ class Pool:
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
         if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
             start = start._replace(moving_imports=_call_settings.moving_imports())
-        if initializer is not None:
-            start = start._replace(rewritten=rewrites.current())
-        reloads = rewrites.group(rewrites.current())
         if start.is_stateful:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
-        elif start.changes != Changes() or inheritance is not None or reloads:
-            identity = repr((start.changes, inheritance and inheritance.checksum(), reloads))
+        elif start.changes != Changes() or inheritance is not None:
+            identity = repr((start.changes, inheritance and inheritance.checksum()))
             self.group = int(_native.checksum(identity.encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
@@ -248,7 +242,7 @@ def prepare(start: Start, state: State | None) -> None:
             _modules.watch()
         _started = start._replace(load_initializer=None, load_inheritance=None)
     if start.load_initializer is not None and _initializer is None:
-        rewrites.run_with(start.rewritten, lambda: _initialize(*start.load_initializer()))
+        _initialize(*start.load_initializer())
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True

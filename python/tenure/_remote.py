@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, 
 from cloudpickle import cloudpickle
 
 from tenure import _changes, _classes, _globals, _lacking, _loaded, _modules, _put_globals, _session
-from tenure._code import reloads, rewrites, sender
+from tenure._code import sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import GroupedOptions, Options, TaskOptions
@@ -145,7 +145,7 @@ class _Function:
 
 def _with_group(options: Options, sending: Sending) -> Options:
     changes, settings = sending.changes, sending.settings
-    around = sending.surroundings.group ^ rewrites.group(sending.rewritten) if sending.has_changes else 0
+    around = sending.surroundings.group if sending.has_changes else 0
     if changes is None and settings is None and not around:
         return options
     grouped = GroupedOptions(*options)
@@ -198,8 +198,8 @@ class RemoteFunction(Generic[Handles_co]):
         if shape not in self._function.accepted_shapes:
             self._function.check_call(shape, args, kwargs)
         client = _session.current or _session.client()
-        if reloads.suspects and (code := sender.current) is not None:
-            code.note_function()
+        if (code := sender.current) is not None:
+            code.note_call()
         if _put_globals.by_handle:
             self._function.note_arguments((*args, *kwargs.values()))
         handles: Handles_co = NotImplemented

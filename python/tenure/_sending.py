@@ -30,7 +30,7 @@ from tenure import (
     _registrations,
     _wrappers,
 )
-from tenure._code import rewrites, sender
+from tenure._code import sender
 from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._put_trial import that_can_travel
@@ -136,16 +136,13 @@ class Sending:
         """False for the function of a pool, which has its own rules for what its workers inherit."""
         self._reading = _call_settings.Reading() if self.has_changes else None
         self.settings = None if self._reading is None else self._reading.settings
-        self.rewritten = rewrites.current()
         self.has_old_settings = False
         self.may_be_reset = False
         """Whether the running task's own code changes a global that this function's code changes too."""
 
     def is_current(self) -> bool:
         """The last check before a call is submitted. Each thread has its own settings."""
-        if self.rewritten != rewrites.current() or (
-            self._reading is not None and not (self._reading.is_current() and self.surroundings.is_current())
-        ):
+        if self._reading is not None and not (self._reading.is_current() and self.surroundings.is_current()):
             self.has_old_settings = True
             return False
         return self.has_all_changes()
@@ -216,8 +213,6 @@ def dump_function(sending: object) -> Pickled:
         sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
     # Only that first pickle shows what the function can reach.
     steps = _first_steps(sending, pickler) if sending.has_changes else []
-    if sending.rewritten:
-        steps.insert(0, _Loads(rewrites.expect, sending.rewritten))
     if (slices := _originals.slices_among(pickler.script_values, pickler.memo.copy)) or steps:
         handles = _dump_after(steps, function, slices, file := io.BytesIO())
     if (code := sender.current) is not None:

@@ -10,7 +10,7 @@
 | `sender` | the driver | Freezes those modules, and offers them to the job's workers |
 | `imports` | the driver | What each local file contained when it was imported |
 | `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
-| `rewrites` | both | Fails a task that reads a data file which has changed since it was sent |
+| `rewrites` | the driver | Hears of writes to package data that it has sent |
 | `cache` | a worker | Space for parcels on the node's disk |
 | `unpacked` | a worker | One parcel's files there, verified and repaired |
 | `guard` | a worker | Keeps those files right while the worker lives |

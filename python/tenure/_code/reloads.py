@@ -7,7 +7,9 @@ it is new in `sys.modules`, when Python has looked for it, or when IPython's `%a
 
 import contextlib
 import operator
+import os
 import sys
+import time
 from collections.abc import Iterator, Mapping
 from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
@@ -21,6 +23,8 @@ suspects: set[str] = set()
 
 _AUTORELOAD = "IPython.extensions.autoreload"
 _RESTART = "Call tenure.shutdown() and tenure.init() to run the new one."
+# After a look at the data files, the next waits this many times as long as that one took.
+_DATA_REST_FACTOR = 20
 
 
 class _Sent(NamedTuple):
@@ -40,6 +44,10 @@ class Reloads:
         """A few of those, which are looked at for every value that is pickled."""
         self._mentioned: dict[str, tuple[str, str]] = {}
         """For each module that differs: its checksum in the driver, and what was said of it."""
+        self._data: dict[str, tuple[str, object]] = {}
+        """For each file of package data: its module, and its status when it was last found as it was sent."""
+        self._data_due = 0.0
+        self._watcher: rewrites.Watcher | None = None
         self._shell: Any = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
         sys.meta_path.insert(0, self)
         if self._shell is not None:
@@ -51,9 +59,8 @@ class Reloads:
             if self._shell is not None:
                 self._shell.events.unregister("pre_run_cell", self._before_cell)
         suspects.clear()
-        watcher, rewrites.watcher = rewrites.watcher, None
-        if watcher is not None:
-            watcher.stop()
+        if self._watcher is not None:
+            self._watcher.stop()
 
     def note_sent(self, checksums: Mapping[str, str], sources: Mapping[str, str]) -> None:
         """Tasks take a module from the last archive that has it."""
@@ -64,17 +71,27 @@ class Reloads:
                 name = member.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
                 self._modules[name] = _Sent(checksum, path)
 
-    def watch_data(self, archive: Archive) -> None:
+    def watch_data(self, module: str, archive: Archive) -> None:
         """Unlike code, data needs no reload to take effect in the driver."""
-        if any(rewrites.data_of(archive)):
-            rewrites.watcher = rewrites.watcher or rewrites.Watcher()
-            rewrites.watcher.add(archive)
+        paths = [path for path in archive.sources.values() if not path.endswith(local.CODE_SUFFIXES)]
+        self._data |= dict.fromkeys(paths, (module, None))
+        for path in paths:
+            if not path.endswith("/"):
+                self._watcher = self._watcher or rewrites.Watcher()
+                self._watcher.add(path)
+
+    def is_data_written(self) -> bool:
+        """Every submission asks. If so, the next `warnings` compares it."""
+        if self._watcher is None or not (paths := self._watcher.written()):
+            return False
+        for path in paths:
+            self._data[path] = self._data[path][0], None
+        self._data_due = 0.0
+        return True
 
     def find_spec(self, name: str, path: object, target: object = None) -> None:
         """Leaves the finding to the others. `importlib.reload` calls it too."""
         suspects.add(name)
-        if (watcher := rewrites.watcher) is not None:
-            watcher.note_import(name, is_reload=target is not None)
 
     def _before_cell(self, *_: object) -> None:
         # `%autoreload` patches functions in place, and never imports.
@@ -101,12 +118,9 @@ class Reloads:
         # It is replaced rather than changed, since other threads read it without the sender's lock.
         self._top_level = {name: module for name, module in compared.items() if "." not in name}
         yield from by_package.values()
-        watcher = rewrites.watcher
-        for module, path in watcher.to_mention().items() if watcher else ():
-            yield (
-                f"{path} has changed since it was sent with the module {module}. Tasks have only its first "
-                f"version, except through __file__ on a node that shares that folder. {_RESTART}"
-            )
+        if self._data and (start := time.monotonic()) >= self._data_due:
+            yield from self._compare_data()
+            self._data_due = start + _DATA_REST_FACTOR * (time.monotonic() - start)
 
     def compare(self, name: str, spec: ModuleSpec) -> Iterator[str]:
         """A warning, if the driver has or would get other code under this name than its tasks."""
@@ -135,3 +149,27 @@ class Reloads:
         self._mentioned[name] = checksum, what
         if mentioned != (checksum, what):
             yield f"The module {name} {what}"
+
+    def _compare_data(self) -> Iterator[str]:
+        mentioned = set()
+        for path, (module, status) in list(self._data.items()):
+            if (now := _status(path)) in (status, None):
+                continue
+            self._data[path] = module, now
+            if file_checksum(path) in (self._files[path], None):
+                continue
+            if self._watcher is not None:  # A file that keeps changing must not slow every call.
+                self._watcher.paths.discard(path)
+            if module not in mentioned:
+                mentioned.add(module)
+                yield (
+                    f"{path} has changed since it was sent with the module {module}. Tasks read its first "
+                    f"version, except through __file__ on a node that shares that folder. {_RESTART}"
+                )
+
+
+def _status(path: str) -> object:
+    with contextlib.suppress(OSError):
+        status = os.stat(path)
+        return status.st_ino, status.st_size, status.st_ctime_ns
+    return None

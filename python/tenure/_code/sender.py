@@ -88,6 +88,10 @@ class Sender:
         if len(sys.modules) != self._module_count or self._reloads.is_any_replaced():
             self.note_function()
 
+    def note_call(self) -> None:
+        if self._reloads.is_data_written() or reloads.suspects:
+            self.note_function()
+
     def note_function(self) -> None:
         """A function has been pickled, or modules have been loaded since the last submission."""
         if not self._client.is_open:  # In a forked child the lock may be taken for good.
@@ -199,7 +203,7 @@ class Sender:
         except (OSError, ValueError) as error:
             return self._refuse(location, files, error)
         self._offer(archive)
-        self._reloads.watch_data(archive)
+        self._reloads.watch_data(name, archive)
         return Source.sent(location, archive.parcel)
 
     def _pack_zipped(self, loader: zipimporter) -> Source | None:

@@ -432,7 +432,7 @@ def _check_relative_reading(file: object, frame: FrameType) -> None:
     """An import may have come before the move. A file that is newer than the job may be the task's own."""
     if _client is None or _current is None or not (path := _text(file)) or os.path.isabs(path):
         return
-    if not os.path.isfile(path) or os.getcwd() != _current[0] or importing_module(frame) is not None:
+    if not os.path.isfile(path) or os.getcwd() != _current[0] or _importing_module(frame) is not None:
         return
     drivers, age_of_job_s = questions.ask(_client, "content", os.path.join(_current[1], path)) or (None, 0)
     is_older = os.stat(path).st_ctime < time.time() - age_of_job_s
@@ -493,7 +493,7 @@ def _note_if_missed(file: object, frame: FrameType | None) -> None:
     if (frame := _asking_frame(frame)) is None or not (path := _text(file)) or os.path.exists(path):
         return
     if (drivers := _drivers_file(path)) is not None:
-        module = importing_module(frame)
+        module = _importing_module(frame)
         files = missed if module is None else missed_by_imports.setdefault(module, {})
         files[os.path.abspath(path)] = drivers
 
@@ -508,7 +508,7 @@ def _asking_frame(frame: FrameType | None) -> FrameType | None:
     return frame if frame is not None and function in _LOOKUPS | _READS and _is_of_the_job(frame) else None
 
 
-def importing_module(asking: FrameType) -> str | None:
+def _importing_module(asking: FrameType) -> str | None:
     frame: FrameType | None = asking
     while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
         is_imported = frame.f_back and frame.f_back.f_code.co_filename.startswith("<frozen importlib.")
