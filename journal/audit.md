@@ -967,3 +967,8 @@ Checked by somebody who did not write them. The fix changed no earlier test and 
 
 Checked by somebody who did not write them. One test lost its mark as an expected failure, and is otherwise as it was. The author's record shows it and the new program failing without the fix,
 and the reviewer saw both pass with it. The reviewer added one test, with a mend of one line, which nobody else has checked.
+
+## The tests of W331
+
+The fix was undone in review, and its expected failure is back as it was. The tests that came with the fix went with it. No other test changed.
+`tests/test_rewritten_data.py` now has the warning that was kept, and programs that the fix made fail. The reviewer wrote it.

@@ -14,7 +14,7 @@ from collections.abc import Iterator, Mapping
 from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
 
-from tenure._code import imports, local
+from tenure._code import imports, local, rewrites
 from tenure._code.parcels import Archive
 from tenure._native import file_checksum
 
@@ -47,6 +47,7 @@ class Reloads:
         self._data: dict[str, tuple[str, object]] = {}
         """For each file of package data: its module, and its status when it was last found as it was sent."""
         self._data_due = 0.0
+        self._watcher: rewrites.Watcher | None = None
         self._shell: Any = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
         sys.meta_path.insert(0, self)
         if self._shell is not None:
@@ -58,6 +59,8 @@ class Reloads:
             if self._shell is not None:
                 self._shell.events.unregister("pre_run_cell", self._before_cell)
         suspects.clear()
+        if self._watcher is not None:
+            self._watcher.stop()
 
     def note_sent(self, checksums: Mapping[str, str], sources: Mapping[str, str]) -> None:
         """Tasks take a module from the last archive that has it."""
@@ -70,8 +73,21 @@ class Reloads:
 
     def watch_data(self, module: str, archive: Archive) -> None:
         """Unlike code, data needs no reload to take effect in the driver."""
-        paths = (path for path in archive.sources.values() if not path.endswith(local.CODE_SUFFIXES))
+        paths = [path for path in archive.sources.values() if not path.endswith(local.CODE_SUFFIXES)]
         self._data |= dict.fromkeys(paths, (module, None))
+        for path in paths:
+            if not path.endswith("/"):
+                self._watcher = self._watcher or rewrites.Watcher()
+                self._watcher.add(path)
+
+    def is_data_written(self) -> bool:
+        """Every submission asks. If so, the next `warnings` compares it."""
+        if self._watcher is None or not (paths := self._watcher.written()):
+            return False
+        for path in paths:
+            self._data[path] = self._data[path][0], None
+        self._data_due = 0.0
+        return True
 
     def find_spec(self, name: str, path: object, target: object = None) -> None:
         """Leaves the finding to the others. `importlib.reload` calls it too."""
@@ -140,7 +156,11 @@ class Reloads:
             if (now := _status(path)) in (status, None):
                 continue
             self._data[path] = module, now
-            if module not in mentioned and file_checksum(path) not in (self._files[path], None):
+            if file_checksum(path) in (self._files[path], None):
+                continue
+            if self._watcher is not None:  # A file that keeps changing must not slow every call.
+                self._watcher.paths.discard(path)
+            if module not in mentioned:
                 mentioned.add(module)
                 yield (
                     f"{path} has changed since it was sent with the module {module}. Tasks read its first "

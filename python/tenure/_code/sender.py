@@ -88,6 +88,10 @@ class Sender:
         if len(sys.modules) != self._module_count or self._reloads.is_any_replaced():
             self.note_function()
 
+    def note_call(self) -> None:
+        if self._reloads.is_data_written() or reloads.suspects:
+            self.note_function()
+
     def note_function(self) -> None:
         """A function has been pickled, or modules have been loaded since the last submission."""
         if not self._client.is_open:  # In a forked child the lock may be taken for good.

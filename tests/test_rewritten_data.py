@@ -1,0 +1,67 @@
+"""A package's data file changes after it was sent. Tasks keep the first version, and the driver warns."""
+
+import pytest
+
+MODEL = """
+import functools, pathlib, sqlite3
+FILE = pathlib.Path(__file__).with_name("factor.txt")
+def factor(): return int(FILE.read_text().split()[0])
+cached = functools.cache(lambda: factor())
+def rate(): return sqlite3.connect(FILE.with_name("model.db")).execute("select * from rates").fetchone()[0]
+"""
+
+
+def start(site, script):
+    site.write("home/job/model/factor.txt", "2")
+    site.write("home/job/model/__init__.py", MODEL)
+    site.add_nodes()
+    return site.start(script)
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["model.FILE.write_text('5')", "os.system(f'echo 5 > new; mv new {model.FILE}')"],
+    ids=["written", "replaced"],
+)
+@pytest.mark.parametrize(
+    "call", ["tenure.get(factor.remote())", "pool.submit(model.factor).result()"], ids=["task", "executor"]
+)
+def test_a_function_that_was_already_used_warns_of_a_rewrite(site, change, call):
+    driver = start(
+        site,
+        f"""
+        import model, os
+        factor, pool = tenure.remote(model.factor), tenure.Executor()
+        for _ in range(3):
+            {call}
+        {change}
+        report({call})
+        """,
+    )
+    driver.read()
+    assert "factor.txt has changed" in driver.finish()
+
+
+def test_tasks_go_on_after_changes_that_do_not_concern_them(site):
+    driver = start(
+        site,
+        """
+        import model, shutil, sqlite3
+        database = sqlite3.connect(model.FILE.with_name("model.db"))
+        database.executescript("create table rates(r); insert into rates values (3); create table results(v)")
+        functions = [tenure.remote(it) for it in (model.factor, model.rate)]
+        def call(): return tenure.get([it.remote() for it in functions])
+        found = [call()]
+        for i in range(20):
+            database.executescript(f"insert into results values ({i})")
+            model.FILE.write_text(f"2 # note {i}")
+            found.append(call())
+        model.cached()
+        model.FILE.write_text("50")
+        assert tenure.get(tenure.remote(lambda: model.cached()).remote()) == 2
+        shutil.rmtree(model.FILE.parent)
+        report([*found, call()])
+        """,
+    )
+    assert driver.read() == [[2, 3]] * 22
+    assert driver.finish().count("has changed") < 10
