@@ -102,6 +102,21 @@ def test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module(site):
     assert driver.read() == 100
 
 
+@pytest.mark.xfail(reason="W330", raises=AssertionError, strict=True)
+def test_a_graph_waits_for_the_threads_that_its_tasks_have_left(site):
+    """Dask's process scheduler does, as it shuts its pool down."""
+    site.add_nodes()
+    driver = site.start("""
+        import dask, tenure.dask, threading, time
+        def save_later():
+            threading.Thread(target=time.sleep, args=[20], daemon=False).start()
+            return time.monotonic()
+        began = dask.delayed(save_later)().compute(scheduler=tenure.dask.get)
+        report(time.monotonic() - began > 19)
+    """)
+    assert driver.read()
+
+
 @pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 def test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten(site):
     site.write("home/job/model/factor.txt", "2")
