@@ -427,6 +427,18 @@ Both causes were confirmed from the records.
 | `audit_jobs.py --theme=sickness --seed=27310` | One task waited for 48 s while its job ran 60 tasks a second. The simulator then showed [K96](bugs/K96-sliver-of-a-node.md), which was fixed afterwards. That it was the cause here is inferred. |
 | `audit.py --crowd --seed=27302` and `audit.py --seed=27305` | [K95](bugs/K95-audit-and-pending-tasks.md), a gap in the audit's judge. Six reads of pending tasks got a provisional `OwnerLostError`, which C30 allows. Those tasks were not read again after the cut. |
 
+## The fault scenarios and the check on seed 27311
+
+Each was run once at fd43c985, one after the other, by somebody who wrote none of the fixes. No judge was changed. They had a release build and 6 cores of a machine with a load of 34 to 55.
+
+`faults/run.py --seed 27311 --jobs 2` took 10 minutes, and **all 40 scenarios passed**. In `thousands_of_drivers`, 1,500 drivers added 6 MiB and 6 descriptors to the head and nodes.
+
+The check was the original one, with twelve themes, and not the one in `check/`. It lacks the eight later themes, `owners_disks` among them, and judges 39 promises rather than 49.
+`check.py --seed 27311 --jobs 3` took 9.5 minutes. **All 12 themes were clean**, and all 39 promises were exercised and held: B1 in 842,209 cases, but B8 and C9 in one each.
+The judge caught its 52 forged records. 17 provisional errors were not judged, since their readers died first.
+
+Neither run shows that a known issue is gone: a seed fixes the choice of faults, but not their timing.
+
 ## A search for silent wrong answers
 
 Somebody who wrote none of the code wrote 182 small programs, starting at 69e2c57b. Some are neighbours of W1 to W14: seeds, closures, class attributes, registries,
