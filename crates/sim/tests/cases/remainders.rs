@@ -127,34 +127,40 @@ fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     script(20).check(|_| {});
 }
 
-/// Open: S32. The first attempt is queued on node 1, which reads nothing from the driver but keeps asking it for values. So
-/// that node is in reach, and cannot be told to hand the attempt back.
+/// The first attempt is queued on node 1, which reads nothing from the driver but keeps asking it for values. So that node
+/// is in reach, and cannot be told to hand the attempt back. A bystander answers the driver, but is too small for the task.
+fn on_a_node_that_cannot_hear(span: u64, has_bystander: bool) -> Script {
+    let places: Vec<_> = (0..60).collect();
+    let peek = |&place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(300));
+    let peeks = [vec![sleep(1.0)], places.iter().map(peek).collect()].concat();
+    let mut talker = task_on(1, peeks, value(SMALL, &[]));
+    let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
+    (talker.needs.cpu, filler.needs.cpu) = (0, 2 * filler.needs.cpu);
+    let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let rest =
+        vec![sleep(1.0), submit(talker, &[], &places), submit(filler, &[], &[]), sleep(0.5), task, get(62)];
+    let mut script = Script::new(2 + usize::from(has_bystander), [vec![put(LARGE, &[]); 60], rest].concat());
+    script.0.nodes[2].starts_after = Duration::from_millis(3500);
+    if has_bystander {
+        script.0.nodes[3].resources.cpu /= 4;
+    }
+    let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: seconds(span) };
+    script.at(2.0, cut).at(2.5, Fault::Pause(Place::Node(1), seconds(2)))
+}
+
+/// The driver hears only the head while node 1 is paused, so it starts no second attempt. The task waits out the cut.
+#[test]
+fn a_task_stays_on_its_only_node_that_pauses_and_then_cannot_hear() {
+    on_a_node_that_cannot_hear(3, false).check(|_| {});
+    on_a_node_that_cannot_hear(20, false).check(|_| {});
+}
+
+/// Open: S32. The second attempt returns on node 2, and its result waits for the first.
 #[test]
 #[should_panic(expected = "NoStarvation")]
 fn a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear() {
-    let script = |span| {
-        let places: Vec<_> = (0..60).collect();
-        let peek = |&place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(300));
-        let peeks = [vec![sleep(1.0)], places.iter().map(peek).collect()].concat();
-        let mut talker = task_on(1, peeks, value(SMALL, &[]));
-        let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
-        (talker.needs.cpu, filler.needs.cpu) = (0, 2 * filler.needs.cpu);
-        let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
-        let rest = vec![
-            sleep(1.0),
-            submit(talker, &[], &places),
-            submit(filler, &[], &[]),
-            sleep(0.5),
-            task,
-            get(62),
-        ];
-        let mut script = Script::new(2, [vec![put(LARGE, &[]); 60], rest].concat());
-        script.0.nodes[2].starts_after = Duration::from_millis(3500);
-        let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: seconds(span) };
-        script.at(2.0, cut).at(2.5, Fault::Pause(Place::Node(1), seconds(2)))
-    };
-    script(3).check(|_| {});
-    script(20).check(|_| {});
+    assert!(tenure_sim::run(&on_a_node_that_cannot_hear(3, true).0).violation.is_none());
+    on_a_node_that_cannot_hear(20, true).check(|_| {});
 }
 
 /// The head goes before the first driver has heard of the second, whose handle it then cannot read for a while.
