@@ -967,3 +967,11 @@ Checked by somebody who did not write them. The fix changed no earlier test and 
 
 Checked by somebody who did not write them. One test lost its mark as an expected failure, and is otherwise as it was. The author's record shows it and the new program failing without the fix,
 and the reviewer saw both pass with it. The reviewer added one test, with a mend of one line, which nobody else has checked.
+
+## The tests of K96 and S32
+
+Checked by somebody who wrote neither fix. The fix to K96 changed no earlier test and no rule of the oracle. `a_job_that_is_left_a_sliver_of_a_node_still_gets_turns_there` stays as an expected failure,
+since a whole run reaches the weights that it sets by hand. So [K96](bugs/K96-sliver-of-a-node.md#what-is-left) has a row in the README again.
+
+The case of [S32](bugs/S32-result-waits-for-an-idle-attempt.md#tests) stopped panicking with the fix to K90. Its script is kept unchanged as a case that must pass, and the expected failure is that script with one more node.
+Nobody else has checked that change, or the new cases of K96 and S51.

@@ -424,7 +424,7 @@ Both causes were confirmed from the records.
 
 | Failed | Cause |
 |---|---|
-| `audit_jobs.py --theme=sickness --seed=27310` | One task waited for 48 s while its job ran 60 tasks a second. The simulator then showed [K96](bugs/K96-sliver-of-a-node.md), which was fixed afterwards. That it was the cause here is inferred. |
+| `audit_jobs.py --theme=sickness --seed=27310` | One task waited for 48 s while its job ran 60 tasks a second. The simulator then showed [K96](bugs/K96-sliver-of-a-node.md), which was fixed afterwards, but for jobs with long tasks. That it was the cause here is inferred. |
 | `audit.py --crowd --seed=27302` and `audit.py --seed=27305` | [K95](bugs/K95-audit-and-pending-tasks.md), a gap in the audit's judge. Six reads of pending tasks got a provisional `OwnerLostError`, which C30 allows. Those tasks were not read again after the cut. |
 
 ## A search for silent wrong answers

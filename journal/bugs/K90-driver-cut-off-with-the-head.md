@@ -30,6 +30,7 @@ A firewall that rejects connections, round both the head and the driver, is [K93
 ## Cost
 
 If every node has died silently or is out of reach, and has had no verdict, their work starts on a new node up to 4 s later. While a driver waits for a silent node and no other answers it, it pings another about every 0.7 s.
+A task that is queued on a driver's only node stays there through a short pause, even if that node cannot hear afterwards: see [S32](S32-result-waits-for-an-idle-attempt.md#tests).
 
 ## Review
 
@@ -42,4 +43,4 @@ A job that had taken 26 to 28 s took 29 to 44 s. Now only a suspect that fell si
 A driver that was cut off from every node sent as many pings with 2,000 nodes as with 100. The two cases that the fix leaves were run, and both are real: K92 and K93. The review also found K94, which is older than the fix.
 
 Of the simulator's seeds from 210,000 to 214,999, one failed: 214831, with `NoStarvation`. It fails in the same way without the fix. Its task had waited 6 s on a node with a full store, and was on its way to another.
-It was not cut down to a script, and belongs with the seeds of [S13](S13-more-seeds-that-fail.md).
+That is [S51](S51-turned-away-by-a-full-disk.md).

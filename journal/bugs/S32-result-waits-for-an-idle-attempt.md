@@ -24,10 +24,14 @@ since the next outputs have the same attempt to wait for.
 
 ## Tests
 
-Both are in the simulator's `cases`, and first pass with a shorter cut.
+They are in the simulator's `cases`, and first pass with a shorter cut.
 
 - `a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running` scripts 62430. It failed before, and passes unchanged.
 - `a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear` scripts 45393, and is expected to panic.
+- `a_task_stays_on_its_only_node_that_pauses_and_then_cannot_hear` is that script as it first was, and passes.
+
+That script stopped failing with the fix to K90, though the bug remains: seeds 45393 and 56599 still fail. Its driver hears only the head while its one node is paused, so it no longer starts a second attempt.
+The task then waits out the cut on that node, which `TaskAwaitsNode` allows. So the case now has a third node, which answers the driver but is too small for the task. It fails in all 12 timings.
 
 ## Cost
 

@@ -329,3 +329,49 @@ fn the_last_node_soon_takes_over_though_every_link_is_slow() {
     assert!(tenure_sim::run(&script(20).0).violation.is_none());
     script(300).check(|_| {});
 }
+
+/// Open: S51. The task goes to node 1 for its largest input. That node has no room for the others, and its slow disk takes
+/// over 5 s to say so. In some timings the task is checked on its way to node 2.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_is_turned_away_by_a_slow_full_disk_has_not_starved() {
+    let script = |disk, hundredths: u8| {
+        let mut reader = task_on(1, [sleep(30.0)], value(SMALL, &[]));
+        reader.needs.cpu = 0;
+        let rest = vec![
+            submit(task_on(1, [], value(8 << 20, &[])), &[], &[]),
+            submit(reader, &[3], &[]),
+            sleep(2.0 + f32::from(hundredths) / 100.0),
+            submit(Task::new([], vec![value(SMALL, &[])]), &[3, 0, 1], &[]),
+            get(5),
+        ];
+        let mut script = Script::new(2, [vec![put(2 << 20, &[]); 3], rest].concat());
+        script.0.nodes[1].store_bytes = (8 << 20) + LARGE / 2;
+        (script.0.pace.link, script.0.pace.disk) = (Duration::from_millis(20), Duration::from_millis(disk));
+        script.at(1.5, Fault::FillDisk(1, seconds(40)))
+    };
+    assert!((0..50).all(|at| tenure_sim::run(&script(100, at).0).violation.is_none()));
+    (0..50).for_each(|at| drop(passes(&script(2500, at).0)));
+}
+
+/// Open: K96. The job's long tasks take its whole share, and beside them it has a sliver of the node that another job keeps busy.
+#[test]
+#[should_panic(expected = "K96: short tasks")]
+fn short_tasks_do_not_wait_on_a_sliver_beside_their_jobs_long_tasks() {
+    let have_waited = |long_tasks| {
+        let task = |span| submit(Task::new([sleep(span)], vec![value(SMALL, &[])]), &[], &[]);
+        let read = Step::Peek((long_tasks..long_tasks + 4).map(Pick::At).collect(), seconds(15));
+        let steps = [
+            vec![sleep(2.0)],
+            vec![task(30.0); long_tasks],
+            vec![sleep(6.0)],
+            vec![task(0.05); 4],
+            vec![read],
+        ];
+        let flood: Vec<_> = (0..80).flat_map(|at| [task(0.05), get(at)]).collect();
+        let other = [vec![sleep(3.0)], vec![fork(&[], flood.clone()); 15], flood].concat();
+        passes(&Script::new(2, steps.concat()).driver(other).0).coverage.total("get: expired") > 0
+    };
+    assert!(!have_waited(1));
+    assert!(!have_waited(2), "K96: short tasks waited for 15 s");
+}
