@@ -972,3 +972,11 @@ and the reviewer saw both pass with it. The reviewer added one test, with a mend
 
 The fix was undone in review, and its expected failure is back as it was. The tests that came with the fix went with it. No other test changed.
 `tests/test_rewritten_data.py` now has the warning that was kept, and programs that the fix made fail. The reviewer wrote it.
+
+## The tests of K96 and S32
+
+Checked by somebody who wrote neither fix. The fix to K96 changed no earlier test and no rule of the oracle. `a_job_that_is_left_a_sliver_of_a_node_still_gets_turns_there` stays as an expected failure,
+since a whole run reaches the weights that it sets by hand. So [K96](bugs/K96-sliver-of-a-node.md#what-is-left) has a row in the README again.
+
+The case of [S32](bugs/S32-result-waits-for-an-idle-attempt.md#tests) stopped panicking with the fix to K90. Its script is kept unchanged as a case that must pass, and the expected failure is that script with one more node.
+Nobody else has checked that change, or the new cases of K96 and S51.

@@ -127,34 +127,40 @@ fn a_result_does_not_wait_long_for_another_attempt_that_is_no_longer_running() {
     script(20).check(|_| {});
 }
 
-/// Open: S32. The first attempt is queued on node 1, which reads nothing from the driver but keeps asking it for values. So
-/// that node is in reach, and cannot be told to hand the attempt back.
+/// The first attempt is queued on node 1, which reads nothing from the driver but keeps asking it for values. So that node
+/// is in reach, and cannot be told to hand the attempt back. A bystander answers the driver, but is too small for the task.
+fn on_a_node_that_cannot_hear(span: u64, has_bystander: bool) -> Script {
+    let places: Vec<_> = (0..60).collect();
+    let peek = |&place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(300));
+    let peeks = [vec![sleep(1.0)], places.iter().map(peek).collect()].concat();
+    let mut talker = task_on(1, peeks, value(SMALL, &[]));
+    let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
+    (talker.needs.cpu, filler.needs.cpu) = (0, 2 * filler.needs.cpu);
+    let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let rest =
+        vec![sleep(1.0), submit(talker, &[], &places), submit(filler, &[], &[]), sleep(0.5), task, get(62)];
+    let mut script = Script::new(2 + usize::from(has_bystander), [vec![put(LARGE, &[]); 60], rest].concat());
+    script.0.nodes[2].starts_after = Duration::from_millis(3500);
+    if has_bystander {
+        script.0.nodes[3].resources.cpu /= 4;
+    }
+    let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: seconds(span) };
+    script.at(2.0, cut).at(2.5, Fault::Pause(Place::Node(1), seconds(2)))
+}
+
+/// The driver hears only the head while node 1 is paused, so it starts no second attempt. The task waits out the cut.
+#[test]
+fn a_task_stays_on_its_only_node_that_pauses_and_then_cannot_hear() {
+    on_a_node_that_cannot_hear(3, false).check(|_| {});
+    on_a_node_that_cannot_hear(20, false).check(|_| {});
+}
+
+/// Open: S32. The second attempt returns on node 2, and its result waits for the first.
 #[test]
 #[should_panic(expected = "NoStarvation")]
 fn a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear() {
-    let script = |span| {
-        let places: Vec<_> = (0..60).collect();
-        let peek = |&place| Step::Peek(vec![Pick::At(place)], Duration::from_millis(300));
-        let peeks = [vec![sleep(1.0)], places.iter().map(peek).collect()].concat();
-        let mut talker = task_on(1, peeks, value(SMALL, &[]));
-        let mut filler = task_on(1, [sleep(40.0)], value(SMALL, &[]));
-        (talker.needs.cpu, filler.needs.cpu) = (0, 2 * filler.needs.cpu);
-        let task = submit(Task::new([sleep(3.0)], vec![value(SMALL, &[])]), &[], &[]);
-        let rest = vec![
-            sleep(1.0),
-            submit(talker, &[], &places),
-            submit(filler, &[], &[]),
-            sleep(0.5),
-            task,
-            get(62),
-        ];
-        let mut script = Script::new(2, [vec![put(LARGE, &[]); 60], rest].concat());
-        script.0.nodes[2].starts_after = Duration::from_millis(3500);
-        let cut = Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: seconds(span) };
-        script.at(2.0, cut).at(2.5, Fault::Pause(Place::Node(1), seconds(2)))
-    };
-    script(3).check(|_| {});
-    script(20).check(|_| {});
+    assert!(tenure_sim::run(&on_a_node_that_cannot_hear(3, true).0).violation.is_none());
+    on_a_node_that_cannot_hear(20, true).check(|_| {});
 }
 
 /// The head goes before the first driver has heard of the second, whose handle it then cannot read for a while.
@@ -322,4 +328,50 @@ fn the_last_node_soon_takes_over_though_every_link_is_slow() {
     };
     assert!(tenure_sim::run(&script(20).0).violation.is_none());
     script(300).check(|_| {});
+}
+
+/// Open: S51. The task goes to node 1 for its largest input. That node has no room for the others, and its slow disk takes
+/// over 5 s to say so. In some timings the task is checked on its way to node 2.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_is_turned_away_by_a_slow_full_disk_has_not_starved() {
+    let script = |disk, hundredths: u8| {
+        let mut reader = task_on(1, [sleep(30.0)], value(SMALL, &[]));
+        reader.needs.cpu = 0;
+        let rest = vec![
+            submit(task_on(1, [], value(8 << 20, &[])), &[], &[]),
+            submit(reader, &[3], &[]),
+            sleep(2.0 + f32::from(hundredths) / 100.0),
+            submit(Task::new([], vec![value(SMALL, &[])]), &[3, 0, 1], &[]),
+            get(5),
+        ];
+        let mut script = Script::new(2, [vec![put(2 << 20, &[]); 3], rest].concat());
+        script.0.nodes[1].store_bytes = (8 << 20) + LARGE / 2;
+        (script.0.pace.link, script.0.pace.disk) = (Duration::from_millis(20), Duration::from_millis(disk));
+        script.at(1.5, Fault::FillDisk(1, seconds(40)))
+    };
+    assert!((0..50).all(|at| tenure_sim::run(&script(100, at).0).violation.is_none()));
+    (0..50).for_each(|at| drop(passes(&script(2500, at).0)));
+}
+
+/// Open: K96. The job's long tasks take its whole share, and beside them it has a sliver of the node that another job keeps busy.
+#[test]
+#[should_panic(expected = "K96: short tasks")]
+fn short_tasks_do_not_wait_on_a_sliver_beside_their_jobs_long_tasks() {
+    let have_waited = |long_tasks| {
+        let task = |span| submit(Task::new([sleep(span)], vec![value(SMALL, &[])]), &[], &[]);
+        let read = Step::Peek((long_tasks..long_tasks + 4).map(Pick::At).collect(), seconds(15));
+        let steps = [
+            vec![sleep(2.0)],
+            vec![task(30.0); long_tasks],
+            vec![sleep(6.0)],
+            vec![task(0.05); 4],
+            vec![read],
+        ];
+        let flood: Vec<_> = (0..80).flat_map(|at| [task(0.05), get(at)]).collect();
+        let other = [vec![sleep(3.0)], vec![fork(&[], flood.clone()); 15], flood].concat();
+        passes(&Script::new(2, steps.concat()).driver(other).0).coverage.total("get: expired") > 0
+    };
+    assert!(!have_waited(1));
+    assert!(!have_waited(2), "K96: short tasks waited for 15 s");
 }
