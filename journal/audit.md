@@ -979,4 +979,4 @@ Checked by somebody who wrote neither fix. The fix to K96 changed no earlier tes
 since a whole run reaches the weights that it sets by hand. So [K96](bugs/K96-sliver-of-a-node.md#what-is-left) has a row in the README again.
 
 The case of [S32](bugs/S32-result-waits-for-an-idle-attempt.md#tests) stopped panicking with the fix to K90. Its script is kept unchanged as a case that must pass, and the expected failure is that script with one more node.
-Nobody else has checked that change, or the new cases of K96 and S51.
+A second reader found that as strict: the faults and timings are the same, and the short cut must now pass on its own. That reader only read it, and the new cases of K96 and S51.

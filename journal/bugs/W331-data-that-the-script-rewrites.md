@@ -38,7 +38,7 @@ These programs were right before the second attempt, and raised with it:
 - A `functools.cache` was filled from the file before the change. The attempt's author found this one.
 
 Every later call that opened the file failed, so a `git pull` could end a nightly job. The driver cannot tell such a change from a calibration.
-The old bug is worse when it happens, but not likelier, and now has a warning. So the errors were undone. The reviewer cut the watcher down to the warning, and nobody else has checked that.
+The old bug is worse when it happens, but not likelier, and now has a warning. So the errors were undone. The reviewer cut the watcher down to the warning, and a second reader has read that, but not attacked it.
 
 ## Tests
 
