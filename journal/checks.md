@@ -439,6 +439,37 @@ The judge caught its 52 forged records. 17 provisional errors were not judged, s
 
 Neither run shows that a known issue is gone: a seed fixes the choice of faults, but not their timing.
 
+## The check at 284792d2
+
+Each was run once, by somebody who wrote none of the fixes. No judge was changed. Other work loaded the machine's 32 cores, to a load of 28 to 65, and the build had no link-time optimisation.
+The fault scenarios and the rest of the audit were not among these runs.
+
+`check.py --seed 27321 --jobs 3`, on 10 cores: 17 of 20 themes were clean, and **no read gave a wrong value**. All 49 promises were exercised, and 42 held in every theme. The judge caught its 93 forged records.
+24 provisional errors were not judged, since their readers died before they could read again. No new bug was found. All three causes were confirmed from the records.
+
+| Broken | Cause |
+|---|---|
+| B1, B5, U1, U3 and C16 in `owners_disks` | [K40](bugs/K40-put-on-a-damaged-disk.md). 74 reads raised `ObjectLostError`: 68 of `put` values, and 6 of tasks that took one and so never ran. Each belonged to one of the two drivers whose spill files had been truncated or corrupted, and came after that damage. |
+| B1, U1 and C9 in `singles`, once | [L8](bugs/L8-innocent-tasks.md), as in runs 6 and 11. The task outlasted the four kills that were aimed at it. It began again 25 s after the fourth, on the node with the licence, which was killed 4.6 s later. Its `NodeCrashedError` names five nodes. `policy/strikes.rs` and `owner/poison.rs` have not changed since b55e7803. |
+| C7 in `majority`, once | [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). A driver lost power with four of six nodes, and one worker outlived it by 69 s, as in run 10. The head's log has it hearing too few members until they were back, and declaring the driver dead 19 s later. |
+
+| Held | Cases |
+|---|---|
+| B | B2: 63,181; B3: 3,269; B4: 1,105; B6: 2; B7: 121; B8: 2; B9: 180; B10: 264,115; B11: 248 |
+| U | U2: 3,160 |
+| C | C1: 428; C2: 10,968; C4: 923; C5: 15,330; C6: 839; C8: 2,200; C11: 10,959; C12: 531; C13: 13,328; C14: 705; C15: 6,007; C17: 271; C18: 120; C20: 32,188; C21: 64,454; C28: 3,089; C30: 654 |
+| D | D1: 28,834; D2: 4,112; D3: 115; D4: 217,431; D5: 122; D6: 178; D8: 44,286; D9: 850; D10: 33,535; D15: 1,463; D16: 1,710; D21: 12; D29: 508,356 |
+| F | F1: 1,336; F2: 5,600 |
+
+K21, K50 and K91 to K93 did not show, but they have not been fixed.
+
+The cases that first showed two bugs were run again after their fixes, on 6 other cores. A seed does not fix the timing, so one clean run does not show that a bug is gone.
+
+| Run | Result |
+|---|---|
+| `check.py --theme partitions --seed 27301`, for [K90](bugs/K90-driver-cut-off-with-the-head.md) | Clean. The head and a driver were again cut off together for 7 s. B10 held in 8,416 cases, and D1 in 3,830. |
+| `audit_jobs.py --theme=sickness --seed=27310`, for [K96](bugs/K96-sliver-of-a-node.md) | Passed, but narrowly. The slowest of 2,880 tasks with large inputs took 27 s, where one had taken 48 s, and the limit is 30. Why it took that long is not known, since a run that passes keeps no record. |
+
 ## A search for silent wrong answers
 
 Somebody who wrote none of the code wrote 182 small programs, starting at 69e2c57b. Some are neighbours of W1 to W14: seeds, closures, class attributes, registries,

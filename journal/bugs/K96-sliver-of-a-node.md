@@ -48,7 +48,7 @@ Only the three floors were built for this. A fix is left to try: to give such a 
 `a_job_that_is_left_a_sliver_of_a_node_still_gets_turns_there`, in the same file, sets those weights by hand, and is expected to panic.
 So is `short_tasks_do_not_wait_on_a_sliver_beside_their_jobs_long_tasks` in `cases/remainders.rs`, which reaches them in a whole run.
 
-The audit's run was not repeated.
+The audit's run [passed after the fix](../checks.md#the-check-at-284792d2). Its slowest task with a large input took 27 s, where the limit is 30.
 
 ## Cost
 
