@@ -439,6 +439,68 @@ The judge caught its 52 forged records. 17 provisional errors were not judged, s
 
 Neither run shows that a known issue is gone: a seed fixes the choice of faults, but not their timing.
 
+## The model check, the fuzzers and the planted bugs at fd43c985
+
+Somebody who wrote none of the fixes ran these in 45 minutes, at idle priority beside other work, with about 14 threads and 60 GB. The builds had no link-time optimisation.
+The later change to the allocator, f2212180, was in none of them.
+
+**19 of the 25 lines of `make model-check` ran to their end**, with 376 million states, and no property was broken.
+The checker searches breadth first, and its queue soon used up the memory. So the later lines ran with `spawn_dfs` in place of `spawn_bfs`, a change that is not committed.
+`name` with `worker,worker` ran both ways, and had the same numbers of states and transitions.
+
+| Scenario | Faults | Order | States | CPU seconds | GB |
+|---|---|---|---|---|---|
+| `arguments` | `worker,haste` | breadth | 21,482,944 | 442 | 5.0 |
+| `value` | `worker,haste` | depth | 30,883,326 | 375 | 3.0 |
+| `input` | `worker,haste` | breadth | 21,088,485 | 418 | 5.6 |
+| `third-party` | `worker,haste` | depth | 7,862,838 | 82 | 0.9 |
+| `results` | `worker,haste` | depth | 4,549,190 | 51 | 1.1 |
+| `nested` | `worker,haste` | depth | 5,455,128 | 61 | 1.0 |
+| `round-trip` | `worker,haste` | breadth | 17,643,063 | 387 | 4.6 |
+| `third-party` | `crash,haste` | depth | 6,365,609 | 103 | 0.8 |
+| `results` | `crash,haste` | depth | 5,952,482 | 102 | 2.0 |
+| `nested` | `crash,haste` | breadth | 11,309,189 | 299 | 3.2 |
+| `round-trip` | `crash,haste` | depth | 67,022,277 | 760 | 3.6 |
+| `name` | `crash,haste` | breadth | 3,289,745 | 83 | 0.7 |
+| `results` | `silence` | depth | 51,408,541 | 722 | 2.9 |
+| `nested` | `silence` | depth | 97,958,428 | 1,602 | 4.0 |
+| `suspect` | `silence` | depth | 3,510,169 | 43 | 0.3 |
+| `suspect` | `suspicion,crash` | depth | 4,665,032 | 135 | 1.0 |
+| `name` | `crash,crash` | breadth | 4,916,467 | 224 | 1.5 |
+| `name` | `worker,crash` | breadth | 9,075,819 | 283 | 2.1 |
+| `name` | `worker,worker` | breadth | 1,822,676 | 43 | 0.5 |
+
+**The other 6 have no result.** Each was begun, and was stopped for lack of time or memory. A run reports only at its end, so how far they got is not known. The table has the longest try of each.
+
+| Scenario | Faults | Order | Stopped after, CPU seconds | GB |
+|---|---|---|---|---|
+| `arguments` | `crash,haste` | depth | 1,682 | 6.5 |
+| `value` | `crash,haste` | depth | 2,014 | under 7.5 |
+| `input` | `crash,haste` | depth | 982 | 5.3 |
+| `third-party` | `silence` | depth | 2,569 | 4.9 |
+| `four-roles` | `worker,haste` | breadth | 7,023 | 36.9 |
+| `four-roles` | `crash,haste` | depth | 2,041 | 1.9 |
+
+The estimate of four core-hours for all 25, made at 26446a94, was too low.
+
+**The fuzzers found nothing.** All 18 ran for 120 s each, with the limits of `fuzz/run.sh`, but three at a time: 43 million inputs in all.
+The test of `make fuzz-core` passed on seeds 0 to 999, of its default 20,000: 2,738,213 hostile inputs, and no panic.
+
+**`plant.py` itself was not run.** All 134 bugs were again built into one copy of the core, each behind a switch that is read as the program starts. All compiled, and `bugs.toml` was not changed.
+The model found all ten that name a scenario, each within 158 s on one core.
+
+| Of 134, in the simulator | Result |
+|---|---|
+| 91 | Found by the case that each names. |
+| 35 | Found by a seed: 33 by seed 680, "A dead owner's covers end at once" by seed 2251, and "Memory: a kill by the kernel is taken for a crash" by seed 2590. |
+| 7 | Name no case, and were not found in 1,000 seeds (4,000 for one), but a scripted case finds each. |
+| 1 | **Missed: "Poison: an isolated attempt shares its node".** The 37 `poison::` cases that it names passed, and so did 1,000 seeds. The other cases of `tests/cases` passed too, but for the case of S32 below. |
+
+That bug was found at 26446a94. Why it no longer is was not looked into. So no case is known that needs this rule, and `plant.py simulator`, the last step of `make test-sim-long`, will fail on it.
+
+Every case that found a bug passed with nothing planted. The case of S32, `a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear`, is expected to panic, and did not, with or without a planted bug.
+It was rewritten afterwards, in a4597903.
+
 ## A search for silent wrong answers
 
 Somebody who wrote none of the code wrote 182 small programs, starting at 69e2c57b. Some are neighbours of W1 to W14: seeds, closures, class attributes, registries,

@@ -167,7 +167,7 @@ that ends after 2.2 s.
 All 63 of `crates/core/planted/bugs.toml` were planted on commit f701e83, each alone, and all are found. Seeds run from 0.
 32 name the scripted case or the election's test that must find them, and are not in the table. 4 others are too narrow
 for 12,000 seeds. Two of those were missed when first tried, and their scripts were written for that reason. Two scripts
-for arrears missed their bugs at first, and were sharpened. There are now 134, and [checks.md](checks.md#the-planted-bugs-and-the-model-check-at-26446a94) has their last run.
+for arrears missed their bugs at first, and were sharpened. There are now 134, and [checks.md](checks.md#the-model-check-the-fuzzers-and-the-planted-bugs-at-fd43c985) has their last run.
 
 | Planted bug | Seeds to find it | Found by |
 |---|---|---|
