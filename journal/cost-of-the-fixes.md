@@ -92,3 +92,20 @@ The main job is 3% slower by the medians, and its ranges overlap.
 | `latency` p99, ms | 0.70, 0.55, 0.69 | 0.62, 0.71, 0.64 |
 
 Empty tasks are 3.2 times slower, which is 10 µs more for each, and a call takes 19% longer. The main job is 3% slower by the medians, and its ranges overlap.
+
+## At 284792d2, the last change to the runtime (seed 9)
+
+**The host kept the machine waiting for 321 CPU seconds in the first run of d808c23**, and for 2 to 28 in the others. That widens d808c23's ranges.
+
+| | d808c23 | 284792d2 |
+|---|---|---|
+| `nightly`: million tasks an hour | 24.0, 32.1, 34.7 | 27.2, 33.5, 32.3 |
+| the same, as a share of the limit | 0.78, 0.88, 0.91 | 0.84, 0.90, 0.90 |
+| `tasks`: thousand a second | 176, 216, 277 | 68, 73, 72 |
+| `latency` p50, ms | 0.34, 0.29, 0.25 | 0.37, 0.38, 0.33 |
+| `latency` p99, ms | 0.78, 0.48, 0.43 | 0.70, 0.62, 0.57 |
+| `nights.py`: seconds | 121, 97, 92 | 107, 92, 102 |
+| the same, as a share of the limit | 0.80, 0.78, 0.80 | 0.80, 0.79, 0.74 |
+
+**Empty tasks are three times slower**, which is 9 µs more for each. A call takes 25% longer, and 30% at p99. The main job and `nights.py` differ by less than their runs do.
+These benchmarks do not use Dask, whose graphs now [start their own workers](bugs/W330-graphs-that-share-workers.md#cost).
