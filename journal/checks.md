@@ -525,9 +525,9 @@ The model found all ten that name a scenario, each within 158 s on one core.
 | 91 | Found by the case that each names. |
 | 35 | Found by a seed: 33 by seed 680, "A dead owner's covers end at once" by seed 2251, and "Memory: a kill by the kernel is taken for a crash" by seed 2590. |
 | 7 | Name no case, and were not found in 1,000 seeds (4,000 for one), but a scripted case finds each. |
-| 1 | **Missed: "Poison: an isolated attempt shares its node".** The 37 `poison::` cases that it names passed, and so did 1,000 seeds. The other cases of `tests/cases` passed too, but for the case of S32 below. |
+| 1 | **Missed: "Poison: an isolated attempt shares its node".** The 37 `poison::` cases that it names passed, and so did 1,000 seeds. The other cases of `tests/cases` passed too, but for the case of S32 below. A case was written for it afterwards, `no_other_task_starts_on_a_node_while_an_isolated_attempt_runs_there`, which fails with the bug planted and passes without. |
 
-That bug was found at 26446a94. Why it no longer is was not looked into. So no case is known that needs this rule, and `plant.py simulator`, the last step of `make test-sim-long`, will fail on it.
+That bug was found at 26446a94. Why it no longer is was not looked into. Until the new case, none was known that needs this rule.
 
 Every case that found a bug passed with nothing planted. The case of S32, `a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear`, is expected to panic, and did not, with or without a planted bug.
 It was rewritten afterwards, in a4597903.

@@ -432,3 +432,13 @@ fn one_that_is_blocked_for_long_costs_no_more_than_twelve_nodes() {
         Script::new(2, run_all([on(1, &steps)])).check(|report| failed_after(report, 4..=12));
     }
 }
+
+/// The third attempt is isolated from about 9 s to 17 s. The other task comes at 11 s, and a CPU is free for it.
+#[test]
+fn no_other_task_starts_on_a_node_while_an_isolated_attempt_runs_there() {
+    let task = submit(innocent(8.0), &[], &[]);
+    let script = Script::new(1, [sleep(3.0), task.clone(), sleep(8.0), task, get(0), get(1)]);
+    let script = script.at(5.0, crash(1, Manner::Plain)).at(8.0, crash(1, Manner::Plain));
+    assert!(tells_of(&script, "Isolated"));
+    script.check(|report| assert!(report.took > Duration::from_secs(24), "{:?}", report.took));
+}
