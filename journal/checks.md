@@ -439,6 +439,19 @@ The judge caught its 52 forged records. 17 provisional errors were not judged, s
 
 Neither run shows that a known issue is gone: a seed fixes the choice of faults, but not their timing.
 
+## The same on seed 27331
+
+Each was run once at 284792d2, one after the other, by somebody who wrote none of the fixes. No judge was changed. They had 6 cores, shared with other checks, of a machine with a load of 7 to 42.
+
+`faults/run.py --seed 27331 --jobs 2` took 10 minutes, and **all 40 scenarios passed**. In `thousands_of_drivers`, 1,500 drivers added 5 MiB and 6 descriptors to the head and nodes.
+
+The check was again the original one, with twelve themes. `check.py --seed 27331 --jobs 3` took 10 minutes. **11 themes were clean, and `majority` broke C7 once.**
+The other 38 promises were exercised and held: B1 in 885,849 cases, but B8 and C9 in one each. The judge caught its 52 forged records. 33 provisional errors were not judged, since their readers died first.
+
+The failure is [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md), which is open. A driver lost power with four of six nodes, and one worker outlived it by 69 s.
+The head's log has it hearing too few members until they were back, after 50 s. It declared the four old nodes gone 4 s later, and the driver dead for silence 19 s later, which ended the worker.
+Run 10 had the same times. The worker's last task had ended 8 s after the power cut, with a provisional `OwnerLostError`.
+
 ## The check at 284792d2
 
 Each was run once, by somebody who wrote none of the fixes. No judge was changed. Other work loaded the machine's 32 cores, to a load of 28 to 65, and the build had no link-time optimisation.
@@ -531,19 +544,6 @@ That bug was found at 26446a94. Why it no longer is was not looked into. Until t
 
 Every case that found a bug passed with nothing planted. The case of S32, `a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear`, is expected to panic, and did not, with or without a planted bug.
 It was rewritten afterwards, in a4597903.
-
-## The same on seed 27331
-
-Each was run once at 284792d2, one after the other, by somebody who wrote none of the fixes. No judge was changed. They had 6 cores, shared with other checks, of a machine with a load of 7 to 42.
-
-`faults/run.py --seed 27331 --jobs 2` took 10 minutes, and **all 40 scenarios passed**. In `thousands_of_drivers`, 1,500 drivers added 5 MiB and 6 descriptors to the head and nodes.
-
-The check was again the original one, with twelve themes. `check.py --seed 27331 --jobs 3` took 10 minutes. **11 themes were clean, and `majority` broke C7 once.**
-The other 38 promises were exercised and held: B1 in 885,849 cases, but B8 and C9 in one each. The judge caught its 52 forged records. 33 provisional errors were not judged, since their readers died first.
-
-The failure is [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md), which is open. A driver lost power with four of six nodes, and one worker outlived it by 69 s.
-The head's log has it hearing too few members until they were back, after 50 s. It declared the four old nodes gone 4 s later, and the driver dead for silence 19 s later, which ended the worker.
-Run 10 had the same times. The worker's last task had ended 8 s after the power cut, with a provisional `OwnerLostError`.
 
 ## A search for silent wrong answers
 
