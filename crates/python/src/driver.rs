@@ -175,6 +175,7 @@ fn parse_heads(address: &str) -> PyResult<Heads> {
 }
 
 pub fn could_not_connect(error: impl Error) -> PyErr {
+    crate::disruption::note();
     ClusterConnectionError::new_err(format!("Could not connect to the cluster: {error}"))
 }
 

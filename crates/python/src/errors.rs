@@ -8,6 +8,8 @@ use pyo3::types::PyBytes;
 use tenure_codec::Malformed;
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
+use crate::disruption;
+
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
 import_exception!(tenure.exceptions, NodeCrashedError);
@@ -26,6 +28,26 @@ import_exception!(tenure.exceptions, WorkerStartError);
 const ROOM_MARK: &str = "_room_wanted";
 
 pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
+    note_if_disruptive(py, failure, describe(py, failure))
+}
+
+/// A task's own exception and a time limit that the program has set are the program's doing. Any other error is a
+/// [`disruption`], also when it has escaped from a child.
+fn note_if_disruptive(py: Python<'_>, failure: &Failure, error: PyErr) -> PyErr {
+    let is_disruptive = failure.is_provisional
+        || error.is_instance_of::<ObjectLostError>(py)
+        || error.is_instance_of::<WorkerCrashedError>(py)
+        || error.is_instance_of::<OutOfMemoryError>(py)
+        || error.is_instance_of::<ObjectStoreFullError>(py)
+        || error.is_instance_of::<TaskCancelledError>(py)
+        || error.is_instance_of::<ClusterConnectionError>(py);
+    if is_disruptive {
+        disruption::note();
+    }
+    error
+}
+
+fn describe(py: Python<'_>, failure: &Failure) -> PyErr {
     let Failure { result, task, node, cause, .. } = failure;
     let subject = match task {
         Some(task) => format!("Task {task} (result {result})"),
@@ -163,6 +185,7 @@ pub fn store_full(what_failed: &str, full: &StoreFull) -> PyErr {
 
 /// Marks an error as this node's want of room. A task that lets it escape is then run again, as when its output has none.
 pub fn for_want_of_room(py: Python<'_>, error: PyErr, full: &StoreFull) -> PyErr {
+    disruption::note();
     let mark = postcard::to_allocvec(full).expect("it is plain data");
     error.value(py).setattr(ROOM_MARK, PyBytes::new(py, &mark)).err().unwrap_or(error)
 }
@@ -192,9 +215,8 @@ pub fn raised(failure: &Failure, report: &Bound<'_, PyAny>) -> PyErr {
     let task = failure.task.as_deref().unwrap_or("<unknown>");
     let origin = (report, task, failure.result.to_string(), failure.node.to_string());
     let module = report.py().import("tenure._task_errors");
-    module
-        .and_then(|module| module.call_method1("unpack", origin))
-        .map_or_else(|error| error, PyErr::from_value)
+    let error = module.and_then(|module| module.call_method1("unpack", origin));
+    note_if_disruptive(report.py(), failure, error.map_or_else(|error| error, PyErr::from_value))
 }
 
 fn how_often(times: u32) -> String {

@@ -9,6 +9,7 @@ mod arguments;
 mod channel;
 mod client;
 mod completions;
+mod disruption;
 mod driver;
 mod errors;
 mod files;

@@ -116,6 +116,7 @@ impl Node {
                 services.cx.send(result.owner.node, Message::Cancel(result, how));
             }
             Request::Name(result) => {
+                self.runner.on_named(process);
                 // A dead handle's owner may be a node that nobody knows.
                 if result.owner.node == services.cx.me.node || account.holds.contains(result) {
                     services.cx.send(result.owner.node, Message::Named(result));
@@ -148,6 +149,7 @@ impl Node {
             }
             Request::CollectUnread(request) => self.on_collect_unread(request),
             Request::FinishRepeats(request) => self.repeats.on_leaving(request, &mut services.cx),
+            Request::Decline => self.runner.on_declined(process, &mut services.cx),
             Request::Stay => self.runner.on_stay(process, &services.cx),
             Request::Want { request, key } => {
                 if let Some(job) = self.runner.job_of(process) {

@@ -187,9 +187,30 @@ impl Runner {
         cx.reply(process, Reply::Retire);
     }
 
-    /// Retires the idle workers of groups that have ended, whatever they own or hold.
+    /// The worker will claim nothing more, so its line goes to others.
+    pub fn on_declined(&mut self, process: ProcessId, cx: &mut Context) {
+        let worker = self.pool.worker(process);
+        worker.has_declined = true;
+        worker.revoke(cx);
+        if worker.state == State::Idle {
+            self.pool.rest(process, cx.now);
+        }
+    }
+
+    pub fn on_named(&mut self, process: ProcessId) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.has_named = true;
+        }
+    }
+
+    /// Retires the idle workers that will get no more tasks, whatever they own or hold. One that has declined a task may
+    /// have the only handle behind a name that it has given out, and then goes only once it holds nothing.
     pub fn retire_dismissed(&mut self, cx: &mut Context) {
-        let dismissed = self.pool.iter().filter(|worker| worker.is_dismissed && worker.state == State::Idle);
+        let dismissed = self.pool.iter().filter(|worker| match worker.state {
+            State::Idle => worker.is_dismissed,
+            State::Suspended => worker.has_declined && (worker.is_dismissed || !worker.has_named),
+            _ => false,
+        });
         for process in dismissed.map(|worker| worker.id).collect::<Vec<_>>() {
             self.retire(process, cx);
         }
@@ -199,7 +220,7 @@ impl Runner {
     pub fn leaves_its_table(&self, process: ProcessId, exit: Exit) -> bool {
         self.pool.get(process).is_some_and(|worker| match worker.state {
             State::Doomed(_) => false,
-            State::Retiring => worker.is_stateful(),
+            State::Retiring => worker.is_stateful() || worker.has_declined,
             _ => exit == Exit::SIGTERM,
         })
     }

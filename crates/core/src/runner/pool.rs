@@ -210,7 +210,7 @@ impl Pool {
 
     pub fn rest(&mut self, id: ProcessId, now: Time) {
         let worker = self.worker(id);
-        let state = if worker.doubts.is_empty() && !worker.is_unresponsive() {
+        let state = if worker.doubts.is_empty() && !worker.is_unresponsive() && !worker.has_declined {
             State::Idle
         } else {
             State::Suspended

@@ -33,6 +33,10 @@ pub(super) struct Worker {
     pub group: Option<WorkerGroup>,
     /// Its group has ended.
     pub is_dismissed: bool,
+    /// It takes no more tasks. See [`Request::Decline`](crate::Request::Decline).
+    pub has_declined: bool,
+    /// It has pickled a handle outside the runtime.
+    pub has_named: bool,
     pub state: State,
     /// When it entered that state, or began its running task.
     pub since: Time,
@@ -87,7 +91,7 @@ pub(super) enum State {
     /// It is being forked for this attempt.
     Starting(SlotId),
     Idle,
-    /// Idle, and given no work while it has doubts or is unresponsive.
+    /// Idle, and given no work while it has doubts or is unresponsive, or once it has declined a task.
     Suspended,
     Busy,
     /// It has been asked to exit.
@@ -133,6 +137,8 @@ impl Worker {
             job: template.job.clone(),
             group: template.group,
             is_dismissed: false,
+            has_declined: false,
+            has_named: false,
             state: State::Starting(first),
             since: now,
             imports: ImportClock::default(),

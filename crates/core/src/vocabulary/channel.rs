@@ -126,6 +126,9 @@ pub enum Request {
     Meanwhile(Meanwhile),
     /// A subprocess of the running task has died of a SIGTERM that the task did not send.
     SubprocessTerminated,
+    /// Answers a `Run`, which the worker leaves unclaimed. It runs no more tasks, because an interrupt or a fault has cut
+    /// its user's code short, and what that code keeps for later tasks may be half made.
+    Decline,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
 use crate::client::Client;
+use crate::disruption;
 
 /// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
 /// never. So while any are outstanding, it is run this long after a task, at most.
@@ -77,6 +78,7 @@ impl Worker {
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
+                Some(Reply::Run(_)) if disruption::has_happened() => channel.post(Request::Decline),
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
                     performer.run(py, functions.get(assignment.template), assignment)?;
                     if collect_at.is_none() && channel.has_leases() {
@@ -140,9 +142,13 @@ impl Worker {
     /// For the signal handler: whether the node wants the task that is running now interrupted.
     fn take_interrupt(&self) -> bool {
         let Client { session, activity, .. } = self.client.get();
-        session.channel.is_open() && {
+        let is_wanted = session.channel.is_open() && {
             session.channel.catch_up();
             activity.take_interrupt(session.channel.mailbox())
+        };
+        if is_wanted {
+            disruption::note();
         }
+        is_wanted
     }
 }

@@ -10,8 +10,9 @@ use crate::env::Env;
 use crate::violation::Checked;
 
 impl Oracle {
-    /// A worker is being killed, and its node keeps its table. Its own handles no longer count.
-    pub(super) fn inherited(&mut self, worker: OwnerId, env: &mut Env) {
+    /// A worker is being killed, or retires after it has declined a task, and its node keeps its table. Its own handles no
+    /// longer count.
+    pub fn inherited(&mut self, worker: OwnerId, env: &mut Env) {
         env.coverage.count("table: inherited");
         let life = self.history.life_mut(worker);
         // The node decided this before it heard of the worker's exit, even if that came ahead of its effects.

@@ -368,7 +368,7 @@ impl Oracle {
     }
 
     pub fn died(&mut self, process: OwnerId, death: Death, task: Option<TaskId>, env: &mut Env) -> Checked {
-        if death == Death::Retired {
+        if death == Death::Retired && !self.history.life(process).is_inherited {
             self.check_unneeded(process, env)?;
         }
         if let Some(task) = task {

@@ -39,6 +39,8 @@ pub struct Client {
     pub is_in_task: bool,
     /// Its running task has a time limit.
     pub is_timed: bool,
+    /// An interrupt or a fault has cut one of its threads short, so it runs no more tasks.
+    pub is_disrupted: bool,
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
@@ -57,6 +59,7 @@ impl Client {
             stall: Range::default(),
             is_in_task: false,
             is_timed: false,
+            is_disrupted: false,
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),

@@ -193,6 +193,9 @@ impl Process {
             Reply::Interrupt { turn } => self.interrupt(turn, scene),
             Reply::Retire => {
                 if !self.client.has_named_more() && self.threads.is_empty() {
+                    if self.worker.has_declined {
+                        scene.oracle.inherited(self.client.id, scene.env);
+                    }
                     return self.die(Death::Retired, scene);
                 }
                 self.client.send(Request::Stay, scene.env);

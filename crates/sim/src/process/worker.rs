@@ -20,6 +20,7 @@ pub struct Run {
 #[derive(Default)]
 pub struct Worker {
     pub turnstile: u64,
+    pub has_declined: bool,
     queue: VecDeque<Reply>,
     templates: FxHashSet<TemplateId>,
     running: Option<Run>,
@@ -62,6 +63,11 @@ impl Worker {
         {
             match reply {
                 Reply::Define(template) => drop(self.templates.insert(template.id)),
+                Reply::Run(_) if client.is_disrupted => {
+                    scene.env.coverage.count("worker: declined a task");
+                    self.has_declined = true;
+                    client.send(Request::Decline, scene.env);
+                }
                 Reply::Run(assignment) if assignment.turn == self.turnstile => {
                     self.turnstile += 1;
                     if let Some(views) = self.views(&assignment, client, scene)? {

@@ -240,6 +240,9 @@ impl Machine {
                 self.report_answers(env);
                 self.processes.remove(&id.process);
                 oracle.history.mourned(id, env.now());
+                if oracle.history.life(id).is_inherited && !self.inherited.contains(&id) {
+                    self.inherited.push(id);
+                }
             }
             // A node does not listen to a worker that it is killing, though it may go on serving its table.
             Event::Request(..) if self.core.has_inherited(id) => {}

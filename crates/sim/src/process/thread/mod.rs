@@ -159,6 +159,7 @@ impl Thread {
     }
 
     pub fn interrupt(&mut self, client: &mut Client, env: &mut Env) {
+        client.is_disrupted = true;
         self.abort(Abort::Interrupted);
         // A task may be deep in native code, and not notice at once.
         if !self.questions.is_empty() || env.rng.bool() {

@@ -149,6 +149,8 @@ impl Thread {
                     }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
+                        let is_own = matches!(failure.cause, tenure_core::Cause::Raised { .. });
+                        client.is_disrupted |= failure.is_provisional || !is_own;
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
                         let task = self.attempt().map(|attempt| attempt.id);
                         task.zip(given)
