@@ -49,21 +49,35 @@ def test_a_task_cancelled_while_it_waits_never_runs(pair, trace, waits_for):
     assert trace.count("ran") == 0
 
 
-def test_a_running_task_is_interrupted_and_its_worker_lives(pair, trace):
-    @tenure.remote(retry_exceptions=True)
+def test_a_running_task_is_interrupted_and_its_worker_is_retired_but_not_killed(cluster, pair, trace):
+    [node] = cluster.start(cpus=1)
+
+    @tenure.remote(**node.pin)
+    def leave_a_thread():
+        threading.Thread(target=lambda: (trace.stop_at("thread"), trace.note("thread ended"))).start()
+
+    @tenure.remote(retry_exceptions=True, **node.pin)
     def tidy():
         try:
             trace.stop_at("gate")
         finally:
             trace.note("tidied")
 
+    worker, lent = get(lend.options(**node.pin).remote(1))
+    get(leave_a_thread.remote())
     handle = tidy.remote()
-    worker = trace.wait_for("gate").pid
+    assert trace.wait_for("gate").pid == worker
     tenure.cancel(handle)
     assert_cancelled(handle)
     trace.wait_for("tidied")
     assert_every_cpu_is_free(pair)
+    assert worker not in get([tenure.remote(**node.pin)(os.getpid).remote() for _ in range(20)])
+    time.sleep(3)  # Its node asks it to retire at least once a second.
     assert is_running(worker)
+    trace.open("thread")
+    trace.wait_for("thread ended")
+    eventually(lambda: not is_running(worker), "the worker to retire")
+    assert digest(get(lent)) == digest(get(echo.remote(lent))) == digest(noise(1))
     assert trace.count("gate") == 1
 
 

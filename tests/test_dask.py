@@ -185,3 +185,20 @@ def test_a_graphs_worker_goes_although_its_task_has_left_threads(local):
 
     worker = dask.delayed(leave_threads)().compute(scheduler=tenure.dask.get)
     eventually(lambda: not psutil.pid_exists(worker), "the worker to exit")
+
+
+def test_an_input_is_loaded_only_after_the_initializer_has_run(project, pair):
+    """Loading it imports its module, which must see the worker as the calls do."""
+    project.write({"rates.py": "import os\nRATE = os.environ.get('RATE')\nclass Trade: pass"})
+    import rates
+
+    def price(trade):
+        import rates
+
+        return rates.RATE
+
+    def initialize():
+        os.environ["RATE"] = "5"
+
+    trade = dask.delayed(rates.Trade())
+    assert dask.delayed(price)(trade).compute(scheduler=tenure.dask.get, initializer=initialize) == "5"

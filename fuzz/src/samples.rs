@@ -276,6 +276,7 @@ fn calls() -> Vec<Vec<u8>> {
             time: 7,
             retry_on: Some(b")."),
             num_returns: 1,
+            deferred_from: Some(3),
         }),
         encode(&Arguments {
             slots: slots.into(),

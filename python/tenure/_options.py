@@ -46,6 +46,11 @@ class Options(NamedTuple):
         """The id of the workers that run it, and whether they keep state. See `GroupedOptions`."""
         return None
 
+    @property
+    def deferred_from(self) -> int | None:
+        """From this argument on, a handle arrives as a function that loads its value."""
+        return None
+
     def updated(self, changes: Mapping[str, object]) -> "Options":
         checked = {}
         for option, value in changes.items():

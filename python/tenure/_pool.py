@@ -171,6 +171,8 @@ def _end_group(group: int) -> None:
 
 class _GroupedOptions(Options):
     group: tuple[int, bool] | None = None
+    deferred_from = 3
+    """All but the arguments of `prepare` and the call, none of which imports anything as it arrives."""
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Options) and (*self, self.group) == (*other, other.group)
@@ -193,7 +195,11 @@ class Call:
             self._packed = put(self._packed) if is_next else None
 
     def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
-        """The task is given the arguments of `prepare`, a function that loads the call, and `args`."""
+        """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
+
+        A handle among those also arrives as a function that loads its value. That may import modules, which
+        must see the worker as `prepare` leaves it.
+        """
         state, packed = self._state, self._packed
         if packed is None:
             again = self._pack()

@@ -8,6 +8,7 @@ Importing this makes Dask shuffle with tasks by default. Its own default shuffle
 """
 
 import contextlib
+import operator
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from typing import Any
 
@@ -76,15 +77,15 @@ def _run(
     load: Callable[[], Any],
     keys: list[Hashable],
     /,
-    *values: object,
+    *inputs: Callable[[], object],
 ) -> tuple[object, None]:
     """The second result is a receipt. It shows how the task ended, and neither holds nor moves the first."""
     try:
         _pool.prepare(start, state)
         node, mapped = load()
-        return node(dict(zip(keys, writable(values), strict=True)) | mapped), None
+        return node(dict(zip(keys, writable(tuple(map(operator.call, inputs))), strict=True)) | mapped), None
     finally:
-        del values  # A module that is imported meanwhile may keep a traceback, and with that this frame.
+        del inputs  # A module that is imported meanwhile may keep a traceback, and with that this frame.
 
 
 def _submit(

@@ -22,6 +22,9 @@ pub struct Program<'a> {
     pub retry_on: Option<&'a [u8]>,
     /// Unlike the template's `returns`, it may be 0.
     pub num_returns: u32,
+    /// From this argument on, a handle's value arrives as a function that loads it, so that the task can first set up its
+    /// worker. Loading a value imports the modules of its classes.
+    pub deferred_from: Option<u32>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 //! Plain ones are written as they are, and handles become the task's inputs. The rest are pickled together,
 //! so that what they share stays shared.
 
+use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyDict, PyList, PyString, PyTuple};
+use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
 use tenure_core::{Blob, Cover, INPUTS_LIMIT, ResultId};
@@ -97,6 +98,7 @@ pub fn decode<'py>(
     session: &Session,
     args: &[u8],
     mut inputs: Vec<Source>,
+    deferred_from: Option<u32>,
     before_inputs: impl FnOnce() -> PyResult<()>,
 ) -> PyResult<Decoded<'py>> {
     let Arguments { slots, keywords, mentions, rest, .. } =
@@ -119,7 +121,11 @@ pub fn decode<'py>(
             Slot::NextInput => {
                 let input = inputs.next().expect("there is an input for each such slot");
                 let mentions = value::mentions_in(&input)?;
-                load(input, &mentions)?
+                if deferred_from.is_some_and(|first| values.len() >= first as usize) {
+                    loader(py, input, holds::take(py, &session.channel, &mentions, Cover::Attempt)?)?
+                } else {
+                    load(input, &mentions)?
+                }
             }
             Slot::NextOfRest => rest.next().ok_or_else(|| errors::malformed(Malformed::Miscounted))??,
             Slot::Dead(id, why) => return Err(errors::failed(py, &errors::of_dead_handle(id, why))),
@@ -128,4 +134,15 @@ pub fn decode<'py>(
     let (positional, named) = values.split_at(values.len() - keywords.len());
     let kwargs = (!named.is_empty()).then(|| keywords.into_iter().zip(named).into_py_dict(py)).transpose()?;
     Ok(Decoded { args: PyTuple::new(py, positional)?, kwargs })
+}
+
+/// A function that loads the value, and can be called once.
+fn loader(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> PyResult<Bound<'_, PyAny>> {
+    let unloaded = Mutex::new(Some((source, handles)));
+    let load = move |args: &Bound<'_, PyTuple>, _: Option<&Bound<'_, PyDict>>| {
+        let taken = unloaded.lock().take();
+        let (source, handles) = taken.ok_or_else(|| PyValueError::new_err("It has been loaded already."))?;
+        value::decode(args.py(), source, handles).map(Bound::unbind)
+    };
+    Ok(PyCFunction::new_closure(py, None, None, load)?.into_any())
 }

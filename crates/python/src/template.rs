@@ -73,6 +73,7 @@ pub struct Options<'py> {
     backup: Option<bool>,
     timeout: Option<f64>,
     group: Option<(u64, bool)>,
+    deferred_from: Option<u32>,
 }
 
 /// A function with its options, ready to be submitted.
@@ -123,6 +124,7 @@ impl Template {
             time: code.get().time,
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
+            deferred_from: options.deferred_from,
         };
         let mut template = tenure_core::Template {
             id: TemplateId(0),

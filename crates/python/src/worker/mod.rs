@@ -78,7 +78,9 @@ impl Worker {
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
-                Some(Reply::Run(_)) if disruption::has_happened() => channel.post(Request::Decline),
+                Some(Reply::Run(_)) if disruption::has_happened() => {
+                    channel.post(Request::Decline);
+                }
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
                     performer.run(py, functions.get(assignment.template), assignment)?;
                     if collect_at.is_none() && channel.has_leases() {

@@ -220,7 +220,8 @@ fn execute<'py>(
     let py = loaded.py();
     loaded.call_method1(intern!(py, "enter"), (function.time,))?;
     let before_inputs = || loaded.call_method0(intern!(py, "before_inputs")).map(drop);
-    let Decoded { args, kwargs } = arguments::decode(py, session, args, inputs, before_inputs)?;
+    let Decoded { args, kwargs } =
+        arguments::decode(py, session, args, inputs, function.deferred_from, before_inputs)?;
     before_call()?;
     let callable = loaded.call_method0(intern!(py, "start"))?;
     let returned = callable.call(&args, kwargs.as_ref());

@@ -1,0 +1,42 @@
+# R18: an interrupted worker served on with a half-filled table
+
+Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+A task filled a table on first use. Its parent's node was killed, so it was interrupted as an orphan, on a sound node.
+That worker's later tasks returned 22 for 100, with no error. One joblib call that raised did the same to the next `Parallel`.
+
+## Cause
+
+The runtime raised `KeyboardInterrupt` at any point of the user's code, and then trusted the process with more tasks. Only imports were protected.
+
+The same mistake was in every error that the runtime raises for a fault. A `get` that failed with `OwnerLostError` or `WorkerCrashedError`,
+or a `put` with no room, left the same half table. That task failed or ran again, and the next one gave a wrong number.
+
+## Fix
+
+One flag for the process (`crates/python/src/disruption.rs`). An interrupt sets it, and so does each error of the runtime's own, also one that has escaped from a child.
+A child's own exception does not, and nor does a time limit that the program has set, since one process would have met those too.
+
+A worker with that flag claims no more assignments, and answers each with `Decline`. The worker decides, because only it knows in time:
+the next tasks may be in its line already. Its node takes that line back, and retires the worker.
+
+- It exits only when its threads have ended, as any retired worker does.
+- Its node [inherits its table](../inherited-tables.md), so the results that it owns stay readable.
+- If it has pickled a handle, it may have the only reference behind that name. It then stays until it holds nothing.
+
+## Tests
+
+- `tests/bugs/test_attempts.py`: `test_a_killed_node_does_not_change_what_tasks_on_other_nodes_return` and `test_a_failed_joblib_run_does_not_change_what_the_next_one_returns`.
+- `tests/test_disruptions.py` has a cancel and five errors, the errors that keep the worker, a name, and 30 cancels in a row.
+- The simulator's workers decline too, and its oracle holds their tables to every promise.
+
+`test_a_running_task_is_interrupted_and_its_worker_lives` required the worker to be alive afterwards. It is now
+`test_a_running_task_is_interrupted_and_its_worker_is_retired_but_not_killed`, which keeps the other checks. It also requires that the worker lives while
+an earlier task's thread does, runs no other task, exits afterwards, and leaves its results readable.
+
+## Cost
+
+Each such interrupt or error costs the start of a worker, with its imports and whatever its tasks had cached. A job whose tasks each catch one pays that for every task.
+A worker with a thread that never ends stays until its job ends, and does no work. Workers send their node one new request.
