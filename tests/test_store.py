@@ -358,3 +358,19 @@ def test_any_other_bad_access_still_crashes(script, faulthandler):
     driver = script(source, PYTHONFAULTHANDLER=faulthandler)
     assert driver.exit_code() == -signal.SIGSEGV
     assert ("Segmentation fault" in driver.output) == bool(faulthandler)
+
+
+def test_a_stray_write_to_the_stores_descriptor_changes_no_value(local):
+    @tenure.remote
+    def scribble():
+        refused = 0
+        for name in os.listdir("/proc/self/fd"):
+            if "tenure-store" in os.path.realpath(f"/proc/self/fd/{name}"):
+                with pytest.raises(PermissionError):
+                    os.write(int(name), bytes(MIB))
+                refused += 1
+        return refused
+
+    handle = tenure.put(noise(1))
+    assert get(scribble.remote()) > 0
+    assert digest(get(handle)) == digest(noise(1))

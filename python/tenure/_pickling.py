@@ -93,6 +93,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             )  # A copy would pass for a field's default.
         if issubclass(type(obj), BaseException):
             return _reduce_exception(obj)
+        if (pipes := sys.modules.get("multiprocessing.connection")) and issubclass(
+            type(obj), getattr(pipes, "Connection", ())
+        ):
+            # Its pickle is a descriptor's bare number, which in another process is some other file.
+            raise TypeError("cannot pickle an end of a multiprocessing pipe")
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
             return _mappings.reduce(obj)
         if (

@@ -4,7 +4,7 @@
 //! file is never mapped: a mapping would show whatever the disk returns at the moment of each access.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -33,7 +33,9 @@ struct Tiers {
 impl Arena {
     /// Makes an empty store, which takes no memory or disk until it is written to.
     pub fn create(spill_path: &Path) -> io::Result<Self> {
-        let memory = sealed_memory("tenure-store", DISK_BASE)?;
+        let mut memory = sealed_memory("tenure-store", DISK_BASE)?;
+        // A task may write to a descriptor that it takes for its own. At the end, which is sealed, that write fails.
+        memory.seek(SeekFrom::End(0))?;
         let spill = File::options().read(true).write(true).create_new(true).mode(0o600).open(spill_path)?;
         Self::from_descriptors([memory.into(), spill.into()])
     }
