@@ -4,6 +4,7 @@ import contextlib
 import os
 import pickle
 import signal
+import threading
 import time
 
 import pytest
@@ -92,6 +93,23 @@ def test_an_error_of_the_runtimes_leaves_no_half_filled_table(fault):
     later = [total.remote(False, first) for _ in range(20)]
     assert get(first) == 50
     assert get(later) == [100] * 20
+
+
+class HalfFilled(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="R18", raises=HalfFilled, strict=True)
+def test_a_final_error_leaves_no_half_filled_table_beside_a_thread():
+    def half_way():
+        threading.Thread(target=time.sleep, args=[60]).start()
+        read_a_cancelled_child()
+
+    total = filling(half_way)
+    with pytest.raises(TaskCancelledError):
+        get(total.remote(True))
+    if get(total.remote()) != 100:
+        raise HalfFilled
 
 
 @pytest.mark.parametrize("error", ["raised_by_a_child", "timeout_of_a_read"])

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import tenure
-from support.tasks import gated, get
+from support.tasks import get
 from tenure.exceptions import TaskCancelledError
 
 
@@ -100,13 +100,24 @@ def test_variables_are_set_before_the_interpreter_and_its_libraries_start():
 
 def test_a_worker_that_restarted_for_its_variables_is_like_any_other(trace):
     tenure.init(num_cpus=1, runtime_env={"env_vars": {"DESK": "rates"}})
-    waiting = gated.remote(trace, "gate")
+    double, large = tenure.remote(lambda data: (os.getpid(), data * 2)), tenure.put(bytes(1 << 20))
+
+    @tenure.remote
+    def tidy():
+        try:
+            trace.stop_at("gate")
+        except KeyboardInterrupt:
+            trace.note("interrupted")
+
+    first = get(double.remote(large))
+    waiting = tidy.remote()
     worker = trace.wait_for("gate").pid
+    assert first == (worker, bytes(2 << 20))
     tenure.cancel(waiting)
     with pytest.raises(TaskCancelledError):
         get(waiting)
-    large = tenure.put(bytes(1 << 20))
-    assert get(tenure.remote(lambda data: (os.getpid(), data * 2)).remote(large)) == (worker, bytes(2 << 20))
+    assert trace.wait_for("interrupted").pid == worker
+    assert get(double.remote(large))[1] == bytes(2 << 20)
 
 
 @pytest.mark.parametrize(

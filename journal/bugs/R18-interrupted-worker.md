@@ -1,4 +1,6 @@
-# R18: an interrupted worker served on with a half-filled table
+# R18: an interrupted worker served on with a half-filled table (open)
+
+It is fixed, but for [a final error beside a thread](#what-is-left).
 
 Found by a tester, in the review of e9aff426.
 
@@ -26,6 +28,17 @@ the next tasks may be in its line already. Its node takes that line back, and re
 - Its node [inherits its table](../inherited-tables.md), so the results that it owns stay readable.
 - If it has pickled a handle, it may have the only reference behind that name. It then stays until it holds nothing.
 
+## What is left
+
+After a final error, such as the confirmed loss of an owner, a worker that has threads serves on until they have ended. Its later tasks may find half a table.
+The program has been given that error, which is not so for an interrupt or an error that passes.
+
+The first version declined there too, and failed `five_hundred_tasks_that_give_up_do_not_need_five_hundred_processes` with 524 workers at once.
+Each of that case's tasks leaves a thread and then meets the same error. Killing those workers would end threads that are promised their run.
+Making new workers wait for them would hang a job whose threads never end.
+
+`test_a_final_error_leaves_no_half_filled_table_beside_a_thread` shows it.
+
 ## Tests
 
 - `tests/bugs/test_attempts.py`: `test_a_killed_node_does_not_change_what_tasks_on_other_nodes_return` and `test_a_failed_joblib_run_does_not_change_what_the_next_one_returns`.
@@ -35,6 +48,9 @@ the next tasks may be in its line already. Its node takes that line back, and re
 `test_a_running_task_is_interrupted_and_its_worker_lives` required the worker to be alive afterwards. It is now
 `test_a_running_task_is_interrupted_and_its_worker_is_retired_but_not_killed`, which keeps the other checks. It also requires that the worker lives while
 an earlier task's thread does, runs no other task, exits afterwards, and leaves its results readable.
+
+`test_a_worker_that_restarted_for_its_variables_is_like_any_other` had the interrupted worker read a large value afterwards. That worker now reads it first,
+and must then catch the interrupt.
 
 ## Cost
 

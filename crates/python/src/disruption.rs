@@ -3,14 +3,27 @@
 //! The code that it cut short may have been filling a table for later tasks, which would then compute with half of it.
 //! Nobody can tell what state such a process is in, so a worker runs no task after that.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU8, Ordering};
 
-static IS_DISRUPTED: AtomicBool = AtomicBool::new(false);
+use pyo3::prelude::*;
 
-pub fn note() {
-    IS_DISRUPTED.store(true, Ordering::Relaxed);
+#[derive(Clone, Copy)]
+pub enum Disruption {
+    /// An error that is the task's outcome unless it is caught, such as the confirmed loss of an owner.
+    Final = 1,
+    /// An interrupt, or an error that may pass. The attempt does not count, so the program may never hear of it.
+    Passing = 2,
 }
 
-pub fn has_happened() -> bool {
-    IS_DISRUPTED.load(Ordering::Relaxed)
+static WORST: AtomicU8 = AtomicU8::new(0);
+
+pub fn note(disruption: Disruption) {
+    WORST.fetch_max(disruption as u8, Ordering::Relaxed);
+}
+
+/// A worker cannot exit while it has threads, and every task of a job may meet the same final error. So after one of
+/// those a worker serves on until its threads have ended, or a node would need a process for each task.
+pub fn forbids_tasks(has_threads: impl FnOnce() -> PyResult<bool>) -> PyResult<bool> {
+    let worst = WORST.load(Ordering::Relaxed);
+    Ok(worst == Disruption::Passing as u8 || (worst == Disruption::Final as u8 && !has_threads()?))
 }

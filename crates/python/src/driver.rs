@@ -18,6 +18,7 @@ use tenure_link::{Credentials, Heads, PythonVersion, Secret};
 use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
 use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
+use crate::disruption::{self, Disruption};
 use crate::errors::{ClusterConnectionError, TenureError};
 use crate::fork::Generation;
 use crate::offers::Offers;
@@ -175,7 +176,7 @@ fn parse_heads(address: &str) -> PyResult<Heads> {
 }
 
 pub fn could_not_connect(error: impl Error) -> PyErr {
-    crate::disruption::note();
+    disruption::note(Disruption::Final);
     ClusterConnectionError::new_err(format!("Could not connect to the cluster: {error}"))
 }
 

@@ -8,7 +8,7 @@ use pyo3::types::PyBytes;
 use tenure_codec::Malformed;
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
-use crate::disruption;
+use crate::disruption::{self, Disruption};
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
@@ -34,15 +34,16 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
 /// A task's own exception and a time limit that the program has set are the program's doing. Any other error is a
 /// [`disruption`], also when it has escaped from a child.
 fn note_if_disruptive(py: Python<'_>, failure: &Failure, error: PyErr) -> PyErr {
-    let is_disruptive = failure.is_provisional
-        || error.is_instance_of::<ObjectLostError>(py)
+    let is_disruptive = error.is_instance_of::<ObjectLostError>(py)
         || error.is_instance_of::<WorkerCrashedError>(py)
         || error.is_instance_of::<OutOfMemoryError>(py)
         || error.is_instance_of::<ObjectStoreFullError>(py)
         || error.is_instance_of::<TaskCancelledError>(py)
         || error.is_instance_of::<ClusterConnectionError>(py);
-    if is_disruptive {
-        disruption::note();
+    if failure.is_provisional {
+        disruption::note(Disruption::Passing);
+    } else if is_disruptive {
+        disruption::note(Disruption::Final);
     }
     error
 }
@@ -185,7 +186,7 @@ pub fn store_full(what_failed: &str, full: &StoreFull) -> PyErr {
 
 /// Marks an error as this node's want of room. A task that lets it escape is then run again, as when its output has none.
 pub fn for_want_of_room(py: Python<'_>, error: PyErr, full: &StoreFull) -> PyErr {
-    disruption::note();
+    disruption::note(Disruption::Passing);
     let mark = postcard::to_allocvec(full).expect("it is plain data");
     error.value(py).setattr(ROOM_MARK, PyBytes::new(py, &mark)).err().unwrap_or(error)
 }

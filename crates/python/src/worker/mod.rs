@@ -32,7 +32,7 @@ use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
 use crate::client::Client;
-use crate::disruption;
+use crate::disruption::{self, Disruption};
 
 /// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
 /// never. So while any are outstanding, it is run this long after a task, at most.
@@ -74,11 +74,12 @@ impl Worker {
         let mut performer = Performer::new(self.client.get(), files, pipes);
         let mut functions = Functions::default();
         let mut collect_at = None;
+        let has_threads = || has_user_threads.call0()?.is_truthy();
         imports::report(py, channel.clone())?;
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
-                Some(Reply::Run(_)) if disruption::has_happened() => {
+                Some(Reply::Run(_)) if disruption::forbids_tasks(has_threads)? => {
                     channel.post(Request::Decline);
                 }
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
@@ -92,7 +93,7 @@ impl Worker {
                 Some(Reply::UndefineAll) => functions.undefine_all(),
                 Some(Reply::Retire) => {
                     // In this order, or a thread could submit and end between the two.
-                    let is_busy = has_user_threads.call0()?.is_truthy()?;
+                    let is_busy = has_threads()?;
                     let numbered_before = mem::replace(&mut numbered, session.number(0));
                     if !is_busy && numbered == numbered_before {
                         return Ok(());
@@ -149,7 +150,7 @@ impl Worker {
             activity.take_interrupt(session.channel.mailbox())
         };
         if is_wanted {
-            disruption::note();
+            disruption::note(Disruption::Passing);
         }
         is_wanted
     }

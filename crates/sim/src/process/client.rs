@@ -39,8 +39,10 @@ pub struct Client {
     pub is_in_task: bool,
     /// Its running task has a time limit.
     pub is_timed: bool,
-    /// An interrupt or a fault has cut one of its threads short, so it runs no more tasks.
+    /// An interrupt or an error that may pass has cut one of its threads short, so it runs no more tasks.
     pub is_disrupted: bool,
+    /// A final error has, so it runs none once its threads have ended.
+    pub has_met_final_error: bool,
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
@@ -60,6 +62,7 @@ impl Client {
             is_in_task: false,
             is_timed: false,
             is_disrupted: false,
+            has_met_final_error: false,
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),

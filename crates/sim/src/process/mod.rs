@@ -279,6 +279,7 @@ impl Process {
     fn work(&mut self, scene: &mut Scene) -> Checked {
         while self.is_alive() {
             let next = ThreadId(self.threads_started);
+            self.client.is_disrupted |= self.client.has_met_final_error && self.threads.is_empty();
             let Some(thread) = self.worker.claim(next, &mut self.client, scene)? else { break };
             self.start(thread, scene)?;
         }

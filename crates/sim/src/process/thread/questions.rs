@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
-    Cover, Extent, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId, ResultId, SiteId,
+    Cause, Cover, Extent, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId, ResultId, SiteId,
     StoreFull, Time, View,
 };
 
@@ -149,8 +149,8 @@ impl Thread {
                     }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
-                        let is_own = matches!(failure.cause, tenure_core::Cause::Raised { .. });
-                        client.is_disrupted |= failure.is_provisional || !is_own;
+                        client.is_disrupted |= failure.is_provisional;
+                        client.has_met_final_error |= !matches!(failure.cause, Cause::Raised { .. });
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
                         let task = self.attempt().map(|attempt| attempt.id);
                         task.zip(given)
