@@ -60,10 +60,11 @@ def test_a_call_that_is_given_a_pipe_leaves_other_values_alone(printed, has_pipe
 
 @pytest.mark.parametrize("pool", POOLS)
 def test_what_a_call_sends_down_a_pipe_arrives_or_the_call_is_refused(printed, pool):
-    """The call succeeds, and its message has gone to one of the worker's own descriptors."""
+    """It writes to the worker's descriptor of that number: EBADF, or a lost message with no error."""
     outcome = printed(
         """
-        import multiprocessing, os
+        import multiprocessing, os, tempfile
+        tempfile.tempdir = "/tmp"  # The test's own is too long for a socket's path.
         reader, writer = multiprocessing.Pipe(duplex=False)
         import tenure
         from concurrent.futures import ProcessPoolExecutor
@@ -87,13 +88,14 @@ def test_calls_on_the_same_machine_may_fill_a_managers_dict(printed, pool):
     """Each raises `AuthenticationError`, since a worker lacks its caller's `authkey`."""
     filled = printed(
         """
-        import joblib, multiprocessing, os, tenure
+        import joblib, multiprocessing, os, tempfile, tenure
         from concurrent.futures import ProcessPoolExecutor
         from tenure import Executor
 
         def note(table, key):
             table[key] = True
 
+        tempfile.tempdir = "/tmp"  # The test's own is too long for a socket's path.
         table, name = multiprocessing.Manager().dict(), os.environ["POOL"]
         tenure.init(num_cpus=2, object_store_memory=64 << 20)
         try:
