@@ -3,9 +3,9 @@
 //! A head that cannot write to it carries on, since the nodes remember the roster too.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tenure_core::RosterRecord;
 use tenure_core::election::Deposed;
+use tenure_store::Trusted;
 use tracing::warn;
 
 use crate::records::{decode_records, encode_records};
@@ -25,7 +26,7 @@ const LOCK: &str = "roster.lock";
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct RosterFile {
-    folder: PathBuf,
+    folder: Trusted,
     file: File,
     /// The end of the last good record. The next is written here, over any torn one.
     len: u64,
@@ -35,17 +36,18 @@ pub(crate) struct RosterFile {
 impl RosterFile {
     /// Takes the folder, and returns what is saved in it.
     pub(crate) fn open(folder: &Path) -> io::Result<(Self, Vec<RosterRecord>)> {
-        fs::create_dir_all(folder)?;
-        let _lock = lock(&folder.join(LOCK))?;
-        let file = File::options().write(true).create(true).truncate(false).open(folder.join(ROSTER))?;
-        File::open(folder)?.sync_all()?;
-        let bytes = fs::read(folder.join(ROSTER))?;
+        let folder = Trusted::make_folder(folder)?;
+        let _lock = lock(folder.private_file(LOCK)?)?;
+        let mut file = folder.private_file(ROSTER)?;
+        File::open(folder.by_descriptor())?.sync_all()?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
         let (records, len) = decode_records(&bytes);
         if len < bytes.len() {
             warn!("the roster's last {} bytes are damaged; the nodes will supply them", bytes.len() - len);
         }
         file.set_len(len as u64)?;
-        Ok((Self { folder: folder.to_owned(), file, len: len as u64, _lock }, records))
+        Ok((Self { folder, file, len: len as u64, _lock }, records))
     }
 
     fn extend(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -56,12 +58,14 @@ impl RosterFile {
     }
 
     fn rewrite(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let mut draft = File::create(self.folder.join(DRAFT))?;
+        let mut draft = self.folder.private_file(DRAFT)?;
+        draft.set_len(0)?;
         draft.write_all(bytes)?;
         draft.sync_all()?;
-        fs::rename(self.folder.join(DRAFT), self.folder.join(ROSTER))?;
+        let folder = self.folder.by_descriptor();
+        fs::rename(folder.join(DRAFT), folder.join(ROSTER))?;
         (self.file, self.len) = (draft, bytes.len() as u64);
-        File::open(&self.folder)?.sync_all()
+        File::open(folder)?.sync_all()
     }
 }
 
@@ -80,8 +84,7 @@ fn carry_on(error: io::Error) -> Result<(), Deposed> {
     Ok(())
 }
 
-fn lock(path: &Path) -> io::Result<File> {
-    let file = File::create(path)?;
+fn lock(file: File) -> io::Result<File> {
     let deadline = Instant::now() + LOCK_PATIENCE;
     while flock(&file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK) {
         if Instant::now() > deadline {

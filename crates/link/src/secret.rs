@@ -8,6 +8,7 @@ use std::{env, fs};
 
 use ring::hkdf;
 use ring::rand::{SecureRandom, SystemRandom};
+use tenure_store::{Team, Trusted};
 
 const VARIABLE: &str = "TENURE_TOKEN";
 /// Twenty random hex digits are 80 bits, and all but certainly have six different ones.
@@ -74,20 +75,20 @@ impl Secret {
 
 /// The file appears whole or not at all, and of several processes that race to make it, one wins.
 fn read_or_make(path: &Path) -> io::Result<String> {
-    match fs::read_to_string(path) {
+    let read = || fs::read_to_string(Trusted::open(path, Team::default())?.by_descriptor());
+    match read() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         outcome => return outcome,
     }
     let mut random = [0; 32];
     SystemRandom::new().fill(&mut random).map_err(|_| io::Error::other("the system gave no randomness"))?;
-    let folder = path.parent().expect("the token is in a folder");
-    fs::create_dir_all(folder)?;
-    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    let folder = Trusted::make_folder(path.parent().expect("the token is in a folder"))?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder.by_descriptor())?;
     writeln!(draft, "{}", random.map(|byte| format!("{byte:02x}")).concat())?;
     draft.as_file().sync_all()?;
-    match draft.persist_noclobber(path) {
+    match draft.persist_noclobber(folder.by_descriptor().join(path.file_name().expect("it has a name"))) {
         Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
-        _ => fs::read_to_string(path),
+        _ => read(),
     }
 }
 

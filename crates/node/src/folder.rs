@@ -3,9 +3,13 @@
 //! A live node holds a lock on its folder, and the kernel drops the lock when the node dies. So a default
 //! folder that can be locked is stale, and whoever starts next removes it. On a network file system a lock may be
 //! seen only by the machine that holds it, so a folder's name says which machine made it, and others leave it alone.
+//!
+//! The node reaches its folder only by descriptor, since another user may take its name once a cleaner has removed
+//! it. Workers that cannot keep code there use a folder in memory, which is removed whenever this one is cleared.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -13,9 +17,12 @@ use std::{env, io, thread};
 use rustix::fs::{FlockOperation, FsWord, flock, statfs};
 use rustix::io::Errno;
 use tenure_core::NodeId;
+use tenure_store::{Team, Trusted, checksum};
 
 pub const SPILL_FILE: &str = "tenure.spill";
 const CODE_FOLDER: &str = "tenure.code";
+const LOCK_FILE: &str = "tenure.lock";
+const MEMORY: &str = "/dev/shm";
 const DEFAULT_PREFIX: &str = "node-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// A node that was killed a moment ago keeps its lock until the kernel has taken back its memory.
@@ -25,6 +32,8 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
+    node: NodeId,
+    opened: Trusted,
     origin: Origin,
     _lock: File,
 }
@@ -38,48 +47,43 @@ enum Origin {
 
 impl Folder {
     /// Takes the folder that the user named, and clears what an earlier node left there.
-    pub fn given(path: &Path) -> io::Result<Self> {
+    pub fn given(path: &Path, node: NodeId) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        let lock = File::open(&path)?;
-        let deadline = Instant::now() + LOCK_PATIENCE;
-        while try_lock(&lock) == Err(Errno::WOULDBLOCK) {
-            if Instant::now() > deadline {
-                return Err(io::Error::new(io::ErrorKind::ResourceBusy, "another node is using it"));
-            }
-            thread::sleep(Duration::from_millis(10));
-        }
-        let folder = Self { path, origin: Origin::Given, _lock: lock };
+        let opened = Trusted::make_folder(&path)?;
+        let _lock = lock_given(&opened)?;
+        let folder = Self { path, node, opened, origin: Origin::Given, _lock };
         folder.clear().map(|()| folder)
     }
 
     /// Makes a new folder under `root`, and removes those of dead nodes.
-    pub fn under(root: &Path, node: NodeId) -> io::Result<Self> {
-        let root = std::path::absolute(root)?;
-        make_private(&root)?;
+    pub fn under(root_path: &Path, node: NodeId) -> io::Result<Self> {
+        let root_path = std::path::absolute(root_path)?;
+        let root = Trusted::make_folder(&root_path)?.closed()?;
         let machine = Machine::this();
-        remove_stale(&root, &machine)?;
-        let path = root.join(format!("{DEFAULT_PREFIX}{node}@{}@{}", machine.hostname, machine.boot));
+        remove_stale(&root, &root_path, &machine)?;
+        let path = root_path.join(format!("{DEFAULT_PREFIX}{node}@{}@{}", machine.hostname, machine.boot));
         // Until it is locked it looks stale, so another node that is starting may remove it.
         loop {
-            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-            let lock = match File::open(&path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                opened => opened?,
+            let made = Trusted::make_folder(&path).and_then(|it| Ok((File::open(it.by_descriptor())?, it)));
+            let (lock, opened) = match made {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && root_path.exists() => continue,
+                made => made?,
             };
             if try_lock(&lock) != Err(Errno::WOULDBLOCK) && is_still_at(&lock, &path) {
-                return Ok(Self { path, origin: Origin::Default, _lock: lock });
+                return Ok(Self { path, node, opened, origin: Origin::Default, _lock: lock });
             }
             thread::yield_now();
         }
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
+    /// The folder, for a thread that may outlive `self`.
+    pub fn share(&self) -> io::Result<Trusted> {
+        self.opened.try_clone()
     }
 
+    /// It has a meaning only in this process.
     pub fn spill_path(&self) -> PathBuf {
-        self.path.join(SPILL_FILE)
+        self.opened.by_descriptor().join(SPILL_FILE)
     }
 
     /// The first worker that needs it makes it.
@@ -87,13 +91,64 @@ impl Folder {
         self.path.join(CODE_FOLDER)
     }
 
+    /// Likewise. The node's id is random, so other users cannot take the name beforehand.
+    pub fn memory_code_path(&self) -> PathBuf {
+        Path::new(MEMORY).join(format!("{}{}", memory_prefix(&self.path, &self.opened), self.node))
+    }
+
     fn clear(&self) -> io::Result<()> {
+        remove_code_in_memory(&self.path, &self.opened);
         // Workers trust nothing that they find there, so what is left is no reason to stay down.
-        if let Err(error) = remove_folder(&self.code_path()) {
+        if let Err(error) = remove_own_folder(&self.opened, CODE_FOLDER) {
             tracing::warn!(%error, path = %self.code_path().display(), "cannot remove the files of earlier jobs");
         }
         unless_missing(fs::remove_file(self.spill_path()))
     }
+}
+
+/// Locks a file, since any user who can read the folder could lock that, and keep every node from starting.
+fn lock_given(folder: &Trusted) -> io::Result<File> {
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        // A node that stops removes the file.
+        match folder.private_file(LOCK_FILE) {
+            Ok(lock) => {
+                let path = folder.by_descriptor().join(LOCK_FILE);
+                if try_lock(&lock) != Err(Errno::WOULDBLOCK) && is_still_at(&lock, &path) {
+                    return Ok(lock);
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound && Instant::now() < deadline => {}
+            Err(error) => return Err(error),
+        }
+        if Instant::now() > deadline {
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, "another node is using it"));
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// It is the same for each node that has this folder, so the next removes what a killed one has left in memory.
+fn memory_prefix(path: &Path, disk: &Trusted) -> String {
+    let place = [path.as_os_str().as_bytes(), &disk.status().dev().to_le_bytes()].concat();
+    format!("tenure-code-{:016x}-", checksum(&place).0)
+}
+
+fn remove_code_in_memory(path: &Path, disk: &Trusted) {
+    let Ok(memory) = Trusted::open(MEMORY.as_ref(), Team::default()) else { return };
+    let prefix = memory_prefix(path, disk);
+    for entry in fs::read_dir(memory.by_descriptor()).into_iter().flatten().flatten() {
+        if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(&prefix))
+            && let Err(error) = remove_own_folder(&memory, name)
+        {
+            tracing::warn!(%error, name, "cannot remove the files of earlier jobs from {MEMORY}");
+        }
+    }
+}
+
+/// In another user's folder, links could be swapped in while [`make_writable`] goes through it.
+fn remove_own_folder(above: &Trusted, name: &str) -> io::Result<()> {
+    unless_missing(above.child(name).and_then(|_| remove_folder(&above.by_descriptor().join(name))))
 }
 
 /// Removes a folder if it is there, also one in which a task has left read-only folders.
@@ -125,9 +180,13 @@ fn unless_missing(removal: io::Result<()>) -> io::Result<()> {
 impl Drop for Folder {
     fn drop(&mut self) {
         // What cannot be removed now is removed at the next start.
+        let _ = self.clear();
         let _ = match self.origin {
-            Origin::Default => remove_folder(&self.path),
-            Origin::Given => self.clear(),
+            // By its path, since a worker makes it again after a cleaner has removed it.
+            Origin::Default => {
+                Trusted::open(&self.path, Team::default()).and_then(|_| remove_folder(&self.path))
+            }
+            Origin::Given => fs::remove_file(self.opened.by_descriptor().join(LOCK_FILE)),
         };
     }
 }
@@ -145,21 +204,10 @@ pub fn default_root() -> PathBuf {
     temp.join(format!("tenure-{}", rustix::process::geteuid().as_raw()))
 }
 
-/// The place for default folders, made if need be, and checked to be this user's own.
-pub fn private_root() -> io::Result<PathBuf> {
-    let root = std::path::absolute(default_root())?;
-    make_private(&root)?;
-    Ok(root)
-}
-
-/// Anybody can make a name in the temporary folder, so one that is already there has to be ours.
-fn make_private(root: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(root)?;
-    let found = fs::symlink_metadata(root)?;
-    if !found.is_dir() || found.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it is a link, or another user's"));
-    }
-    Ok(())
+/// The place for default folders, made if need be, with its path.
+pub fn private_root() -> io::Result<(Trusted, PathBuf)> {
+    let path = std::path::absolute(default_root())?;
+    Ok((Trusted::make_folder(&path)?.closed()?, path))
 }
 
 struct Machine {
@@ -184,17 +232,19 @@ impl Machine {
     }
 }
 
-fn remove_stale(root: &Path, machine: &Machine) -> io::Result<()> {
-    for entry in fs::read_dir(root)?.flatten() {
+fn remove_stale(root: &Trusted, root_path: &Path, machine: &Machine) -> io::Result<()> {
+    for entry in fs::read_dir(root.by_descriptor())?.flatten() {
         let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
         if name.starts_with(DEFAULT_PREFIX)
             && machine.sees_lock_on(&name)
             && let Ok(lock) = File::open(&path)
             && try_lock(&lock).is_ok()
             && is_still_at(&lock, &path)
-            && let Err(error) = remove_folder(&path)
         {
-            tracing::warn!(%error, path = %path.display(), "cannot remove a dead node's folder");
+            remove_code_in_memory(&root_path.join(&name), root);
+            if let Err(error) = remove_folder(&path) {
+                tracing::warn!(%error, path = %root_path.join(name).display(), "cannot remove a dead node's folder");
+            }
         }
     }
     Ok(())
@@ -243,7 +293,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(SPILL_FILE), "old").unwrap();
         fs::write(dir.path().join("notes"), "mine").unwrap();
-        let folder = Folder::given(dir.path()).unwrap();
+        let folder = Folder::given(dir.path(), NodeId(1)).unwrap();
         File::create_new(folder.spill_path()).unwrap();
         fs::create_dir_all(folder.code_path().join("parcel")).unwrap();
         drop(folder);
@@ -254,9 +304,9 @@ mod tests {
     #[test]
     fn two_nodes_cannot_share_a_folder() {
         let dir = tempfile::tempdir().unwrap();
-        let first = Folder::given(dir.path()).unwrap();
+        let first = Folder::given(dir.path(), NodeId(1)).unwrap();
         File::create_new(first.spill_path()).unwrap();
-        assert_eq!(Folder::given(dir.path()).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
+        assert_eq!(Folder::given(dir.path(), NodeId(2)).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
         assert!(first.spill_path().exists());
     }
 }

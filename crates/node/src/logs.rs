@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -16,7 +16,7 @@ use std::{io, mem, thread};
 
 use tenure_core::{JobId, LogQuery, Logged, Logs, Moment, Newest, Printed, Report, Window};
 use tenure_link::Inquirer;
-use tenure_store::{checksum, reserve_standard_streams};
+use tenure_store::{Trusted, checksum, reserve_standard_streams};
 
 const FILE_BYTES: u64 = 4 << 20;
 /// The job that has been quiet for longest makes way for a new one.
@@ -39,9 +39,9 @@ enum Order {
 }
 
 impl LogKeeper {
-    pub fn start(folder: &Path) -> io::Result<Self> {
+    pub fn start(folder: Trusted) -> io::Result<Self> {
         let ((orders, taken), queued_bytes) = (mpsc::channel(), Arc::<AtomicU64>::default());
-        let (shelf, queued) = (Shelf { folder: folder.to_owned(), jobs: Vec::new() }, queued_bytes.clone());
+        let (shelf, queued) = (Shelf { folder, jobs: Vec::new() }, queued_bytes.clone());
         thread::Builder::new().name("tenure-logs".into()).spawn(move || shelf.serve(taken, &queued))?;
         Ok(Self { orders, queued_bytes, dropped_bytes: 0 })
     }
@@ -73,7 +73,7 @@ fn weight(logged: &Logged) -> u64 {
 }
 
 struct Shelf {
-    folder: PathBuf,
+    folder: Trusted,
     /// The one that printed last is last.
     jobs: Vec<JobLog>,
 }
@@ -114,7 +114,7 @@ impl Shelf {
             None => JobLog { job: logged.job, files: VecDeque::new(), lost_bytes: 0 },
         };
         log.lost_bytes += dropped_bytes;
-        if log.append(logged, &self.folder).is_err() {
+        if log.append(logged, &self.folder.by_descriptor()).is_err() {
             log.lost_bytes += logged.printed.text.len() as u64;
         }
         self.jobs.drain(..self.jobs.len().saturating_sub(JOBS - 1));
@@ -219,7 +219,7 @@ mod tests {
     #[test]
     fn a_flood_is_bounded_counted_and_costs_another_job_nothing() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
+        let mut shelf = Shelf { folder: Trusted::make_folder(folder.path()).unwrap(), jobs: Vec::new() };
         print(&mut shelf, 1, "first\nsecond\n".into());
         (0..400).for_each(|number| print(&mut shelf, 2, format!("{number:50000}")));
 
@@ -234,7 +234,7 @@ mod tests {
     #[test]
     fn a_line_that_the_disk_has_damaged_is_not_shown() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
+        let mut shelf = Shelf { folder: Trusted::make_folder(folder.path()).unwrap(), jobs: Vec::new() };
         (0..2).for_each(|_| print(&mut shelf, 1, "6".repeat(1000)));
         shelf.jobs[0].files[0].file.write_all_at(b"7", 1500).unwrap();
         assert_eq!(search(&shelf, 1).lines.items.len(), 1);
@@ -243,7 +243,7 @@ mod tests {
     #[test]
     fn the_job_that_has_been_quiet_longest_makes_way() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf { folder: folder.path().to_owned(), jobs: Vec::new() };
+        let mut shelf = Shelf { folder: Trusted::make_folder(folder.path()).unwrap(), jobs: Vec::new() };
         for job in (0..JOBS as u64).chain([0, 99]) {
             print(&mut shelf, job, "line\n".into());
         }

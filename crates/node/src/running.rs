@@ -162,7 +162,7 @@ fn live(
 
 fn claim_folder(given: Option<&Path>, id: NodeId) -> Result<Folder, StartError> {
     let path = given.map_or_else(folder::default_root, Path::to_owned);
-    let claimed = if given.is_some() { Folder::given(&path) } else { Folder::under(&path, id) };
+    let claimed = if given.is_some() { Folder::given(&path, id) } else { Folder::under(&path, id) };
     claimed.map_err(|source| StartError::Folder { path, source })
 }
 

@@ -105,6 +105,7 @@ impl Shell {
             preload: options.preload.clone(),
             pass: Pass { heads: options.heads.clone(), secret: options.credentials.secret().clone() },
             code_folder: folder.code_path(),
+            memory_code_folder: folder.memory_code_path(),
         };
         let mut workers = Workers::new(launch, tether.arena.clone(), memory);
         if profile.resources.runs_tasks() {
@@ -124,7 +125,7 @@ impl Shell {
             born: Instant::now(),
             disk: Disk::new(tether.arena.clone())?,
             committer: Committer::new(tether.arena.clone()),
-            logs: LogKeeper::start(folder.path())?,
+            logs: LogKeeper::start(folder.share()?)?,
             loopback: LoopbackWatch::new(network.address(), options.driver.is_some()),
             tether,
             network,

@@ -122,7 +122,7 @@ impl Launch<'_> {
     fn start(&mut self, role: Role, name: String, flags: &[String]) -> Result<&mut Started> {
         self.check_interruption()?;
         let folder = self.record.folder().join(&name);
-        let log = folder.with_extension("log");
+        let log = self.record.by_descriptor().join(&name).with_extension("log");
         let log_file = File::create(&log)?;
         let (subcommand, stdout) = match role {
             Role::Head => ("head", Stdio::piped()),

@@ -2,17 +2,20 @@
 //!
 //! Each process is added as soon as it exists, so `down` can clear up after an `up` that was killed.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
+use tenure_store::Trusted;
 
 use super::process::Process;
 
+const FOLDER: &str = "up";
 const PROCESSES: &str = "processes.jsonl";
 const ADDRESS: &str = "address";
 
@@ -24,43 +27,53 @@ pub enum Role {
 
 /// While it lives, no other `up` or `down` of this user runs.
 pub(super) struct Record {
+    /// Every file is reached from this, since another user may take its name once a cleaner has removed it.
+    root: Trusted,
     folder: PathBuf,
     _lock: File,
 }
 
 /// That of the cluster of `up`, if there is one.
 pub(crate) fn address() -> Result<Option<SocketAddr>> {
-    Ok(fs::read_to_string(folder()?.join(ADDRESS)).ok().and_then(|text| text.trim().parse().ok()))
+    let (root, _) = root()?;
+    let text = fs::read_to_string(root.by_descriptor().join(FOLDER).join(ADDRESS));
+    Ok(text.ok().and_then(|text| text.trim().parse().ok()))
 }
 
-fn folder() -> Result<PathBuf> {
-    let root = tenure_node::private_root();
-    Ok(root.map_err(|error| anyhow!("cannot use the temporary folder: {error}; set TMPDIR"))?.join("up"))
+fn root() -> Result<(Trusted, PathBuf)> {
+    tenure_node::private_root()
+        .map_err(|error| anyhow!("cannot use the temporary folder: {error}; set TMPDIR"))
 }
 
 impl Record {
     pub(super) fn lock() -> Result<Self> {
-        let folder = folder()?;
-        let _lock = File::create(folder.with_extension("lock"))?;
+        let (root, path) = root()?;
+        let _lock = root.private_file("up.lock")?;
         flock(&_lock, FlockOperation::LockExclusive)?;
-        Ok(Self { folder, _lock })
+        Ok(Self { root, folder: path.join(FOLDER), _lock })
     }
 
+    /// The folder, as this process reaches it.
+    pub(super) fn by_descriptor(&self) -> PathBuf {
+        self.root.by_descriptor().join(FOLDER)
+    }
+
+    /// Its path, for messages and other processes.
     pub(super) fn folder(&self) -> &Path {
         &self.folder
     }
 
     pub(super) fn start_afresh(&self) -> io::Result<()> {
         self.remove()?;
-        fs::create_dir(&self.folder)
+        DirBuilder::new().mode(0o700).create(self.by_descriptor())
     }
 
     pub(super) fn remove(&self) -> io::Result<()> {
-        tenure_node::remove_folder(&self.folder)
+        tenure_node::remove_folder(&self.by_descriptor())
     }
 
     pub(super) fn set_address(&self, address: SocketAddr) -> io::Result<()> {
-        fs::write(self.folder.join(ADDRESS), format!("{address}\n"))
+        fs::write(self.by_descriptor().join(ADDRESS), format!("{address}\n"))
     }
 
     pub(super) fn add(&self, role: Role, process: Process) -> io::Result<()> {
@@ -68,12 +81,12 @@ impl Record {
         File::options()
             .create(true)
             .append(true)
-            .open(self.folder.join(PROCESSES))?
+            .open(self.by_descriptor().join(PROCESSES))?
             .write_all(line.as_bytes())
     }
 
     pub(super) fn processes(&self) -> Vec<(Role, Process)> {
-        decode_processes(&fs::read(self.folder.join(PROCESSES)).unwrap_or_default())
+        decode_processes(&fs::read(self.by_descriptor().join(PROCESSES)).unwrap_or_default())
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Launch {
     pub pass: Pass,
     /// Where workers keep the code that they fetch from their drivers.
     pub code_folder: PathBuf,
+    /// Where they keep it if they cannot use that.
+    pub memory_code_folder: PathBuf,
 }
 
 pub struct Nursery {
@@ -197,6 +199,7 @@ impl ForkServer {
             // For the commands that tasks run.
             .env("TENURE_ADDRESS", launch.pass.heads.to_string())
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
+            .env("TENURE_MEMORY_CODE_FOLDER", &launch.memory_code_folder)
             .env("TENURE_PRELOAD", launch.preload.join(","))
             // A rebuild on another node must walk its sets in the same order.
             .env("PYTHONHASHSEED", "0")

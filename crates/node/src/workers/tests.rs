@@ -38,8 +38,13 @@ impl Rig {
         let dir = tempfile::tempdir().unwrap();
         let arena = Arena::create(&dir.path().join("spill")).unwrap();
         let pass = Pass { heads: "127.0.0.1:1".parse().unwrap(), secret: Secret::new("") };
-        let launch =
-            Launch { interpreter: interpreter.into(), preload: Vec::new(), pass, code_folder: "".into() };
+        let launch = Launch {
+            interpreter: interpreter.into(),
+            preload: Vec::new(),
+            pass,
+            code_folder: "".into(),
+            memory_code_folder: "".into(),
+        };
         Self { workers: Workers::new(launch, arena, Memory::discover()), events: Vec::new(), _dir: dir }
     }
 
