@@ -232,8 +232,8 @@ def within(context: Context) -> Iterator[None]:
                 value = {name: it for name, it in value.items() if name not in followed}
                 stack.callback(write, {name: os.environb.get(name) for name in value})
             elif part == "folder":
-                with contextlib.suppress(OSError):  # It has been removed.
-                    stack.callback(os.chdir, os.getcwd())
+                if (here := folders.current()) is not None:  # Or it has been removed.
+                    stack.callback(folders.return_to, here)
             else:
                 importlib.import_module(part)
                 before = read()

@@ -23,7 +23,7 @@ from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple
 
 from tenure import _command_line, _databases
-from tenure._code import questions
+from tenure._code import cache, questions
 from tenure._native import Client
 
 File = tuple[str, int]
@@ -135,7 +135,7 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
     names, start = vars(_importing).setdefault("names", []), _command_line.file_time()
 
     def ask(path: str, status: os.stat_result) -> _Claim | None:
-        is_sent = path.startswith(os.path.realpath(os.environ["TENURE_CODE_FOLDER"]) + "/")
+        is_sent = any(path.startswith(os.path.realpath(it) + "/") for it in cache.roots())
         if is_sent or _client is None or _NOT_DATA.search(path):
             return None
         if not (answer := questions.ask(_client, "claim", names[-1], path, status.st_ino)):

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple, NoReturn
 from tenure._code import cache, folders, local, packages
 from tenure._code.parcels import Archive
 from tenure._code.sources import Source
-from tenure._native import die_with_node
+from tenure._native import die_with_node, make_private_folder
 from tenure._setup import Setup
 
 VARIABLE = "TENURE_PRELOAD"
@@ -146,12 +146,11 @@ def _import_for_forking(name: str) -> str | None:
     """Returns what is wrong, if workers must not be forked from this process any longer."""
     before = _shared_state()
     # If the import kills this process, the node starts another, which finds this file.
-    marker = os.path.join(folder := os.environ["TENURE_CODE_FOLDER"], f"preloading.{name}")
-    if os.path.exists(marker):
-        return "the process died while it was importing it."
-    with contextlib.suppress(OSError):
-        cache.make_private(folder)
-        open(marker, "w").close()
+    marker = f"preloading.{name}"
+    with contextlib.suppress(OSError), folders.held(make_private_folder(cache.on_disk())) as folder:
+        if os.path.exists(os.path.join(folder, marker)):
+            return "the process died while it was importing it."
+        open(os.path.join(folder, marker), "w").close()
     try:
         importlib.import_module(name)
         # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
@@ -162,7 +161,8 @@ def _import_for_forking(name: str) -> str | None:
     except BaseException:
         return f"importing it failed:\n{traceback.format_exc()}"
     finally:
-        cache.remove(marker)
+        with contextlib.suppress(OSError), folders.held(make_private_folder(cache.on_disk())) as folder:
+            cache.remove(os.path.join(folder, marker))
     if left := sorted(_shared_state() - before):
         return f"forked workers could not share what importing it leaves: {', '.join(left)}."
     return None

@@ -100,11 +100,10 @@ class Setup(NamedTuple):
             importer.adopt(name)
         fetched = [entry for entry in sys.path if guard.is_sent(entry)]
         paths = [
-            os.path.abspath(path)
+            folders.shared_path(path, identity) if os.path.isabs(path) else os.path.abspath(path)
             for path, identity in self.import_paths
-            if not os.path.isabs(path) or folders.is_same(path, identity)
         ]
-        sys.path[:] = dict.fromkeys([*fetched, *sent, *paths, *sys.path])
+        sys.path[:] = dict.fromkeys([*fetched, *sent, *filter(None, paths), *sys.path])
         _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
         sys.meta_path.insert(0, importer)
         importer.note_start()

@@ -77,7 +77,10 @@ class Changes(NamedTuple):
         """In a new worker."""
         if self.folder == _AT_START:
             with contextlib.suppress(OSError):  # It has been removed.
-                os.chdir(_start.folder[0] if _start.folder else ".")
+                if _start.folder is not None:
+                    folders.return_to(_start.folder)
+        elif isinstance(self.folder, str) and _is_worker and _start.working_dir is not None:
+            folders.enter_copy(_start.working_dir, self.folder)
         elif isinstance(self.folder, str):
             os.chdir(os.path.join(_start.working_dir or "", self.folder))
         elif self.folder is not None:

@@ -21,6 +21,7 @@ from weakref import WeakValueDictionary
 
 from tblib import Traceback
 
+from tenure._code import cache
 from tenure._native import ObjectRef, unpickle
 from tenure._pickling import ValuePickler
 from tenure.exceptions import TaskError
@@ -157,8 +158,8 @@ def _is_about_unsent_file(error: OSError) -> bool:
     # The second is what opening the placeholder of a withheld file gives.
     if vars(OSError)["errno"].__get__(error) not in (errno.ENOENT, errno.ENXIO):
         return False
-    folder, path = os.environ.get("TENURE_CODE_FOLDER"), vars(OSError)["filename"].__get__(error)
-    return folder is not None and isinstance(path, str) and path.startswith(folder)
+    path = vars(OSError)["filename"].__get__(error)
+    return isinstance(path, str) and path.startswith(cache.roots())
 
 
 def _missing_module(error: ModuleNotFoundError) -> str:

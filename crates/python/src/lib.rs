@@ -16,6 +16,7 @@ mod fork;
 mod handle;
 mod holds;
 mod insight;
+mod listing;
 mod notices;
 mod offers;
 mod output;
@@ -50,7 +51,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Worker>()?;
     module.add_function(wrap_pyfunction!(files::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;
-    module.add_function(wrap_pyfunction!(files::list_files, module)?)?;
+    module.add_function(wrap_pyfunction!(listing::list_files, module)?)?;
+    module.add_function(wrap_pyfunction!(files::make_private_folder, module)?)?;
+    module.add_function(wrap_pyfunction!(files::open_trusted_folder, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest_array, module)?)?;

@@ -1,54 +1,91 @@
-"""The folders on a node's disk in which its workers keep parcels. The node removes them when it stops.
+"""The folders on a node's disk, or in its memory, in which workers keep parcels. The node removes them.
 
 Each is a slot, `NAME-SIZE/`. **A worker holds a shared lock on every slot that it uses until it dies**, and
 only a slot that can be locked alone is ever removed. Nothing in a slot is trusted: see `unpacked`.
+
+A slot is used by its descriptor, since another user may take its name once a cleaner has removed it.
 """
 
 import contextlib
-import errno
 import fcntl
 import os
 import re
 import stat
 from collections.abc import Iterator
 
-_LIMIT_BYTES = 2 << 30
+from tenure._code import folders
+from tenure._native import make_private_folder, open_trusted_folder
+
+_DISK_LIMIT_BYTES = 2 << 30
+_MEMORY_LIMIT_BYTES = 64 << 20
 # So that the limit also bounds the number of slots.
 _LEAST_SLOT_BYTES = 1 << 20
 # A file in an unused slot that says how much the slot takes, with all that tasks have written there.
 _MEASURED = "measured"
 
 
-class Slot:
-    def __init__(self, name: str, size_bytes: int) -> None:
-        self._root = os.environ["TENURE_CODE_FOLDER"]
-        self.path = os.path.join(self._root, f"{name}-{max(size_bytes, _LEAST_SLOT_BYTES)}")
-        self._lock: int | None = None
-        self._occupy()
+def on_disk() -> str:
+    return os.environ["TENURE_CODE_FOLDER"]
 
-    def _occupy(self) -> None:
-        """Keeps the slot from eviction until this process ends. Makes it again if it has been deleted."""
-        make_private(self._root)
+
+def in_memory() -> str:
+    return os.environ["TENURE_MEMORY_CODE_FOLDER"]
+
+
+def roots() -> tuple[str, ...]:
+    """Empty in a process that no node has started."""
+    return (on_disk(), in_memory()) if "TENURE_MEMORY_CODE_FOLDER" in os.environ else ()
+
+
+def roots_for(name: str, size_bytes: int) -> list[str]:
+    """In the order to try them. A copy that is in memory comes first, since tasks may have written to it."""
+    is_in_memory = os.path.exists(os.path.join(_slot_path(in_memory(), name, size_bytes), "manifest"))
+    return [in_memory(), on_disk()] if is_in_memory else [on_disk(), in_memory()]
+
+
+def _slot_path(root: str, name: str, size_bytes: int) -> str:
+    return os.path.join(root, f"{name}-{max(size_bytes, _LEAST_SLOT_BYTES)}")
+
+
+class Slot:
+    def __init__(self, root: str, name: str, size_bytes: int) -> None:
+        self.root = root
+        self.path = _slot_path(root, name, size_bytes)
+        """For tasks."""
+        self._lock = self._occupy()
+        self.by_descriptor = folders.by_descriptor(self._lock)
+
+    def _occupy(self) -> int:
+        """Makes the slot if need be, and returns a lock that keeps it from eviction."""
+        os.close(make_private_folder(self.root))  # A folder above the slot passes if it is sticky.
         while True:
-            os.makedirs(self.path, exist_ok=True)
-            with contextlib.ExitStack() as on_failure, contextlib.suppress(FileNotFoundError):
-                lock = os.open(self.path, os.O_RDONLY)
+            with contextlib.ExitStack() as on_failure:
+                with folders.held(make_private_folder(self.path)) as slot:
+                    lock = os.open(slot, os.O_RDONLY)
                 on_failure.callback(os.close, lock)
                 fcntl.flock(lock, fcntl.LOCK_SH)
-                if os.path.samestat(os.fstat(lock), os.stat(self.path)):  # Or it has just been removed.
-                    remove(os.path.join(self.path, _MEASURED))
-                    os.utime(self.path)
+                if self._leads_to(lock):  # Or it has just been removed.
+                    remove(os.path.join(folders.by_descriptor(lock), _MEASURED))
+                    os.utime(lock)
                     on_failure.pop_all()
-                    previous, self._lock = self._lock, lock
-                    if previous is not None:
-                        os.close(previous)
-                    return
+                    return lock
+
+    def _leads_to(self, lock: int) -> bool:
+        with contextlib.suppress(FileNotFoundError), folders.held(open_trusted_folder(self.path)) as slot:
+            return os.path.samestat(os.fstat(lock), os.stat(slot))
+        return False
+
+    def keep_in_place(self) -> None:
+        """Makes the slot again if it has gone. Raises `PermissionError` if another user has its path now."""
+        if not self._leads_to(self._lock):
+            os.dup2(lock := self._occupy(), self._lock, inheritable=False)
+            os.close(lock)
 
     @contextlib.contextmanager
     def filling(self) -> Iterator[None]:
         """Lets one worker at a time fill the slot, so that the node fetches a parcel once."""
-        self._occupy()
-        with open(os.path.join(self.path, "filling"), "w") as lock:
+        self.keep_in_place()
+        with open(os.path.join(self.by_descriptor, "filling"), "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             try:
                 yield
@@ -56,17 +93,18 @@ class Slot:
                 fcntl.flock(lock, fcntl.LOCK_UN)
 
     def make_room(self) -> None:
-        evict(self._root, _LIMIT_BYTES)
+        with folders.held(open_trusted_folder(self.root)) as root:
+            evict(root, _DISK_LIMIT_BYTES if self.root == on_disk() else _MEMORY_LIMIT_BYTES)
 
     def read(self, name: str) -> bytes:
         """The file's content, unchecked, or nothing if it cannot be read."""
-        with contextlib.suppress(OSError), open(os.path.join(self.path, name), "rb") as file:
+        with contextlib.suppress(OSError), open(os.path.join(self.by_descriptor, name), "rb") as file:
             return file.read()
         return b""
 
     def write(self, name: str, content: bytes, mode: int = 0o644) -> None:
         """Replaces a file in one step, since other workers may be reading it."""
-        path, draft = os.path.join(self.path, name), os.path.join(self.path, f"draft-{os.urandom(8).hex()}")
+        path, draft = f"{self.by_descriptor}/{name}", f"{self.by_descriptor}/draft-{os.urandom(8).hex()}"
         os.makedirs(os.path.dirname(path), exist_ok=True)
         try:
             with open(draft, "wb") as file:
@@ -90,14 +128,6 @@ def evict(root: str, limit_bytes: int) -> None:
     for _, size, slot in sorted(slots):
         if excess > 0 and _remove_if_unused(slot):
             excess -= size
-
-
-def make_private(root: str) -> None:
-    """The node's folder may be open to other users, who must neither read code here nor plant any."""
-    os.makedirs(root, mode=0o700, exist_ok=True)
-    if os.lstat(root).st_uid != os.geteuid():
-        remedy = "give the node a --dir that only its user can write"
-        raise PermissionError(errno.EPERM, f"{root} is another user's; {remedy}")
 
 
 def _measure(slot: str) -> int:

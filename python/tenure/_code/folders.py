@@ -1,23 +1,50 @@
 """Whether a path on a node is the very folder that the driver has there.
 
 An equal path proves nothing. On another machine it may be an old checkout, or another user's folder.
+
+The very same folder is used whoever can write to it, since the driver's user has chosen it. Any other must
+pass `open_trusted_folder`. Either is judged and used by one descriptor, so it cannot be swapped in between.
 """
 
 import contextlib
+import errno
 import functools
 import os
+import stat
+import sys
+from collections.abc import Iterator
+
+from tenure._native import open_trusted_folder
 
 _NETWORK_FILE_SYSTEMS = {"beegfs", "ceph", "cifs", "gpfs", "lustre", "nfs", "nfs4", "smb3", "wekafs"}
 
 
-Current = tuple[str, int, str | None]
-"""A driver's current directory: its path, its owner and its `identity`."""
+Current = tuple[str, int, str | None, int | None]
+"""A driver's current directory: its path, owner and `identity`, and its group if that can write to it."""
 
 
 def current() -> Current | None:
     with contextlib.suppress(OSError):
-        return os.getcwd(), os.stat(".").st_uid, identity(".")
+        status = os.stat(".")
+        return os.getcwd(), status.st_uid, identity("."), _team_of(status)
     return None
+
+
+def _team_of(status: os.stat_result) -> int | None:
+    return status.st_gid if status.st_mode & (stat.S_IWGRP | stat.S_IWOTH) == stat.S_IWGRP else None
+
+
+def by_descriptor(descriptor: int) -> str:
+    return f"/proc/self/fd/{descriptor}"
+
+
+@contextlib.contextmanager
+def held(descriptor: int) -> Iterator[str]:
+    """Yields a path that leads to this very folder, whatever becomes of its name. Then it closes it."""
+    try:
+        yield by_descriptor(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def enter(drivers: Current | None) -> None:
@@ -26,14 +53,58 @@ def enter(drivers: Current | None) -> None:
     A task's subprocesses look for modules and scripts in the current directory first.
     """
     if drivers is not None:
-        path, owner, drivers_identity = drivers
-        with contextlib.suppress(OSError):
-            # Anybody might have made it here.
-            if os.stat(path).st_uid == owner and (is_same(path, drivers_identity) or not has_code(path)):
-                os.chdir(path)
-                return
-    if has_code("."):
-        os.chdir("/")
+        path, owner, drivers_identity, _ = drivers
+        try:
+            with held(_open_again(drivers)) as folder:
+                is_owners = os.stat(folder).st_uid == owner
+                if is_owners and (is_same(folder, drivers_identity) or not has_code(folder)):
+                    os.chdir(folder)
+                    return
+        except OSError as error:
+            if error.errno == errno.EPERM:
+                print(f"tenure: tasks do not run in {path} here: {error.strerror}", file=sys.stderr)
+    with contextlib.suppress(OSError), held(open_trusted_folder(".")) as folder:
+        if not has_code(folder):
+            return
+    os.chdir("/")
+
+
+def return_to(earlier: Current) -> None:
+    """Raises `OSError` if the folder has gone, or another user has made one in its place."""
+    with held(_open_again(earlier)) as folder:
+        os.chdir(folder)
+
+
+def _open_again(known: Current) -> int:
+    path, owner, known_identity, team = known
+    with held(descriptor := os.open(path, os.O_PATH)) as folder:
+        # A new folder may have the inode of one that was removed.
+        if os.stat(folder).st_uid == owner and is_same(folder, known_identity):
+            return os.dup(descriptor)
+    return open_trusted_folder(path, owner, team)
+
+
+def enter_copy(working_dir: str, within: str = "") -> None:
+    """Moves to the node's copy of a working directory, whose own modes are for the job's tasks to choose."""
+    slot, name = os.path.split(working_dir)
+    with held(open_trusted_folder(slot)) as folder:
+        os.chdir(os.path.join(folder, name, within))
+
+
+def shared_path(path: str, drivers_identity: str | None) -> str | None:
+    """A path to import from, if this is the driver's very own folder or zip file.
+
+    Another user's link may lead there now, and elsewhere a moment later, so the real path replaces it.
+    """
+    with contextlib.suppress(OSError), held(os.open(path, os.O_PATH)) as folder:
+        if is_same(folder, drivers_identity):
+            if (real := os.readlink(folder)) != path:
+                with contextlib.suppress(OSError):
+                    status = os.stat(folder)
+                    with held(open_trusted_folder(path, status.st_uid, _team_of(status))) as again:
+                        return path if os.path.samefile(again, folder) else real
+            return real
+    return None
 
 
 def has_code(folder: str) -> bool:

@@ -3,6 +3,9 @@
 **A task starts with the files that the driver sent, and its outcome counts only if they stayed so**, apart
 from those in the working directory that the job's own tasks have written (`writes`). The kernel says when to
 look (`FolderWatch`). Source and bytecode are also verified each time that they are read.
+
+The files are always in a real folder, on the node's disk or else in its memory. A worker that can have
+neither gives up its task, whatever the task has made of the error.
 """
 
 import contextlib
@@ -15,17 +18,27 @@ import marshal
 import os
 import sys
 from collections.abc import Callable
-from types import CodeType
-from typing import Any, TypeVar
+from types import CodeType, ModuleType
+from typing import Any, NamedTuple, TypeVar
 
-from tenure._code import parcels, unsent, writes
+from tenure._code import cache, folders, parcels, unsent, writes
 from tenure._code.parcels import Parcel
 from tenure._code.unpacked import Unpacked, WorkingDir
-from tenure._native import Client, FolderWatch, checksum
+from tenure._native import Client, FolderWatch, add_audit_hook, checksum
 
 T = TypeVar("T")
+Copy = TypeVar("Copy", bound=Unpacked)
 
 _RETRIES = 10
+_STARTS_OF_PROGRAMS = ["os.exec", "os.posix_spawn", "os.system", "subprocess.Popen"]
+
+
+class _Setback(NamedTuple):
+    """Why a run does not count. These are the fields of the core's `FilesChanged`."""
+
+    summary: bytes
+    is_suspect: bool = False
+    is_node_at_fault: bool = False
 
 
 class Guard:
@@ -35,19 +48,21 @@ class Guard:
         self._working_dir: str | None = None
         self._write_activity: object = None
         """As it was when the files were last found right."""
+        self._failure: OSError | None = None
+        """Why this worker cannot have its job's files."""
         self.watch = FolderWatch(self._on_change)
         sys.path_hooks.insert(0, self._finder_for)
 
     def add(self, parcel: Parcel) -> Unpacked:
-        copy = self._guard(_with_retries(lambda: Unpacked(parcel, self._client)))
+        copy = self._unpack(Unpacked, parcel, parcel.digest)
         unsent.refuse_to_open(name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD)
         return copy
 
     def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
-        copy = _with_retries(lambda: WorkingDir(parcel, self._client, job_key))
-        self._working_dir = self._guard(copy).folder
+        copy = self._unpack(WorkingDir, parcel, f"{parcel.digest}_{job_key}")
+        self._working_dir = copy.folder
         writes.watch(copy.folder, copy.release)
-        os.chdir(self._working_dir)
+        folders.enter_copy(self._working_dir)
         return self._working_dir
 
     def is_sent(self, path: str) -> bool:
@@ -56,11 +71,39 @@ class Guard:
     def _copy_at(self, path: str) -> Unpacked | None:
         return next((copy for copy in self._copies if f"{path}/".startswith(f"{copy.folder}/")), None)
 
-    def _guard(self, copy: Unpacked) -> Unpacked:
-        _with_retries(lambda: self._watch(copy))
-        self._copies.append(copy)
-        self._write_activity = self._write_activity or writes.write_activity()
-        return copy
+    def _unpack(self, kind: type[Copy], parcel: Parcel, name: str) -> Copy:
+        def unpack(root: str) -> Copy:
+            return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))
+
+        errors: list[str] = []
+        for root in cache.roots_for(name, parcel.unpacked_bytes):
+            try:
+                copy = _with_retries(functools.partial(unpack, root))
+                _with_retries(functools.partial(self._watch, copy))
+            except OSError as error:
+                errors.append(f"{root}: {error.strerror or error}")
+                continue
+            if errors:
+                print(f"tenure: the job's files are in {root}, and not in {errors[0]}", file=sys.stderr)
+            if not self._copies:  # They look for modules there, by `PYTHONPATH`.
+                add_audit_hook(_STARTS_OF_PROGRAMS, lambda event, args: self._keep_in_place(self._copies))
+            self._copies.append(copy)
+            self._write_activity = self._write_activity or writes.write_activity()
+            return copy
+        raise self._give_up(OSError("; ".join(errors)))
+
+    def _keep_in_place(self, copies: list[Unpacked]) -> None:
+        """Comes before code is loaded by its path, which may be another user's if a cleaner has just been."""
+        try:
+            for copy in copies:
+                _with_retries(copy.slot.keep_in_place)
+        except OSError as error:
+            raise self._give_up(error) from None
+
+    def _give_up(self, cause: OSError) -> OSError:
+        self._failure = OSError(f"The node on {os.uname().nodename} cannot keep the job's files: {cause}")
+        self.watch.check_always()
+        return self._failure
 
     def _watch(self, copy: Unpacked) -> None:
         """Leaves the copy right and watched, with no changes on record."""
@@ -73,18 +116,25 @@ class Guard:
         if copy.changed:  # A repair may have made new folders, which are not watched.
             raise OSError(f"Something keeps changing the files in {copy.folder}.")
 
-    def _on_change(self, task_was_running: bool, opened: set[str] | None) -> tuple[bytes, bool] | None:
-        """If the task's outcome must not count: an error that says why, and whether the task is a suspect."""
+    def _on_change(self, task_was_running: bool, opened: set[str] | None) -> _Setback | None:
+        if self._failure is None:
+            try:
+                return self._check(task_was_running, opened)
+            except OSError as error:
+                self._give_up(error)
+        return _Setback(_report(str(self._failure)), is_node_at_fault=True)
+
+    def _check(self, task_was_running: bool, opened: set[str] | None) -> _Setback | None:
         if opened is not None and all(copy.is_unchanged(opened) for copy in self._copies):
             return None
         is_suspect = writes.write_activity() != self._write_activity
         changed = self._repair()
         if changed and task_was_running:
-            return _report(changed[0]), is_suspect
+            return _Setback(_report(_describe_change(changed[0])), is_suspect)
         if changed:
             importlib.invalidate_caches()
             if self._working_dir is not None and not _has_cwd():
-                os.chdir(self._working_dir)
+                folders.enter_copy(self._working_dir)
         self._write_activity = writes.write_activity()
         return None
 
@@ -102,17 +152,20 @@ class Guard:
         """A hook for `sys.path_hooks`."""
         if (copy := self._copy_at(path)) is None or not os.path.isdir(path):
             raise ImportError(f"{path} is not a folder of a parcel")
-        return _finder(path, copy)
+        return _Finder(path, copy, lambda: self._keep_in_place([copy]))
 
 
-def _report(name: str) -> bytes:
-    """Prints what happened, and returns it as the summary of an exception."""
-    text = (
+def _describe_change(name: str) -> str:
+    return (
         f"The job's file {name} was changed or deleted on {os.uname().nodename} while this task ran, so the "
         "run does not count. The file has been restored. If tasks write to it, have them write elsewhere, or "
         "leave it out with .gitignore or runtime_env['excludes']. Native code or a subprocess may change a "
         "file in working_dir if the task first calls open(path, 'a').close()."
     )
+
+
+def _report(text: str) -> bytes:
+    """Prints what happened, and returns it as the summary of an exception."""
     print(f"tenure: {text}", file=sys.stderr)
     from tenure import _task_errors  # It is slow to import, and drivers import this module too.
 
@@ -136,14 +189,21 @@ def _has_cwd() -> bool:
     return False
 
 
-def _finder(path: str, copy: Unpacked) -> machinery.FileFinder:
-    source_loader: Any = lambda module, file: _VerifyingLoader(module, file, copy)  # noqa: E731
-    return machinery.FileFinder(
-        path,
-        (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
-        (source_loader, machinery.SOURCE_SUFFIXES),
-        (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
-    )
+class _Finder(machinery.FileFinder):
+    def __init__(self, path: str, copy: Unpacked, check_path: Callable[[], None]) -> None:
+        source_loader: Any = lambda module, file: _VerifyingLoader(module, file, copy)  # noqa: E731
+        super().__init__(
+            path,
+            (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+            (source_loader, machinery.SOURCE_SUFFIXES),
+            (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+        )
+        self._check_path = check_path
+
+    def find_spec(self, fullname: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
+        if (spec := super().find_spec(fullname, target)) is not None:
+            self._check_path()
+        return spec
 
 
 class _VerifyingLoader(machinery.SourceFileLoader):

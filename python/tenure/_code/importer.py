@@ -108,13 +108,14 @@ class Importer:
             return spec
         stem = name.replace(".", "/")
         checksum = source.checksums.get(f"{stem}/__init__.py", source.checksums.get(f"{stem}.py"))
-        if (name == top or checksum is not None) and not source.is_shared():
+        location = source.shared_location() or ""
+        if (name == top or checksum is not None) and not location:
             raise ModuleNotFoundError(f"The driver's module {name} was not sent: {source.why_not_sent}")
         if name == top:
             # A zip file is on the path itself. Anything else is found in the folder above it.
-            zipped = [entry for entry in path if f"{entry}/".startswith(f"{source.location}/")]
-            is_zipped = os.path.isfile(source.location) and zipped
-            path = zipped if is_zipped else [os.path.dirname(source.location)]
+            zipped = [entry for entry in path if f"{entry}/".startswith(f"{location}/")]
+            is_zipped = os.path.isfile(location) and zipped
+            path = zipped if is_zipped else [os.path.dirname(location)]
         spec = PathFinder.find_spec(name, path, target)
         if spec is not None and checksum is not None and file_checksum(spec.origin or "") != checksum:
             raise ImportError(
@@ -195,23 +196,14 @@ class Importer:
         if source.parcel is None:
             self._unsent[name] = source
             return
-        here = self._import_path_of(source.parcel)
-        self._places[name] = _Place(here, source.location if source.is_shared() else None, source)
-        if source.location and not source.is_shared():
+        here = self._guard.add(source.parcel).folder
+        self._places[name] = _Place(here, original := source.shared_location(), source)
+        if source.location and original is None:
             unsent.note_module(here, source.location)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
         sys.path.insert(0, here)
         self._parcel_paths.add(here)
         add_to_python_path([here])
-
-    def _import_path_of(self, parcel: Parcel) -> str:
-        """A full disk must fail no task, so then it is the archive, in memory."""
-        try:
-            return self._guard.add(parcel).folder
-        except OSError:
-            with open(os.memfd_create("tenure-parcel"), "wb", closefd=False) as archive:
-                archive.write(parcel.fetch(self._client))
-                return f"/proc/{os.getpid()}/fd/{archive.fileno()}"
 
 
 def add_to_python_path(entries: list[str]) -> None:

@@ -43,6 +43,8 @@ class Source(NamedTuple):
     def encode(self) -> bytes:
         return json.dumps(self).encode()
 
-    def is_shared(self) -> bool:
-        """Whether this process sees the driver's very own files."""
-        return folders.is_same(os.path.dirname(self.location), self.identity)
+    def shared_location(self) -> str | None:
+        """Where this process sees the driver's very own files, if it does."""
+        above, name = os.path.split(self.location)
+        folder = folders.shared_path(above, self.identity)
+        return folder and os.path.join(folder, name)

@@ -19,10 +19,10 @@ from tenure._native import Client, checksum, file_checksum
 class Unpacked:
     """A copy that all jobs with this parcel share. It has the parcel's files and no others."""
 
-    def __init__(self, parcel: Parcel, client: Client, slot_name: str | None = None) -> None:
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot | None = None) -> None:
         self._parcel = parcel
         self._client = client
-        self.slot = Slot(slot_name or parcel.digest, parcel.unpacked_bytes)
+        self.slot = slot or Slot(cache.on_disk(), parcel.digest, parcel.unpacked_bytes)
         self.folder = os.path.join(self.slot.path, "files")
         self._verified: dict[str, tuple[int, int, int]] = {}
         """The inode, size and change time that each file had when its content was last found right."""
@@ -35,6 +35,7 @@ class Unpacked:
             self._by_base_name.setdefault(os.path.basename(name), []).append(name)
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
+        self._require_right_to_execute()
         self._remove_additions()
         self.repair()
         self.changed.clear()
@@ -47,14 +48,15 @@ class Unpacked:
 
     def repair(self) -> None:
         """Puts back what is wrong. It reads only the files whose status has changed."""
-        if not self._damaged() and os.path.isdir(self.folder):
+        self.slot.keep_in_place()
+        if not self._damaged() and os.path.isdir(self._path("")):
             return
         with self.slot.filling():
-            os.makedirs(self.folder, exist_ok=True)
+            os.makedirs(self._path(""), exist_ok=True)
             if damaged := self._damaged():  # Another worker may have repaired them meanwhile.
                 self._unpack(self._archive(), damaged)
         if damaged := self._damaged():
-            raise OSError(f"{self._path(min(damaged))} is wrong again as soon as it has been repaired.")
+            raise OSError(f"{self.folder}/{min(damaged)} is wrong again as soon as it has been repaired.")
 
     def read(self, name: str) -> bytes:
         """A file's content, verified now. This finds damage that changed no status."""
@@ -63,10 +65,17 @@ class Unpacked:
                 return content
             self._verified.pop(name, None)
             self.repair()
-        raise OSError(f"{self._path(name)} is wrong again as soon as it has been repaired.")
+        raise OSError(f"{self.folder}/{name} is wrong again as soon as it has been repaired.")
 
     def _path(self, name: str) -> str:
-        return f"{self.folder}/{name}"
+        return f"{self.slot.by_descriptor}/files/{name}"
+
+    def _require_right_to_execute(self) -> None:
+        """Containers mount their memory so that a program there seems not to be one, and no library loads."""
+        if self.slot.root != cache.on_disk() and os.statvfs(self.slot.by_descriptor).f_flag & os.ST_NOEXEC:
+            for name, (_, is_executable) in self.manifest.items():
+                if name.endswith(".so") or (is_executable and not name.endswith("/")):
+                    raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", name)
 
     def _archive(self) -> bytes:
         return self._parcel.fetch(self._client)
@@ -100,7 +109,7 @@ class Unpacked:
     def _make_placeholder(self, name: str) -> None:
         """In one step, or another worker would take the gap for damage."""
         os.makedirs(os.path.dirname(path := self._path(name)), exist_ok=True)
-        os.symlink(unsent.PLACEHOLDER, link := os.path.join(self.slot.path, f"link-{os.urandom(8).hex()}"))
+        os.symlink(unsent.PLACEHOLDER, link := f"{self.slot.by_descriptor}/link-{os.urandom(8).hex()}")
         os.replace(link, path)
 
     def _damaged(self) -> set[str]:
@@ -158,10 +167,10 @@ class WorkingDir(Unpacked):
     it is no longer to be verified. Jobs with the same parcel share its archive, so the node fetches it once.
     """
 
-    def __init__(self, parcel: Parcel, client: Client, job_key: str) -> None:
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
         self._seen_released: set[str] = set()
         self._unpacking_threads: set[int] = set()
-        super().__init__(parcel, client, f"{parcel.digest}_{job_key}")
+        super().__init__(parcel, client, slot)
 
     def release(self, path: str, is_moved: bool) -> None:
         """A task is about to change this file or folder. Raises `PermissionError` if that is code."""
@@ -192,7 +201,7 @@ class WorkingDir(Unpacked):
         return f"released/{checksum(os.fsencode(name))}"
 
     def _is_released(self, name: str) -> bool:
-        return os.path.exists(os.path.join(self.slot.path, self._marker(name)))
+        return os.path.exists(os.path.join(self.slot.by_descriptor, self._marker(name)))
 
     def _is_right(self, name: str) -> bool:
         if name in self._seen_released and self._is_released(name):
@@ -215,7 +224,7 @@ class WorkingDir(Unpacked):
             self._unpacking_threads.discard(thread)
 
     def _archive(self) -> bytes:
-        shared = Slot(f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
+        shared = Slot(self.slot.root, f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
         with shared.filling():
             if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
                 shared.write("archive", archive := super()._archive())

@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FrameType
 from typing import Any, cast
 
-from tenure._code import folders, local, questions
+from tenure._code import cache, folders, local, questions
 from tenure._code.opens import Opens
 from tenure._native import Client
 
@@ -416,7 +416,7 @@ def _check_reading(file: object) -> None:
     path = os.path.normpath(path)
     if path in _compared or not any(_is_within(path, it) and _is_data(path, it) for it in _checkouts):
         return
-    if _is_within(path, os.environ["TENURE_CODE_FOLDER"]) or not os.path.isfile(path):
+    if any(_is_within(path, it) for it in cache.roots()) or not os.path.isfile(path):
         return
     if _is_out_of_date(_client, path):
         raise UnsentDataError(

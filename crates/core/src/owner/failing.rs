@@ -115,6 +115,9 @@ fn count(
             return None;
         }
     }
+    if matches!(outcome, Outcome::FilesChanged(FilesChanged { is_node_at_fault: true, .. })) {
+        retries::avoid(books, seq, runner, services.cx.now);
+    }
     let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
     let run = books.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
@@ -133,7 +136,7 @@ fn count(
             let limit = if size <= capacity { NO_ROOM_RETRIES } else { 0 };
             (Cause::StoreFull(full), &mut run.times_no_room, limit)
         }
-        Outcome::FilesChanged(FilesChanged { summary, is_suspect }) => {
+        Outcome::FilesChanged(FilesChanged { summary, is_suspect, .. }) => {
             let limit = if is_suspect { SUSPECT_FILE_RETRIES } else { BYSTANDER_FILE_RETRIES };
             (Cause::Raised { summary, exception: None }, &mut run.times_files_changed, limit.max(max_retries))
         }

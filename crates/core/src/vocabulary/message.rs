@@ -411,6 +411,8 @@ pub struct FilesChanged {
     pub summary: Blob,
     /// Whether the task may have made the change itself.
     pub is_suspect: bool,
+    /// The node has nowhere to keep the files, so another run there would end the same way.
+    pub is_node_at_fault: bool,
 }
 
 impl Outcome {

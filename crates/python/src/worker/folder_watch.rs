@@ -41,7 +41,7 @@ pub struct FolderWatch {
 #[pymethods]
 impl FolderWatch {
     /// `on_change` is told whether a task was running meanwhile, and the names of the files to look at, or
-    /// `None` for all. If the task's outcome must not count, it returns the fields of a [`FilesChanged`].
+    /// `None` for all. If the task must not begin, or its outcome not count, it returns the fields of a [`FilesChanged`].
     #[new]
     fn new(on_change: Py<PyAny>) -> Self {
         Self { on_change, inotify: OnceLock::new(), is_incomplete: false.into() }
@@ -52,14 +52,19 @@ impl FolderWatch {
         let inotify =
             self.inotify.get_or_init(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK));
         if !inotify.as_ref().is_ok_and(|inotify| inotify::add_watch(inotify, folder, WATCHED).is_ok()) {
-            self.is_incomplete.store(true, Ordering::Relaxed);
+            self.check_always();
         }
+    }
+
+    /// From now on, `on_change` is called around every task.
+    fn check_always(&self) {
+        self.is_incomplete.store(true, Ordering::Relaxed);
     }
 }
 
 impl FolderWatch {
-    pub fn check_before_task(&self, py: Python<'_>) -> PyResult<()> {
-        self.check(py, false).map(drop)
+    pub fn check_before_task(&self, py: Python<'_>) -> PyResult<Option<FilesChanged>> {
+        self.check(py, false)
     }
 
     pub fn check_after_task(&self, py: Python<'_>) -> PyResult<Option<FilesChanged>> {
@@ -72,9 +77,13 @@ impl FolderWatch {
             Events::Opened(names) => Some(names),
             Events::AnyChange => None,
         };
-        let change: Option<(Vec<u8>, bool)> =
+        let change: Option<(Vec<u8>, bool, bool)> =
             self.on_change.call1(py, (task_was_running, opened))?.extract(py)?;
-        Ok(change.map(|(summary, is_suspect)| FilesChanged { summary: summary[..].into(), is_suspect }))
+        Ok(change.map(|(summary, is_suspect, is_node_at_fault)| FilesChanged {
+            summary: summary[..].into(),
+            is_suspect,
+            is_node_at_fault,
+        }))
     }
 
     fn take_events(&self) -> Events {

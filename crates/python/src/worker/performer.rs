@@ -69,7 +69,11 @@ impl<'a> Performer<'a> {
             return Ok(());
         };
         let mut litter = Litter::new();
-        self.files.check_before_task(py)?;
+        if let Some(change) = self.files.check_before_task(py)? {
+            drop(inputs);
+            session.channel.post(Request::Done(Ending::FilesChanged(change)));
+            return py.detach(|| await_kill(&session.channel));
+        }
         let lineage = lineage(task, &args);
         let scope = Scope::begin(py, lineage)?;
         activity.begin(turn, task, function.template.clone(), lineage);

@@ -143,6 +143,7 @@ impl Attempt {
             Abort::NoRoom(full) => Ending::NoRoom(full),
             Abort::Interrupted => Ending::Abandoned,
             Abort::FilesChanged => Ending::FilesChanged(FilesChanged {
+                is_node_at_fault: false,
                 summary: Blob::default(),
                 is_suspect: scene.env.rng.bool(),
             }),
