@@ -57,5 +57,4 @@ then found the live files ahead of the frozen ones. The folder now goes first.
 - Every node fetches from the driver, over the control link, 256 KiB at a time. That suits code. A working
   directory of hundreds of megabytes on a thousand nodes would want the store's trees of copies.
 - Unpacked files were not checked again. [Now they are](verifying-code.md).
-- If a node's disk is full, a module is imported from memory. A `working_dir` or `py_modules` cannot be, and the
-  worker fails to start.
+- If a node's disk was full, a module was imported from an archive in memory. That [gave wrong answers](bugs/R19-an-archive-for-a-folder.md).

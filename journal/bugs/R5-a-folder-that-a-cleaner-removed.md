@@ -1,0 +1,56 @@
+# R5: another user took the name of a folder that a cleaner had removed (open)
+
+Found by a tester, in the review of e9aff426. It is fixed, but for the case under "What is left".
+
+## How it showed
+
+After `/tmp` was emptied under a running node, a user with no privilege read a job's code, had workers import a module, and took the secret.
+
+## Cause
+
+The node checked `/tmp/tenure-UID` once, as it started. Workers then used it by name, made the folders below again with mode 755,
+and checked the owner of the last alone. A head's `--dir` and the token file had no check at all, and anybody could lock
+`roster.lock` or a node's `--dir`, which kept that process from starting.
+
+## Fix
+
+One routine, `crates/store/src/trusted.rs`, opens a path part by part, each from the descriptor of the folder above. It follows
+links itself, and refuses a part that
+
+- belongs to anybody but root and this user,
+- is a file that others can write, or a folder that they can write and that is not sticky, or
+- is a hard link in a folder to which anybody can add.
+
+A group that is named after the owner and lists nobody else is not "others". Nor, outside sticky folders, is the owner of `/`, who
+stands for root in a user namespace. A caller may admit one more user and one group, for a folder that a team shares.
+
+The spill file, the logs, the roster, the token, the record of `tenure up` and the workers' copies of a job's files are all reached
+through the descriptor that it returns. Locks are on files with mode 600. [R6](R6-a-link-chose-the-directory.md) and
+[R7](R7-a-strangers-gitignore.md) use the same routine.
+
+Tasks need a real path, for `__file__` and `sys.path`. So a worker checks that the path still leads to its descriptor whenever the
+kernel reports a change, whenever an import finds a module there, and before a task starts a program. It makes the folder again if
+it has gone. If another user has the name, the worker gives up its task, and the next [keeps the files in memory](R19-an-archive-for-a-folder.md).
+
+## What is left
+
+A task may be running at the moment when a cleaner removes its files. Until it ends, its own reads of data by path, and the
+imports of a subprocess that is already running or that `multiprocessing` or native code starts, can reach a tree that another user has
+made since. The task's outcome does not count, but such a subprocess has run that user's code. That user must know the whole path,
+which has the hash of the job's files and was in a closed folder. A `--dir` outside the temporary folder is not affected.
+
+Giving tasks `/proc/PID/fd/N` as the path would close it. But `__file__` would then differ in each worker, so results that contain it could
+not be rebuilt, and `Path.resolve` and `os.getcwd` lead back to the name.
+
+## Tests
+
+`after_a_cleaner_has_emptied` in `tests/bugs/test_machines.py`, and `tests/bugs/test_trusted_folders.py`. The open case is
+`subprocess_that_is_already_running` there.
+
+## Cost
+
+- A head, a node or a driver does not start if its folder or token is below a folder that others can write and that is not sticky, such as
+  a container's volume with mode 777, or below another user's folder. The error names the part.
+- A head and the commands now need `/proc`, as nodes always did.
+- A node of an earlier build does not see the lock of this one on a `--dir`.
+- One check takes about 8 µs. An unchanged copy needs none between tasks.
