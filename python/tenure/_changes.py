@@ -21,7 +21,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from itertools import groupby
 from types import FunctionType, NoneType
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 from tenure import (
     _classes,
@@ -36,12 +36,13 @@ from tenure import (
 )
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._reach import Variable
-from tenure._summaries import is_data_of, registry_of, summary_of
+from tenure._summaries import is_data_of, reading_tables_once, registry_of, summary_of
 from tenure._watch import Watch, slots_of
 
 _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker if the task's code would load it, unless the script has set it."""
 _MANY_VERSIONS = 100
+_LONG = 1000
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
 _COLLECTIONS = list, set, deque
@@ -134,10 +135,8 @@ class Caller:
         self._checksums: dict[Variable, object] = {}
         self._last_imports = _Imports([], [], {}, {})
         self._links: list[_parts.Link] = []
-        self._large: set[int] = set()
-        """By `id`, the values that are costly to watch."""
         self._behind: set[int] = set()
-        """The logs and the caches that do not travel, and so need no watching."""
+        """By `id`, the large logs and caches that do not travel, and so need no watching."""
         self._versions = 0
         self._will_forget = False
 
@@ -157,18 +156,20 @@ class Caller:
                     watch = self._explore()
                 count, behind = len(self.reach.names), self._behind
                 self._publish(self._changed())
-                if is_first and not self._large.isdisjoint(behind ^ self._behind):
+                if is_first and behind != self._behind:
                     explored, count, is_first = -1, None, False  # The watch has the wrong large values.
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
 
     def _explore(self) -> Watch:
         watch = self.reach.explore()
-        self._large = set() if self._is_task else set(map(id, filter(_is_data, watch.rest)))
-        wanted = self._large - self._behind
-        for table in (it for it in watch.rest if id(it) in self._behind and type(it) is dict):
-            watch.add_length(cast(dict[object, object], table))
-        watch.add_rest(lambda it: id(it) in wanted, _summary_of)
+        skipped = set(self._behind)
+        for variable in self.reach.variables:
+            if id(value := variable.read()) in self._behind and type(value) is dict:
+                watch.add_length(value)
+            elif self._is_task and _is_workers_table(variable):
+                skipped.add(id(value))
+        watch.start(_summary_of, skipped)
         return watch
 
     def _is_current(self) -> bool:
@@ -238,6 +239,7 @@ class Caller:
         in_order = [name for name in sys.modules.copy() if name in after] if after else []
         return _Imports(before, in_order, found, draws)
 
+    @reading_tables_once()
     def _changed(self) -> dict[Variable, _Packed]:
         """In the order in which their modules' imports ended."""
         variables = [it for it in self.reach.variables if not self._is_log(it)]
@@ -252,7 +254,8 @@ class Caller:
         if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
             packed = self._pack_all(changed | {it for it in variables if it.module in stale})
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
-        self._behind = {id(it.read()) for it in behind} - {id(it.read()) for it in packed}
+        large = filter(_is_large, (it.read() for it in behind))
+        self._behind = set(map(id, large)) - {id(it.read()) for it in packed}
         tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
         keys = {it: _pack_keys(it.read()) for it in tables if _is_changed(it, is_thorough=True)}
         return packed | {variable: it for variable, it in keys.items() if it is not None}
@@ -332,14 +335,18 @@ def _left_by(
 
 def _summary_of(values: list[object]) -> object:
     """It sees what `_is_changed` does. A generator would stay behind."""
-    return [summary_of(it, _modules.records) for it in values if not _pickling.is_generator(it)]
+    return summary_of([it for it in values if not _pickling.is_generator(it)], _modules.records)
 
 
-def _is_data(value: object) -> bool:
-    module = str(type(value).__module__)
-    return (module == "builtins" or is_data_of(module, _modules.records)) and not _pickling.is_generator(
-        value
-    )
+def _is_large(value: Any) -> bool:
+    is_long = type(value) in (dict, *_COLLECTIONS) and len(value) > _LONG
+    return is_long or not summary_of(value, _modules.records).is_small
+
+
+def _is_workers_table(variable: Variable) -> bool:
+    """A large value that the import made. A task does not pass on its changes to one (W42)."""
+    marks = _modules.records[variable.module].marks or {}
+    return _is_original(variable) and not marks[variable.path].summary.is_small
 
 
 def _may_have_handles(value: object) -> bool:

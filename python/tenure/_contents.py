@@ -1,181 +1,203 @@
-"""Tells whether a large value, or an object of a library's, has been changed in place.
+"""The watch over what a pickle would contain, for the script's functions and variables.
 
-Python reports no writes, so each look reads the whole value, unless it is in read-only memory.
+What `_watch` does not take apart gets a checksum, through the reducers that really send it. Where that
+fails, the value counts as changed, so the caller pickles it again and sees the error.
 """
 
+import collections
 import contextlib
+import copyreg
+import dataclasses
 import enum
-import functools
-import gc
+import io
 import pickle
 import sys
-from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable
-from itertools import chain, compress
-from operator import is_not
-from types import (
-    BuiltinFunctionType,
-    CodeType,
-    FunctionType,
-    MappingProxyType,
-    MethodType,
-    ModuleType,
-    NoneType,
-)
-from typing import Any, Literal
+import weakref
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
 
-from tenure import _classes
-from tenure._native import ObjectRef, hash_pieces
-from tenure._summaries import is_global_generator, reduce_without_caches
+from cloudpickle import cloudpickle
 
-_CODE = type, FunctionType, ModuleType, CodeType
-_CONTAINERS = {Counter, OrderedDict, defaultdict, deque, dict, list, set}
-_PICKLING = {"__getstate__", "__reduce__", "__reduce_ex__"}
-_WITHOUT_STATE = {"_abc", "dataclasses", "logging", "tenure", "typing"}
-"""The packages whose objects are pickled by name, or are watched as code."""
+from tenure import _attributes, _quoted, _wrappers
+from tenure._native import Buffer, ObjectRef, hash_pieces
+from tenure._pickling import FunctionPickler
+from tenure._summaries import Sink, without_caches
+from tenure._watch import Watch, is_code, own_bases
+
+_PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
+_OF_A_DICT = {"__iter__", "items", "keys"}
+_PLAIN_PICKLING = [
+    vars(collections.namedtuple("Row", ()))["__getnewargs__"].__code__,
+    vars(dataclasses)["_dataclass_getstate"].__code__,
+]
+"""These only list an instance's items or slots."""
 
 
-class Snapshot:
-    """Containers and the job's instances are compared part by part, by identity. The rest has a checksum."""
+class PickleWatch(Watch):
+    def __init__(self, follows_code: bool) -> None:
+        """With `follows_code`, it searches the functions, classes and modules that are pickled by value."""
+        super().__init__()
+        self._follows_code = follows_code
+        self._reader = _Reader()
 
-    def __init__(self, values: list[object], checksum: Callable[[list[object]], object]) -> None:
-        self._containers: list[Any] = []
-        self._others: list[object] = []
-        self._find(values)
-        self._sized = [it for it in self._containers if type(it) in _CONTAINERS]
-        self._dicts = [it for it in self._sized if isinstance(it, dict)]
-        self._parts, self._lengths = self._parts_now(), list(map(len, self._sized))
-        self._checksum_now = functools.partial(checksum, self._others)
-        self._checksum = self._checksum_now() if self._others else None
+    def begin(self, *values: object) -> None:
+        """Call it before the values are pickled, or a change in between would never be sent."""
+        reader, seen, checksums = self._reader, dict[int, object](), list[tuple[list[object], object]]()
+        self._found += values
+        try:
+            self._search(seen)
+            while self._others:  # They may lead to code, and that to more of them.
+                others, self._others = self._others, []
+                checksums.append((others, reader.checksum_of(others, self._found)))
+                self._search(seen)
+        except Exception:
+            return self.spend()
+        finally:
+            del self._reader  # It refers to values, which `spend` must let go.
+        groups = [others for others, _ in checksums]
+        if groups:
+            self._checksum = lambda: reader.checksums_of(groups), [it for _, it in checksums]
 
-    def is_empty(self) -> bool:
-        return not self._containers and not self._others
+    def _is_plain(self, kind: type) -> bool:
+        names = _PICKLING | _OF_A_DICT if issubclass(kind, dict) else _PICKLING
+        hooks = (vars(it)[name] for it in own_bases(kind) for name in names & vars(it).keys())
+        has_hooks = any(getattr(it, "__code__", None) not in _PLAIN_PICKLING for it in hooks)
+        return super()._is_plain(kind) and not has_hooks and kind not in FunctionPickler.dispatch_table
 
-    def has_other_parts(self) -> bool:
-        if list(map(len, self._sized)) != self._lengths:
-            return True
-        parts = self._parts_now()
-        return len(parts) != len(self._parts) or any(map(is_not, parts, self._parts))
+    def _add_code(self, values: list[Any]) -> None:
+        for code in values if self._follows_code else ():
+            if type(code).__module__ == "tenure._remote":
+                self._add_attributes([code], ["function"])
+            elif cloudpickle._should_pickle_by_reference(code):
+                continue
+            elif type(code) is ModuleType:
+                self.add_length(vars(code))
+                self.add_variables(vars(code), vars(code).keys() - {"__builtins__"})
+            elif type(code) is not FunctionType:
+                self._add_class(code)
+            elif _wrappers.is_wrapper(code):
+                self.add_registry(code)
+                self._found += code.__wrapped__, _wrappers.attributes_of(code)  # type: ignore[attr-defined]
+            else:
+                _quoted.note(code)
+                self.add_function(code, _attributes.to_watch(code))
 
-    def has_changed(self) -> bool:
-        return self.has_other_parts() or (bool(self._others) and self._checksum_now() != self._checksum)
+    def _add_class(self, cls: type) -> None:
+        if cls.__flags__ & copyreg._HEAPTYPE:  # type: ignore[attr-defined]
+            self.add_class(cls)
+        if issubclass(cls, enum.Enum):
+            self._add_attributes(list(cls.__members__.values()), ["__dict__"])
 
-    def _parts_now(self) -> list[object]:
-        """The collector leaves out a dict's keys if they are strings."""
-        parts = gc.get_referents(*self._containers)
-        parts += chain.from_iterable(self._dicts)
-        return parts
-
-    def _find(self, level: list[Any]) -> None:
-        seen: dict[int, object] = {}
-        while level:
-            kinds = {it: _treatment_of(it) for it in set(map(type, level))}
-            wanted = compress(level, map(kinds.get, map(type, level)))
-            new = {id(it): it for it in wanted if id(it) not in seen}
-            seen |= new
-            opened = [it for it in new.values() if kinds[type(it)] == "open"]
-            self._others += (it for it in new.values() if kinds[type(it)] == "read" and _may_change(it))
-            self._containers += (it for it in opened if type(it) not in (tuple, frozenset))
-            level = gc.get_referents(*opened)
+    def _add_others(self, values: list[Any]) -> None:
+        """The attributes that a `__getstate__` passes on are taken apart, which is much quicker."""
+        super()._add_others(values)
+        if not super()._is_plain(type(values[0])) or not type(values[0]).__dictoffset__:
+            return
+        for value in values:
+            before = vars(value).copy()
+            reduced = self._reader.reduce(value)
+            if type(reduced) is tuple and len(reduced) > 2 and type(state := reduced[2]) is dict:
+                names = [
+                    name for name, it in before.items() if state.get(name) is it is vars(value).get(name)
+                ]
+                self.add_variables(vars(value), names)
+                self._reader.pass_over([before[it] for it in names if type(before[it]) in (dict, list, set)])
 
 
-def _treatment_of(kind: type) -> Literal["open", "read"] | None:
-    """`None` for code, and for constants such as dates, which are known by being hashed by their value."""
-    package = str(kind.__module__).partition(".")[0]
-    if kind in _CONTAINERS or kind in (tuple, frozenset) or _is_all_attributes(kind):
-        return "open"
-    if kind in (BuiltinFunctionType, MethodType) or issubclass(kind, tuple):
-        return "read"
-    if issubclass(kind, (*_CODE, NoneType, enum.Enum)) or kind is object or kind.__name__ == "ufunc":
+class _Reader:
+    """Takes checksums of pickles. It keeps alive, or refers weakly to, each object that counts by its `id`."""
+
+    def __init__(self) -> None:
+        self._pickler = FunctionPickler(io.BytesIO(), protocol=5)
+        self._code: dict[int, object] = {}
+        self._views = weakref.WeakValueDictionary[int, Any]()
+        self._watched: dict[int, tuple[int, object]] = {}
+        self._memos: list[dict[int, tuple[int, object]]] = []
+
+    def pass_over(self, values: list[object]) -> None:
+        """Something else watches their contents."""
+        for value in values:
+            self._watched.setdefault(id(value), (len(self._watched), value))
+
+    def checksum_of(self, values: list[object], code: list[object]) -> object:
+        """The first. It adds to `code` the functions, classes and modules that it meets."""
+        self._memos.append(self._watched.copy())
+        return self._read(values, self._memos[-1], code)
+
+    def checksums_of(self, groups: list[list[object]]) -> object:
+        with contextlib.suppress(Exception):
+            return [self._read(values, memo, None) for values, memo in zip(groups, self._memos, strict=True)]
         return None
-    is_known = package in sys.stdlib_module_names or package in ("numpy", "pandas")
-    is_constant = kind.__hash__ not in (None, object.__hash__) or hasattr(kind, "__get__")
-    return None if package in _WITHOUT_STATE or (is_known and is_constant) else "read"
+
+    def _read(
+        self, values: list[object], memo: dict[int, tuple[int, object]], code: list[object] | None
+    ) -> int:
+        pickler = _Pickler(sink := Sink(), lambda it: self._parts_of(it, code))
+        pickler.memo = memo
+        while values:  # Breadth first, since a long chain of objects would overflow the stack.
+            pickler.dump(values)
+            values, pickler.parts = pickler.parts, []
+        return sink.checksum
+
+    def _parts_of(self, obj: Any, code: list[object] | None) -> object:
+        kind = type(obj)
+        if kind is ObjectRef:
+            return obj.hex()
+        if kind is CodeType or is_code(kind):
+            return self._parts_of_code(obj, code)
+        if kind.__name__ in ("ndarray", "memmap") and kind.__module__ == "numpy":
+            return self._parts_of_array(obj, is_first=code is not None)
+        if isinstance(reduced := without_caches(obj, self.reduce(obj)), str):
+            return kind, reduced
+        return reduced[:3], [None if items is None else list(items) for items in reduced[3:5]]
+
+    def reduce(self, obj: Any) -> Any:
+        """As the function's own pickler does."""
+        if (reduced := self._pickler.reducer_override(obj)) is not NotImplemented:
+            return reduced
+        reduce = self._pickler.dispatch_table.get(type(obj))
+        return obj.__reduce_ex__(5) if reduce is None else reduce(obj)
+
+    def _parts_of_code(self, obj: Any, code: list[object] | None) -> object:
+        is_local = type(obj) is FunctionType and "<locals>" in obj.__qualname__
+        if code is not None:
+            code.append(obj)
+            self._code[id(obj)] = obj
+        if is_local and not _wrappers.is_wrapper(obj):  # A reducer may make a new one each time.
+            cells = [cloudpickle._get_cell_contents(it) for it in obj.__closure__ or ()]
+            return obj.__code__, id(obj.__globals__), cells, obj.__defaults__, obj.__kwdefaults__, vars(obj)
+        return id(obj)
+
+    def _parts_of_array(self, array: Any, is_first: bool) -> object:
+        dtype = array.dtype
+        layout = array.shape, array.strides, dtype.str if dtype.isbuiltin == 1 else dtype
+        if dtype.hasobject:
+            return layout, array.tolist()
+        if (view := _unwritten_view_under(array)) is None:
+            return layout, hash_pieces([array.ravel("K").view("u1")])
+        if is_first:
+            self._views[id(view)] = view  # A strong reference would pin it in the store.
+        return layout, array.ctypes.data, self._views.get(id(view)) is view and id(view)
 
 
-def _is_all_attributes(kind: type) -> bool:
-    """Whether it is the job's own class, and leaves its pickling to Python."""
-    bases = [it for it in kind.__mro__[:-1] if it is not tuple and it.__module__ not in ("abc", "typing")]
-    is_jobs = all(it.__module__ == "__main__" or _classes.is_of_the_job(str(it.__module__)) for it in bases)
-    return bool(bases) and is_jobs and all(_PICKLING.isdisjoint(vars(it)) for it in bases)
-
-
-def _may_change(value: Any) -> bool:
-    if type(value) in (BuiltinFunctionType, MethodType):
-        return _treatment_of(type(value.__self__)) is not None and _may_change(value.__self__)
-    return not is_global_generator(value) and not _is_read_only(value)
-
-
-def _is_read_only(value: Any) -> bool:
-    """Such as a view of the store. An array's own flag is not enough, since another view may be writable."""
-    if type(value).__name__ not in ("ndarray", "memmap"):
-        return False
-    while type(value).__name__ in ("ndarray", "memmap"):
-        value = value.base
-    with contextlib.suppress(Exception), memoryview(value) as view:
-        return view.readonly
-    return False
-
-
-def checksum_of(values: list[object], kept: dict[int, object]) -> object:
-    """Of all that their pickle would contain. Code counts by its `id`, so `kept` keeps it alive."""
-    sink = _Sink()
-    pickler, level = _Pickler(sink, kept), values
-    try:
-        while level:  # Breadth first, since a long chain of objects would overflow the stack.
-            pickler.dump(level)
-            level, pickler.parts = pickler.parts, []
-    except Exception:  # Another thread is changing one.
-        return object()
-    return sink.checksum
-
-
-class _Sink:
-    checksum = 0
-
-    def write(self, data: Any) -> None:
-        self.checksum = hash((self.checksum, hash_pieces([pickle.PickleBuffer(data).raw()])))
+def _unwritten_view_under(array: Any) -> Any:
+    """The array that `get` made over the store's memory, if the kernel has seen no write to that."""
+    while isinstance(array.base, sys.modules["numpy"].ndarray):
+        array = array.base
+    memory = array.base.obj if type(array.base) is memoryview else array.base
+    return array if type(memory) is Buffer and memory.is_unwritten else None
 
 
 class _Pickler(pickle.Pickler):
     """Pickles built-in data as usual, and collects the parts of everything else. Nothing loads its output."""
 
-    def __init__(self, sink: _Sink, kept: dict[int, object]) -> None:
+    def __init__(self, sink: Sink, parts_of: Any) -> None:
         super().__init__(sink, protocol=5)
-        self._kept = kept
+        self._parts_of = parts_of
         self.parts: list[object] = []
 
     def reducer_override(self, obj: Any) -> Any:
         if obj is tuple:
             return NotImplemented
-        try:
-            self.parts.append(self._parts_of(obj))
-        except Exception:  # Only cloudpickle knows how.
-            self.parts.append(id(type(obj)))
+        self.parts.append(self._parts_of(obj))
         return tuple, ()
-
-    def _parts_of(self, obj: Any) -> object:
-        kind = type(obj)
-        if kind is ObjectRef:
-            return obj.hex()
-        if kind is BuiltinFunctionType:
-            return obj.__name__, obj.__self__
-        if issubclass(kind, _CODE) or kind.__module__ == "tenure._remote" or is_global_generator(obj):
-            self._kept[id(obj)] = obj
-            return id(obj)
-        if kind.__name__ in ("ndarray", "memmap") and kind.__module__ == "numpy":
-            return _parts_of_array(obj)
-        if kind in (MappingProxyType, memoryview):
-            return obj.copy() if kind is MappingProxyType else obj.tobytes()
-        if isinstance(reduced := reduce_without_caches(obj), str):
-            return reduced
-        return kind, reduced[1:3], [list(items) for items in reduced[3:5] if items is not None]
-
-
-def _parts_of_array(array: Any) -> object:
-    layout = array.shape, array.dtype.str, array.dtype.names
-    if _is_read_only(array):
-        return layout, array.strides, array.ctypes.data
-    if array.dtype.hasobject:
-        return layout, array.tolist()
-    return layout, hash_pieces([array.ravel("K").view("u1")])

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 from tenure import _command_line, _copies, _import_context, _open_files, _surroundings
 from tenure._code import local
-from tenure._summaries import Summary, cut_short, serial_of, summary_of
+from tenure._summaries import Summary, read_in_parts, reading_tables_once, serial_of, summary_of
 
 Path = tuple[str, ...]
 """A global, or a class or a function and its attribute."""
@@ -33,7 +33,7 @@ _IMPORT = r"(?:from +([\w.]+) +)?\bimport(?:_module|__)?\b *(\((?:#.*\n|[^)#])*\
 _INDIRECT_BYTES = 256 << 10
 """How much an import compares of the modules that it uses only through others. The nearest come first."""
 _MODULE_BYTES = 384 << 20
-"""How much of a module is compared in full. Hundreds of its globals may lead to one large table."""
+"""After so much of a module, its values are read in parts. Hundreds of them may lead to one large table."""
 HIDDEN_FILE = "<frozen importlib._bootstrap, for tenure>"
 
 
@@ -348,6 +348,7 @@ def large_values_read_by(name: str, home: str) -> set[int]:
     return {large[it] for it in large.keys() & (records[name].names_read or ())}
 
 
+@reading_tables_once()
 def _note_end(name: str, before_reload: Record | None = None) -> None:
     record, old = records[name], before_reload
     values = dict(variables_of(name))
@@ -357,7 +358,7 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
     marks, spent_bytes = {}, 0
     for path, value in values.items():
         if is_new := id(value) not in known:
-            (cut_short.add if spent_bytes > _MODULE_BYTES else cut_short.discard)(id(value))
+            (read_in_parts.add if spent_bytes > _MODULE_BYTES else read_in_parts.discard)(id(value))
         marks[path] = _mark(name, value, known)
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
@@ -418,6 +419,7 @@ def uses_of(name: str) -> list[str]:
 # Looking for changes
 
 
+@reading_tables_once()
 def look(
     names: Iterable[str],
     *,

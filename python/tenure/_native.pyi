@@ -7,6 +7,7 @@ from tenure._options import Options
 
 __all__ = [
     "NONE_HASH",
+    "Buffer",
     "Client",
     "Code",
     "Completions",
@@ -59,6 +60,11 @@ class ObjectRef(Generic[_T_co]):
     def __deepcopy__(self, memo: object, /) -> Self: ...
     @classmethod
     def __class_getitem__(cls, key: Any) -> GenericAlias: ...
+
+@final
+class Buffer:
+    @property
+    def is_unwritten(self) -> bool: ...
 
 @final
 class Code:

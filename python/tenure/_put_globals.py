@@ -7,7 +7,6 @@ So does a changed one if a copy of it would be of no use (`_put_trial`).
 """
 
 import contextvars
-import functools
 import gc
 import itertools
 import sys
@@ -15,7 +14,7 @@ from collections.abc import Callable, Iterable
 from types import CodeType
 from typing import Any, NamedTuple
 
-from tenure import _classes, _contents, _globals, _put_members
+from tenure import _classes, _globals, _put_members
 from tenure._code import sender
 from tenure._native import ObjectRef
 from tenure._watch import Watch, let_go_soon
@@ -44,29 +43,32 @@ _watches: dict[str, tuple[int, Watch]] = {}
 """By name, the version that the latest `put` had, until the script is seen to have changed it."""
 _versions = itertools.count()
 _value = contextvars.ContextVar[object]("value")
-_mentioned = contextvars.ContextVar[set[tuple[str, bool]] | None]("mentioned", default=None)
+_mentioned = contextvars.ContextVar[dict[tuple[str, bool], int] | None]("mentioned", default=None)
 
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
-    found: set[tuple[str, bool]] = set()
+    found: dict[tuple[str, bool], int] = {}
     token, value_token = _mentioned.set(found), _value.set(value)
     try:
         handle = store(value)
     finally:
         _mentioned.reset(token)
         _value.reset(value_token)
-    if found and _classes.running is None:
-        mentions = Mentions(Mention(*it, _watch(it[0])) for it in found)
+    if found:
+        mentions = Mentions(Mention(*it, version) for it, version in found.items())
         by_handle[hash(handle)] = _shared.setdefault(mentions, mentions)
     return handle
 
 
 def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     """One of the script's functions is being pickled with these globals."""
-    if (found := _mentioned.get()) is None:
+    if (found := _mentioned.get()) is None or _classes.running is not None:
         return {}
-    found.update((name, _is_for_handles(it)) for name, it in values.items() if not _globals.is_code(it))
-    return _put_members.of_a_put(code, values, _value.get()) if _classes.running is None else {}
+    for name, value in values.items():
+        if not _globals.is_code(value) and (key := (name, _is_for_handles(value))) not in found:
+            version = _watch(name)  # Before the value is pickled, since another thread may change it.
+            found[key] = version if vars(sys.modules["__main__"]).get(name) is value else next(_versions)
+    return _put_members.of_a_put(code, values, _value.get())
 
 
 def _is_for_handles(value: object) -> bool:
@@ -81,11 +83,12 @@ def has_handles(value: Any) -> bool:
 
 def _watch(name: str) -> int:
     """Returns the version of the variable's present value."""
+    from tenure._contents import PickleWatch  # That module needs this one.
+
     if (version := _version_of(name)) is None:
-        watch = Watch()
+        watch = PickleWatch(follows_code=False)
         watch.add_variables(vars(sys.modules["__main__"]), [name])
-        watch.start()
-        watch.add_rest(lambda _: True, functools.partial(_contents.checksum_of, kept={}))
+        watch.begin()
         let_go_soon(watch, lambda: sender.current is not None)
         _watches[name] = (version := next(_versions)), watch
     return version
@@ -132,6 +135,6 @@ def changed(mentions: Mentions, known: Names) -> Names:
     return Names((it.name, it.is_for_handles) for it in others if it.version != versions[it.name])
 
 
-def function_that_mentions(names: Names) -> object:
+def function_that_mentions(names: Names) -> Any:
     wanted = {name for name, _ in names if name.isidentifier()}
     return eval(f"lambda: [{', '.join(sorted(wanted))}]", vars(sys.modules["__main__"]))

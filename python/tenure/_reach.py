@@ -116,7 +116,7 @@ class Reach:
             self.names.update(f"import {it}" for it in (namespace.get("__name__"), *imports))
 
     def explore(self) -> Watch:
-        """Works out `variables` and `functions`. The watch says when to do that again."""
+        """Works out `variables` and `functions`. Once started, the watch says when to do that again."""
         self.variables, self.functions = {}, {}
         loaded = (name for name in list(_modules.records) if type(sys.modules.get(name)) is ModuleType)
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
@@ -156,7 +156,6 @@ class Reach:
                 watch.add_function(part)
             elif issubclass(type(part), type) and part.__module__ == "__main__":
                 watch.add_class(cast(type, part))
-        watch.start()
         return watch
 
     def _note_unimported(self, unread: dict[str, Sequence[_unimported.Statement]]) -> None:

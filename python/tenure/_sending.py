@@ -1,6 +1,5 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
-import functools
 import io
 import operator
 import pickle
@@ -14,12 +13,10 @@ from cloudpickle import cloudpickle
 from tenure import (
     _arguments,
     _assigned,
-    _attributes,
     _caches,
     _call_settings,
     _changes,
     _classes,
-    _contents,
     _environment,
     _globals,
     _library_options,
@@ -31,6 +28,7 @@ from tenure import (
     _wrappers,
 )
 from tenure._code import sender
+from tenure._contents import PickleWatch
 from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._put_trial import that_can_travel
@@ -45,9 +43,8 @@ class _TaskPickler(FunctionPickler):
 
     skips_new = watches_torch = True
 
-    def __init__(self, watch: Watch, *args: Any, **kwargs: Any) -> None:
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
-        self._watch = watch
         self.script_code: set[CodeType] = set()
         self.script_modules: set[str] = set()
         """The names by which that code refers to modules."""
@@ -60,15 +57,10 @@ class _TaskPickler(FunctionPickler):
         if id(obj) in self.slices:
             return _originals.reduce_slice(obj)
         reduced = super().reducer_override(obj)
-        if reduced is not NotImplemented and isinstance(obj, type) and len(reduced) > 2:
-            self._watch.add_class(obj)
         if type(obj) is _wrappers.Cached:
             _caches.watch(obj)
-        if type(obj) is FunctionType and reduced is not NotImplemented:
-            self._watch.add_registry(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
-        self._watch.add_function(obj, _attributes.to_watch(obj))
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
             obj
         )
@@ -181,30 +173,35 @@ class _Loads:
 @despite_threads
 def dump_function(sending: object) -> Pickled:
     """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
-    if not isinstance(sending, Sending):
-        sending = Sending(sending)
-        sending.has_changes = False
-    sending.watch = Watch()  # An earlier attempt may have begun one.
-    pickler = _TaskPickler(sending.watch, file := io.BytesIO(), protocol=5)
-    function = sending.function
+    if isinstance(sending, Sending):
+        for _ in range(2):  # The first pickle of an object may itself change it, as by filling a cache.
+            pickled = _dump(sending, is_watched=True)
+            if not sending.watch.has_changed():
+                return pickled
+        sending.watch.spend()  # Another thread is at work, and may set back what the pickle has.
+        return pickled
+    sending = Sending(sending)
+    sending.has_changes = False
+    return _dump(sending, is_watched=False)
+
+
+def _dump(sending: Sending, is_watched: bool) -> Pickled:
+    pickler = _TaskPickler(file := io.BytesIO(), protocol=5)
+    function, mention = sending.function, None
     if sending.given and sending.has_changes:
-        mention: Any = _put_globals.function_that_mentions(sending.given)
+        mention = _put_globals.function_that_mentions(sending.given)
         members = _put_members.of_a_function(mention.__globals__, (name for name, _ in sending.given))
         function = _Loads(operator.getitem, (_Loads(_put_members.note, mention, members), function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
         function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
+    if is_watched:
+        sending.watch = watch = PickleWatch(follows_code=True)
+        watch.begin(sending.function, mention)
     handles = dump(pickler, function)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
     if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):
         sending.given |= names
-        return dump_function(sending)
-    sending.watch.add_value(sending.function)
-    sending.watch.start()
-    if sending.has_changes and sending.watch.rest:
-        pickled = pickler.memo.copy()  # A `__getstate__` may have left some out.
-        sending.watch.add_rest(
-            lambda it: id(it) in pickled, functools.partial(_contents.checksum_of, kept={})
-        )
+        return _dump(sending, is_watched)
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         let_go_soon(sending.watch, lambda: sender.current is not None)
     if sending.has_changes and (own_code := _loaded.code_of_running_task() - pickler.script_code):
@@ -272,7 +269,7 @@ def _dump_after(
     steps: list[object], function: object, slices: set[int], file: io.BytesIO
 ) -> list[ObjectRef[Any]]:
     """Writes one pickle, which loads and discards each step, and then loads the function."""
-    pickler = _TaskPickler(Watch(), file, protocol=5)
+    pickler = _TaskPickler(file, protocol=5)
     pickler.handles, pickler.slices = {}, slices
     for step in steps:
         pickler.dump(step)

@@ -1,6 +1,10 @@
-"""Tells whether a value has changed, without keeping it alive and without running the user's code."""
+"""Tells whether a value has changed, without keeping it alive and without running the user's code.
+
+A summary covers the whole value, however large. One that could not be finished equals no other.
+"""
 
 import contextlib
+import contextvars
 import enum
 import functools
 import gc
@@ -10,23 +14,25 @@ import pickle
 import sys
 import threading
 import weakref
-import zlib
 from collections import deque
 from collections.abc import Container, Iterator
 from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
+from tenure._native import hash_pieces
+
 _SMALL_BYTES = 64 << 10
-_MOST_BYTES = 64 << 20
-"""How much of one value is compared. Every program that imports tenure pays for it."""
-_CUT_SHORT_BYTES = 1 << 20
+_LARGE_ARRAY_BYTES = 64 << 20
+_AT_ONCE_BYTES = 1 << 20
+_TABLE_LENGTH = 1000
 _DEEPEST = 10_000
 _BYTES_PER_OBJECT = 1024
 """An instance takes about as long to summarize as this much plain data."""
 _BYTES_PER_VALUE = 256
 
 _CODE = (type, FunctionType, BuiltinFunctionType, ModuleType)
-_PLAIN = set(map(id, (str, int, float, bool, type(None), dict, list, tuple, set, frozenset, bytes)))
+_CONTAINERS = set(map(id, (dict, list, tuple, set, frozenset)))
+_PLAIN = _CONTAINERS | set(map(id, (str, int, float, bool, type(None), bytes)))
 _HOLDERS = (
     property,
     classmethod,
@@ -46,8 +52,8 @@ _RUN_FOR_A_COPY = {
     *("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"),
 }
 
-cut_short: set[int] = set()
-"""By `id`, the values of which only the beginning is compared."""
+read_in_parts: set[int] = set()
+"""By `id`, the values that may share their tables with many others."""
 
 
 class Summary(NamedTuple):
@@ -55,7 +61,10 @@ class Summary(NamedTuple):
     size: int = _BYTES_PER_VALUE
     is_data: bool = True
     """Otherwise it has a part such as a handle or an open file, whose end a program may rely on, or one that
-    cannot be copied without running the user's code."""
+    cannot be copied without running the user's code.
+
+A summary covers the whole value, however large. One that could not be finished equals no other.
+"""
 
     @property
     def is_small(self) -> bool:
@@ -101,14 +110,43 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
         return Summary(hash((serial_of(value), serial_of(value.__code__), *registered)))
     if issubclass(type(value), _CODE):
         return Summary(serial_of(value))
-    sink = _Sink(_CUT_SHORT_BYTES if id(value) in cut_short else _MOST_BYTES)
-    pickler, level = _Pickler(sink, users_modules), [value]
-    # The limit is reached, or another thread is changing the value.
-    with contextlib.suppress(Exception), _within_the_stack():
-        while level:  # Breadth first, since a long chain of objects would overflow the stack.
-            pickler.dump(level)
-            level, pickler.parts = pickler.parts, []
-    return Summary(sink.checksum, sink.size + _BYTES_PER_VALUE, pickler.is_data)
+    try:
+        with contextlib.suppress(OverflowError, RecursionError), _within_the_stack():
+            sink = Sink(_AT_ONCE_BYTES if id(value) in read_in_parts else None)
+            return _Pickler(sink, users_modules).summarize(value)
+        return _summary_in_parts(value, users_modules)
+    except Exception:  # Another thread is changing the value.
+        return Summary(next(_next_serial), _SMALL_BYTES + 1, is_data=False)
+
+
+_Table = tuple[object, Summary, list[object]]
+"""A value, the summary of all but the tables in it, and those."""
+_tables = contextvars.ContextVar[dict[int, _Table] | None]("tables", default=None)
+
+
+@contextlib.contextmanager
+def reading_tables_once() -> Iterator[None]:
+    """For many summaries in a row, between which the program changes nothing."""
+    token = _tables.set({})
+    try:
+        yield
+    finally:
+        _tables.reset(token)
+
+
+def _summary_in_parts(value: object, users_modules: Container[str]) -> Summary:
+    """It is slower, but no value is too deep for it."""
+    known = {} if (shared := _tables.get()) is None else shared
+    tables, places, summaries = [value], {id(value): 0}, list[tuple[Summary, tuple[int, ...]]]()
+    for table in tables:
+        if id(table) not in known:
+            pickler = _PicklerOfOneTable(Sink(), users_modules, table)
+            known[id(table)] = table, pickler.summarize(table), pickler.tables
+        _, summary, inner = known[id(table)]
+        tables += (it for it in inner if id(it) not in places and places.setdefault(id(it), len(places)))
+        summaries.append((summary, tuple(places[id(it)] for it in inner)))
+    size = sum(min(it.size, _AT_ONCE_BYTES) for it, _ in summaries)
+    return Summary(hash(tuple(summaries)), size, all(it.is_data for it, _ in summaries))
 
 
 @contextlib.contextmanager
@@ -139,30 +177,39 @@ def is_data_of(module: str, users_modules: Container[str]) -> bool:
     return is_plain or module.partition(".")[0] in _LIBRARIES_OF_DATA
 
 
-class _Sink:
-    def __init__(self, most_bytes: int) -> None:
+class Sink:
+    """A file that keeps only a checksum. With `most_bytes`, it raises `OverflowError` past that."""
+
+    def __init__(self, most_bytes: int | None = None) -> None:
         self.checksum, self.size, self._most_bytes = 0, 0, most_bytes
 
     def write(self, data: Any) -> None:
         view = pickle.PickleBuffer(data).raw()
-        self.checksum = zlib.crc32(view[: self._most_bytes - self.size], self.checksum)
         self.spend(len(view))
+        self.checksum = hash((self.checksum, hash_pieces([view])))
 
     def spend(self, size: int) -> None:
         self.size += size
-        if self.size > self._most_bytes:
+        if self._most_bytes is not None and self.size > self._most_bytes:
             raise OverflowError
 
 
 class _Pickler(pickle.Pickler):
     """Pickles built-in data as usual, and collects the parts of everything else. Nothing loads its output."""
 
-    def __init__(self, sink: _Sink, users_modules: Container[str]) -> None:
+    def __init__(self, sink: Sink, users_modules: Container[str]) -> None:
         super().__init__(sink, protocol=5)
         self._sink, self._users_modules = sink, users_modules
         self.parts: list[object] = []
         self.is_data = True
         self._kinds: set[int] = set()
+
+    def summarize(self, value: object) -> Summary:
+        level = [value]
+        while level:  # Breadth first, since a long chain of objects would overflow the stack.
+            self.dump(level)
+            level, self.parts = self.parts, []
+        return Summary(self._sink.checksum, self._sink.size + _BYTES_PER_VALUE, self.is_data)
 
     def reducer_override(self, obj: Any) -> Any:
         if obj is tuple:
@@ -198,8 +245,9 @@ class _Pickler(pickle.Pickler):
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
         if not is_library_data or kind.__name__ == "memmap" or is_global_generator(obj):
             return self._identity_of(obj)
-        if numpy is not None and issubclass(kind, numpy.ndarray) and obj.nbytes > _MOST_BYTES:
-            return self._parts_of_array(numpy.asarray(obj))  # A subclass copies itself to be pickled.
+        if numpy is not None and issubclass(kind, numpy.ndarray) and obj.nbytes > _LARGE_ARRAY_BYTES:
+            # A subclass copies itself to be pickled.
+            return self._parts_of_array(numpy.asarray(obj)), getattr(obj, "__dict__", None)
         if isinstance(reduced := reduce_without_caches(obj), str):
             return reduced
         return reduced[1:3], [list(items) for items in reduced[3:5] if items is not None]
@@ -216,12 +264,44 @@ class _Pickler(pickle.Pickler):
         layout, base = (array.shape, array.strides, str(array.dtype)), array.base
         if type(base) is type(array):
             return layout, array.ctypes.data - base.ctypes.data, base
-        if not _has_no_gaps(array) or type(base).__name__ in ("mmap", "memmap"):
+        if type(base).__name__ in ("mmap", "memmap"):
             return self._identity_of(array)
+        if not _has_no_gaps(array):
+            return self._identity_of(array), layout, base
         flat = array.ravel("K")
         if array.dtype.hasobject:
-            return layout, flat[: _MOST_BYTES // 8].tolist()
+            return layout, flat.tolist()
         return layout, pickle.PickleBuffer(flat.view("u1"))
+
+
+class _PicklerOfOneTable(_Pickler):
+    """Leaves built-in containers for the next level too, and only lists the other large tables."""
+
+    def __init__(self, sink: Sink, users_modules: Container[str], own: object) -> None:
+        super().__init__(sink, users_modules)
+        self.tables: list[object] = []
+        self._own = own
+        self._array = getattr(sys.modules.get("numpy"), "ndarray", None)
+        self._met: dict[int, tuple[int, object]] = {}
+
+    def dump(self, level: Any) -> None:
+        self._level = level
+        super().dump(level)
+
+    def persistent_id(self, obj: Any) -> int | None:
+        kind = type(obj)
+        if kind is self._array:
+            if obj.size <= _TABLE_LENGTH or obj is self._own:
+                return None
+        elif id(kind) not in _CONTAINERS or obj is self._level:
+            return None
+        if id(obj) not in self._met:
+            self._met[id(obj)] = len(self._met), obj
+            if obj is not self._own and (kind is self._array or len(obj) > _TABLE_LENGTH):
+                self.tables.append(obj)
+            else:
+                self.parts += kind.__name__, len(obj), *obj, *(obj.values() if kind is dict else ())
+        return self._met[id(obj)][0]
 
 
 def _has_no_gaps(array: Any) -> bool:
@@ -239,8 +319,11 @@ def numbers_of(obj: Any) -> Any:
 
 
 def reduce_without_caches(obj: object) -> Any:
+    return without_caches(obj, obj.__reduce_ex__(5))
+
+
+def without_caches(obj: object, reduced: Any) -> Any:
     """Only for comparing. Merely reading some columns of pandas changes their pickles."""
-    reduced = obj.__reduce_ex__(5)
     if isinstance(reduced, str) or len(reduced) < 3 or not type(obj).__module__.startswith("pandas"):
         return reduced
     parts = reduced[2] if type(reduced[2]) is tuple else [reduced[2]]

@@ -1,183 +1,268 @@
-"""Tells, at every call, whether the caller has changed what a function was pickled with.
+"""Tells, at every call, whether the caller has changed some variables, or anything that they lead to.
 
-It compares variables, and the parts of small plain data, arrays and frames. Large values, and the other
-objects of libraries, are left to `_contents`, which reads them whole.
+Python reports no writes, so each look reads everything. A value is one of three things:
+
+- A constant, if its exact class is listed here.
+- Taken apart, if this module knows all its parts. Those are compared by identity, and kept alive for that.
+- Anything else, which is left to a checksum. That is the rule, and the first two only save time.
+
+Each part is noted and searched from one reading, so a change by another thread shows at the next look.
 """
 
 import contextlib
 import copyreg
+import datetime
 import functools
-import heapq
-import math
-import pickle
+import gc
 import threading
 import time
 import warnings
 import weakref
-from collections import OrderedDict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sized
-from itertools import chain, repeat
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Sized
+from itertools import chain, compress, repeat
 from operator import is_not
-from types import FunctionType, MappingProxyType, MemberDescriptorType, MethodType
+from types import (
+    BuiltinFunctionType,
+    FunctionType,
+    MappingProxyType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _contents
+from tenure import _classes
 
-_MOST_PARTS = 1000
-"""How much of the variables' values counts as small."""
 _SLOW_S = 10
-_CELLS_PER_PART = 8
 _LOOK_PERIOD_S = 5
-_PLAIN_CLASSES = {"__main__", "argparse", "types"}
-_WITHOUT_PARTS = {FunctionType, bool, float, int, str}
-_WITHOUT_CONTENTS = {object, float, int, str}
-_FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
-_PARTS_IN_A_TASK = (*_FUNCTION_PARTS, "__dict__", "__name__", "__qualname__", "__doc__", "__annotations__")
-"""Each parent's child has these as that parent does. A driver's change to one is no cause to send anew."""
-_MIXINS = {"abc", "collections.abc", "enum", "typing"}
-_TABLES = {"numpy", "pandas", "polars"}
+_ABSENT = object()
+
+_CONSTANTS = {
+    "_abc": "_abc_data",
+    "builtins": "NoneType bool bytes code complex ellipsis float int object range str "
+    "getset_descriptor member_descriptor method_descriptor wrapper_descriptor",
+    "collections": "_tuplegetter",
+    "datetime": "date timedelta timezone",
+    "decimal": "Decimal",
+    "fractions": "Fraction",
+    "numpy": "bool bool_ bytes_ complex64 complex128 datetime64 float16 float32 float64 int8 int16 int32 "
+    "int64 str_ timedelta64 ufunc uint8 uint16 uint32 uint64",
+    "pandas": "Period Timedelta Timestamp",
+    "pathlib": "PosixPath PurePosixPath",
+    "re": "Pattern",
+    "tenure": "ObjectRef",
+    "uuid": "UUID",
+    "zoneinfo": "ZoneInfo",
+}
+"""By package. Being hashable or read-only does not make a class one of these, and nor does deriving from one."""
+
+_FIXED_PARTS: dict[type, tuple[str, ...]] = {
+    BuiltinFunctionType: ("__self__",),
+    MethodType: ("__func__", "__self__"),
+    classmethod: ("__func__",),
+    datetime.datetime: ("tzinfo",),
+    datetime.time: ("tzinfo",),
+    property: ("fget", "fset", "fdel"),
+    staticmethod: ("__func__",),
+}
+_BASES: dict[type, tuple[str, ...]] = {
+    **dict.fromkeys((Counter, OrderedDict, SimpleNamespace, dict, float, int, object, str, tuple), ()),
+    defaultdict: ("default_factory",),
+    functools.partial: ("func", "args", "keywords"),
+}
+"""The libraries' classes whose parts are known, with the attributes that are not in a `__dict__`."""
+_PLAIN_MODULES = {"__main__", "abc", "argparse", "collections.abc", "dataclasses", "enum", "typing"}
+_DISGUISES = {"__class__", "__getattribute__"}
+_FUNCTION_PARTS = (
+    *("__annotations__", "__code__", "__defaults__", "__kwdefaults__"),
+    *("__doc__", "__module__", "__name__", "__qualname__"),
+)
+
+Opener = Callable[[list[Any]], object]
+"""Adds the parts of some values of one class."""
 
 _spent_s = 0.0
 
 
 class Watch:
-    """Add what to watch, and then `start`."""
+    """Add what to watch, and then `start`. It searches only the functions and classes that are added."""
 
     def __init__(self) -> None:
-        self._namespaces: list[dict[str, Any]] = []
-        self._names: list[str] = []
-        self._objects: list[object] = []
-        self._attributes: list[str] = []
-        self._views: list[Collection[object]] = []
-        self._sized: list[Sized] = []
-        self._tables: list[Any] = []
-        self._values: list[object] = []
-        self._lengths: list[int] = []
-        self._bytes: list[bytes | None] = []
+        self._clear()
+        self._found: list[object] = []
+        """The values that are yet to be searched."""
+        self._others: list[object] = []
         self._is_spent = False
-        self.rest: list[object] = []
-        """The values that `start` could not take apart. They are watched only after `add_rest`."""
-        self._snapshot: _contents.Snapshot | None = None
+
+    def _clear(self) -> None:
+        self._variables: tuple[list[dict[str, Any]], list[str], list[object]] = [], [], []
+        self._attributes: tuple[list[object], list[str], list[object]] = [], [], []
+        self._items: tuple[list[Collection[object]], list[object]] = [], []
+        self._lengths: tuple[list[Sized], list[int]] = [], []
+        self._empty_cells: list[object] = []
+        self._checksum: tuple[Callable[[], object], object] | None = None
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
+        namespaces, known, values = self._variables
         for name in names:
-            self._namespaces.append(namespace)
-            self._names.append(name)
+            namespaces.append(namespace)
+            known.append(name)
+            values.append(value := namespace.get(name, _ABSENT))
+            self._found.append(value)
 
-    def add_length(self, collection: Collection[object]) -> None:
-        self._sized.append(collection)
-        self._lengths.append(len(collection))  # In case it has started.
+    def add_length(self, collection: Sized) -> None:
+        self._lengths[0].append(collection)
+        self._lengths[1].append(len(collection))
 
     def add_registry(self, function: FunctionType) -> None:
         """That of a function under `singledispatch`, in which a type may be registered again."""
         if type(registry := vars(function).get("registry")) is MappingProxyType:
-            self._views.append(registry.values())
-
-    def add_value(self, value: object) -> None:
-        self._values.append(value)
+            self._add_items([registry.values()])
 
     def add_function(self, function: FunctionType, attributes: Sized | None = None) -> None:
         self.add_variables(function.__globals__, cloudpickle._extract_code_globals(function.__code__))
         for cell in function.__closure__ or ():
-            with contextlib.suppress(ValueError):  # It is empty.
-                self._values.append(cell.cell_contents)
-                self._objects.append(cell)
-                self._attributes.append("cell_contents")
-        parts: tuple[str, ...] = _FUNCTION_PARTS
-        if _classes.running is not None:
-            parts = _PARTS_IN_A_TASK
-            self._views.append(function.__annotations__.values())
-        self._objects += [function] * len(parts)
-        self._attributes += parts
-        self._sized.append(vars(function) if attributes is None else attributes)
-        self._values += filter(None, (function.__defaults__, function.__kwdefaults__, vars(function)))
+            try:
+                self._add_attributes([cell], ["cell_contents"])
+            except ValueError:
+                self._empty_cells.append(cell)
+        self._add_attributes([function], _FUNCTION_PARTS)
+        if attributes is None or attributes is vars(function):
+            self._add_attributes([function], ["__dict__"])
+        else:
+            self.add_length(attributes)
 
     def add_class(self, cls: type) -> None:
         with contextlib.suppress(Exception):  # The first pickle of an instance would add this attribute.
             copyreg._slotnames(cls)  # type: ignore[attr-defined]
-        self._views.append(vars(cls).values())
+        self._add_items([vars(cls).keys(), vars(cls).values()])
+        self._found += type(cls), *cls.__bases__
 
-    def start(self) -> None:
-        self._look_inside([*self._values, *self._parts()])
-        self._sized += self._views
-        self._values, self._lengths = list(self._parts()), list(map(len, self._sized))
-        self._bytes = list(map(_bytes_of, self._tables))
+    def _add_attributes(self, objects: list[Any], names: Collection[str]) -> None:
+        holders, each = [it for it in objects for _ in names], [*names] * len(objects)
+        values = list(map(getattr, holders, each, repeat(_ABSENT)))
+        for known, new in zip(self._attributes, (holders, each, values), strict=True):
+            known.extend(new)  # type: ignore[attr-defined]
+        self._found += values
 
-    def add_rest(
-        self, is_wanted: Callable[[object], bool], checksum: Callable[[list[object]], object]
-    ) -> None:
-        snapshot = _contents.Snapshot(list(filter(is_wanted, self.rest)), checksum)
-        self._snapshot, self.rest = None if snapshot.is_empty() else snapshot, []
+    def _add_items(self, views: list[Collection[object]]) -> None:
+        lengths, items = list(map(len, views)), list(chain.from_iterable(views))
+        self._is_spent |= sum(lengths) != len(items)
+        self._items[0].extend(views)
+        self._items[1].extend(items)
+        self._lengths[0].extend(views)
+        self._lengths[1].extend(lengths)
+        self._found += items
+
+    def start(self, checksum: Callable[[list[object]], object], skipped: Iterable[int] = ()) -> None:
+        """`skipped` has the ids of values whose contents do not matter to the caller."""
+        self._search(dict.fromkeys(skipped))
+        if self._others:
+            self._checksum = (now := functools.partial(checksum, self._others)), now()
+        self._others = []
+
+    def _search(self, seen: dict[int, object]) -> None:
+        openers: dict[type, Opener] = {}
+        constants = set[type]()
+        while self._found:
+            level, self._found = self._found, []
+            for kind in set(map(type, level)) - constants - openers.keys():
+                if kind.__qualname__ in _CONSTANTS.get(_package_of(kind), "").split():
+                    constants.add(kind)
+                else:
+                    openers[kind] = self._opener_of(kind)
+            groups = defaultdict[type, list[object]](list)
+            for value in compress(level, map(openers.__contains__, map(type, level))):
+                if id(value) not in seen:
+                    seen[id(value)] = value
+                    groups[type(value)].append(value)
+            for kind, values in groups.items():
+                openers[kind](values)
+
+    def _opener_of(self, kind: type) -> Opener:
+        if is_code(kind):
+            return self._add_code
+        if names := _FIXED_PARTS.get(kind):
+            return lambda values: self._found.extend(getattr(it, name) for it in values for name in names)
+        if kind in (tuple, frozenset):
+            return lambda values: self._found.extend(chain.from_iterable(values))
+        if kind in (list, set, deque):
+            return self._add_items
+        return self._add_instances if self._is_plain(kind) else self._add_others
+
+    def _is_plain(self, kind: type) -> bool:
+        """Whether its instances have no parts but their items, their slots and their `__dict__`."""
+        if hasattr(kind, "__getattr__") and _slots_in(kind):  # It would be called for one that is not set.
+            return False
+        return all(_is_of_a_plain_module(it) and _DISGUISES.isdisjoint(vars(it)) for it in own_bases(kind))
+
+    def _add_instances(self, values: list[Any]) -> None:
+        kind = type(values[0])
+        names = [*_slots_in(kind), *(name for it in kind.__mro__ for name in _BASES.get(it, ()))]
+        if kind.__dictoffset__:
+            names.append("__dict__")
+        if kind not in _BASES:
+            names.append("__class__")
+        self._add_attributes(values, names)
+        if issubclass(kind, dict):
+            keys: Any = OrderedDict.keys if issubclass(kind, OrderedDict) else dict.keys
+            self._add_items([*(values if kind is dict else map(keys, values)), *map(dict.values, values)])
+        elif issubclass(kind, tuple):
+            self._found += chain.from_iterable(map(tuple.__iter__, values))
+
+    def _add_code(self, values: list[Any]) -> None:
+        pass
+
+    def _add_others(self, values: list[Any]) -> None:
+        self._others += values
 
     def has_changed(self) -> bool:
-        if self._tables and list(map(_bytes_of, self._tables)) != self._bytes:
-            return True
-        if self._has_other_parts() or ((snapshot := self._snapshot) and _has_changed(snapshot)):
-            return True
-        return self._is_spent
+        if self._checksum is None and len(self._items[1]) < 1000:  # Reading the clock would take longer.
+            return self._has_other_parts() or self._is_spent
+        start_s, checksum = time.thread_time(), self._checksum
+        is_changed = self._has_other_parts() or (checksum is not None and checksum[0]() != checksum[1])
+        _note_cost(time.thread_time() - start_s)
+        return is_changed or self._is_spent
 
     def _has_other_parts(self) -> bool:
-        if self._sized and list(map(len, self._sized)) != self._lengths:
-            return True
+        (namespaces, names, variables), (objects, attributes, values) = self._variables, self._attributes
+        (views, items), (sized, lengths) = self._items, self._lengths
         try:
-            return bool(self._values) and any(map(is_not, self._parts(), self._values))
-        except ValueError:  # A cell has been emptied.
+            return (
+                any(map(is_not, map(dict.get, namespaces, names, repeat(_ABSENT)), variables))
+                or any(map(is_not, map(getattr, objects, attributes, repeat(_ABSENT)), values))
+                or any(map(is_not, chain.from_iterable(views), items))
+                or list(map(len, sized)) != lengths
+                or bool(self._empty_cells and gc.get_referents(*self._empty_cells))
+            )
+        except Exception:  # A cell has been emptied, or another thread is changing a dict.
             return True
+
+    def spend(self) -> None:
+        """From now on it reports a change."""
+        self._is_spent = True
+        self._clear()
 
     def let_go_if_changed(self) -> bool:
         """It needs the old values only until it has seen a change. Any thread may call this."""
-        if self._has_other_parts() or ((snapshot := self._snapshot) and snapshot.has_other_parts()):
-            self._is_spent = True
-            self._values, self._views, self._sized, self._objects, self._tables = [], [], [], [], []
-            self._snapshot = None
+        if self._has_other_parts():
+            self.spend()
         return self._is_spent
 
-    def _parts(self) -> Iterator[object]:
-        variables = map(dict.get, self._namespaces, self._names)
-        if not self._objects and not self._views:
-            return variables
-        return chain(variables, map(getattr, self._objects, self._attributes, repeat(None)), *self._views)
 
-    def _look_inside(self, found: list[object]) -> None:
-        """The smallest values come first, so that a table does not crowd out the settings."""
-        room, visited, waiting = _MOST_PARTS, dict[int, object](), list[tuple[int, int, object]]()
-        while True:
-            for value in found:
-                if id(value) not in visited and type(value) not in _WITHOUT_PARTS:
-                    visited[id(value)] = value
-                    heapq.heappush(waiting, (_size_of(value), len(visited), value))
-            if not waiting or waiting[0][0] > room:
-                self.rest += (value for *_, value in waiting)
-                return
-            size, _, value = heapq.heappop(waiting)
-            room, found = room - size, self._add_parts(value)
-
-    def _add_parts(self, value: object) -> list[object]:
-        if _cells_in(value) is not None:
-            self._tables.append(value)
-        if not _is_taken_apart(value):
-            self.rest.append(value)
-        slots, views = slots_of(value), _views_of(value)
-        self._objects += [value] * len(slots)
-        self._attributes += slots
-        self._views += [view for view in views if type(view) is not tuple]
-        return [*(getattr(value, name) for name in slots), *chain(*views)]
-
-
-def _has_changed(snapshot: _contents.Snapshot) -> bool:
+def _note_cost(seconds: float) -> None:
     global _spent_s
-    start = time.thread_time()
-    is_changed = snapshot.has_changed()
-    before_s, _spent_s = _spent_s, _spent_s + time.thread_time() - start
+    before_s, _spent_s = _spent_s, _spent_s + seconds
     if before_s < _SLOW_S <= _spent_s:
         warnings.warn(
             f"Calls have spent {_SLOW_S} s on checking whether their functions' large variables have "
             "changed. Give such a value to tenure.put(), and pass the handle as an argument.",
             stacklevel=1,
         )
-    return is_changed
 
 
 _large: "weakref.WeakSet[Watch]" = weakref.WeakSet()
@@ -213,72 +298,36 @@ def _look(is_in_use: Callable[[], bool]) -> None:
             _look_later(is_in_use)
 
 
-def _is_taken_apart(value: Any) -> bool:
-    """Whether its slots, its views and its bytes are all that it has."""
-    kind = type(value)
-    if _cells_in(value) is not None:
-        return kind.__name__ != "ndarray" or not value.dtype.hasobject
-    if issubclass(kind, tuple):
-        return tuple.__len__(value) <= _MOST_PARTS
-    if issubclass(kind, dict) or kind in (list, set, deque, MethodType, functools.partial):
-        return True
-    return all(_is_plain(it) or it in _WITHOUT_CONTENTS or it.__module__ in _MIXINS for it in kind.__mro__)
+def is_code(kind: type) -> bool:
+    """Whether its instances are classes, functions, modules, or what `remote` makes of a function."""
+    is_remote = kind.__module__ == "tenure._remote" and kind.__name__ == "_Function"
+    return is_remote or issubclass(kind, type) or kind in (FunctionType, ModuleType)
 
 
-def _size_of(value: object) -> int:
-    if (cells := _cells_in(value)) is not None:
-        return 1 + cells // _CELLS_PER_PART
-    return len(slots_of(value)) + sum(map(len, _views_of(value)))
+def own_bases(kind: type) -> list[type]:
+    return [it for it in kind.__mro__ if it not in _BASES]
 
 
-def _cells_in(value: Any) -> int | None:
-    """`None` unless it is an array or a frame."""
-    kind = type(value)
-    is_table = kind.__name__ in ("DataFrame", "Series", "ndarray")
-    return math.prod(value.shape) if is_table and kind.__module__.partition(".")[0] in _TABLES else None
+def _package_of(kind: type) -> str:
+    return str(kind.__module__).partition(".")[0]
 
 
-def _bytes_of(table: Any) -> bytes | None:
-    with contextlib.suppress(Exception):
-        if type(table).__name__ == "ndarray":
-            return f"{table.shape}{table.dtype.str}".encode() + bytes(table.tobytes())
-        return pickle.dumps(table, 5)
-    return None
+def _is_of_a_plain_module(cls: type) -> bool:
+    module = str(cls.__module__)
+    return module in _PLAIN_MODULES or _classes.is_of_the_job(module)
 
 
-def _is_plain(kind: type) -> bool:
-    module = str(kind.__module__)
-    return not issubclass(kind, type) and (module in _PLAIN_CLASSES or _classes.is_of_the_job(module))
+def _slots_in(kind: type) -> dict[str, Any]:
+    bases = (vars(it) for it in kind.__mro__ if "__slots__" in vars(it))
+    return {name: it for each in bases for name, it in each.items() if type(it) is MemberDescriptorType}
 
 
 def slots_of(value: object) -> list[str]:
     """Those that are set, since reading another may call `__getattr__`."""
-    found = []
-    for cls in type(value).__mro__ if _is_plain(type(value)) else ():
-        for name, slot in vars(cls).items() if "__slots__" in vars(cls) else ():
-            if type(slot) is MemberDescriptorType:
-                with contextlib.suppress(AttributeError):
-                    slot.__get__(value)
-                    found.append(name)
-    return found
-
-
-def _views_of(value: Any) -> list[Collection[object]]:
-    """Live views of its parts."""
-    kind = type(value)
-    if kind is OrderedDict:
-        return [value.keys(), value.values()]
-    if issubclass(kind, dict):
-        return [dict.keys(value), dict.values(value)]
-    if kind in (list, set, deque):
-        return [value]
-    if issubclass(kind, tuple):
-        return [tuple(tuple.__iter__(value))] if tuple.__len__(value) <= _MOST_PARTS else []
-    if kind is MethodType:
-        return [(value.__self__,)]
-    if kind is functools.partial:
-        return [(value.func, value.args, value.keywords)]
-    if _is_plain(kind):
+    found, kind = [], type(value)
+    is_plain = not issubclass(kind, type) and _is_of_a_plain_module(kind)
+    for name, slot in _slots_in(kind).items() if is_plain else ():
         with contextlib.suppress(AttributeError):
-            return [dict.values(object.__getattribute__(value, "__dict__"))]
-    return []
+            slot.__get__(value)
+            found.append(name)
+    return found

@@ -40,6 +40,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     fork::count_generations()?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add("NONE_HASH", worker::NONE_HASH)?;
+    module.add_class::<value::Buffer>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;

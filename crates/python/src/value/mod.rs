@@ -12,4 +12,4 @@ mod source;
 pub use self::decode::{decode, handle_at, mentions_in, unpickle};
 pub use self::encode::{Encoded, Pickled};
 pub use self::hashing::{digest, digest_array, digest_pickle, hash_pieces};
-pub use self::source::Source;
+pub use self::source::{Buffer, Source};

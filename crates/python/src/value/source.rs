@@ -96,6 +96,12 @@ pub struct Buffer {
 
 #[pymethods]
 impl Buffer {
+    /// Whether its bytes are certain to be the stored ones. Native code may ignore that it is read-only.
+    #[getter]
+    fn is_unwritten(&self) -> bool {
+        matches!(&self.source.0, Bytes::Pinned { view, .. } if view.is_unwritten())
+    }
+
     unsafe fn __getbuffer__(slf: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
         let Self { source, range } = slf.get();
         let bytes = &source.bytes()[range.clone()];

@@ -47,6 +47,11 @@ impl UserView {
         };
         Ok(Self { memory, _share: Share::new(arena.backing(), extent) })
     }
+
+    /// Whether it is certain that nothing has written through it. Only the shared mapping can tell.
+    pub fn is_unwritten(&self) -> bool {
+        matches!(&self.memory, Memory::Shared(mapping, _) if !mapping.is_written())
+    }
 }
 
 impl Deref for UserView {
