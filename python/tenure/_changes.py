@@ -462,7 +462,7 @@ class _Packer:
     def _pack_entries(self, name: object, value: Any, depth: int, is_cache: bool = False) -> _Packed | None:
         is_cache = is_cache or self._is_task or any(name in it.filled | it.attributes for it in self._uses)
         entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
-        left_out = self._caches & entries.keys() if entries and entries is not value else set()
+        left_out = self._caches & entries.keys() if entries is not None and entries is not value else set()
         whole = None if left_out else _pack_value(value)
         if whole is None and type(value) in _COLLECTIONS and not is_cache and any(map(_is_jobs_data, value)):
             return _Packed(_Entries({}, True, len(value)), 0, len(value))

@@ -21,7 +21,7 @@ from cloudpickle import cloudpickle
 from tenure import _attributes, _quoted, _wrappers
 from tenure._native import Buffer, ObjectRef, hash_pieces
 from tenure._pickling import FunctionPickler
-from tenure._summaries import Sink, without_caches
+from tenure._summaries import Sink, cells_of, without_caches
 from tenure._watch import Watch, is_code, own_bases
 
 _PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
@@ -94,18 +94,15 @@ class PickleWatch(Watch):
         if not super()._is_plain(type(values[0])) or not type(values[0]).__dictoffset__:
             return
         for value in values:
-            before = vars(value).copy()
-            reduced = self._reader.reduce(value)
+            before, reduced = vars(value).copy(), self._reader.reduce(value)
             if type(reduced) is tuple and len(reduced) > 2 and type(state := reduced[2]) is dict:
-                names = [
-                    name for name, it in before.items() if state.get(name) is it is vars(value).get(name)
-                ]
-                self.add_variables(vars(value), names)
-                self._reader.pass_over([before[it] for it in names if type(before[it]) in (dict, list, set)])
+                sent = {key: it for key, it in before.items() if it is state.get(key) is vars(value).get(key)}
+                self.add_variables(vars(value), sent)
+                self._reader.pass_over([it for it in sent.values() if type(it) in (dict, list, set)])
 
 
 class _Reader:
-    """Takes checksums of pickles. It keeps alive, or refers weakly to, each object that counts by its `id`."""
+    """Takes checksums of pickles. It keeps a reference to each object that counts by its `id`."""
 
     def __init__(self) -> None:
         self._pickler = FunctionPickler(io.BytesIO(), protocol=5)
@@ -172,7 +169,7 @@ class _Reader:
         dtype = array.dtype
         layout = array.shape, array.strides, dtype.str if dtype.isbuiltin == 1 else dtype
         if dtype.hasobject:
-            return layout, array.tolist()
+            return layout, cells_of(array)
         if (view := _unwritten_view_under(array)) is None:
             return layout, hash_pieces([array.ravel("K").view("u1")])
         if is_first:

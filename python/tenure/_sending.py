@@ -50,6 +50,8 @@ class _TaskPickler(FunctionPickler):
         """The names by which that code refers to modules."""
         self._homes: dict[int, str | None] = {}
         self.script_values: list[object] = []
+        self.globals_sent: list[tuple[dict[str, object], dict[str, object]]] = []
+        """Each function's namespace, and the values that it was pickled with."""
         self.slices: set[int] = set()
         """By their ids, those that are to stay views of their arrays."""
 
@@ -65,6 +67,7 @@ class _TaskPickler(FunctionPickler):
             obj
         )
         make, arguments, state, *_ = reduced
+        self.globals_sent.append((obj.__globals__, state[1]["__globals__"]))
         if home is not None:
             arguments = (home, _classes.running is not None, *arguments)
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
@@ -198,6 +201,7 @@ def _dump(sending: Sending, is_watched: bool) -> Pickled:
         sending.watch = watch = PickleWatch(follows_code=True)
         watch.begin(sending.function, mention)
     handles = dump(pickler, function)
+    _confirm_globals(pickler, sending.watch)
     sending.mentions = _put_globals.among(handles if sending.has_changes else ())
     if names := that_can_travel(_put_globals.changed(sending.mentions, sending.given)):
         sending.given |= names
@@ -211,10 +215,16 @@ def _dump(sending: Sending, is_watched: bool) -> Pickled:
     # Only that first pickle shows what the function can reach.
     steps = _first_steps(sending, pickler) if sending.has_changes else []
     if (slices := _originals.slices_among(pickler.script_values, pickler.memo.copy)) or steps:
-        handles = _dump_after(steps, function, slices, file := io.BytesIO())
+        handles = _dump_after(steps, function, slices, file := io.BytesIO(), sending.watch)
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
+
+
+def _confirm_globals(pickler: _TaskPickler, watch: Watch) -> None:
+    """The watch would not see one that another thread has set, and set back, while it was pickled."""
+    if any(now.get(name) is not it for now, sent in pickler.globals_sent for name, it in sent.items()):
+        watch.spend()
 
 
 def _globals_reset_by(code: CodeType) -> Iterable[str]:
@@ -266,7 +276,7 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
 
 
 def _dump_after(
-    steps: list[object], function: object, slices: set[int], file: io.BytesIO
+    steps: list[object], function: object, slices: set[int], file: io.BytesIO, watch: Watch
 ) -> list[ObjectRef[Any]]:
     """Writes one pickle, which loads and discards each step, and then loads the function."""
     pickler = _TaskPickler(file, protocol=5)
@@ -282,4 +292,5 @@ def _dump_after(
             memo[id(step.args[0])] = memo[id(step)][0], step.args[0]
     pickler.memo = memo
     pickler.dump(function)
+    _confirm_globals(pickler, watch)
     return list(pickler.handles)

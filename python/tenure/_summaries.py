@@ -5,6 +5,8 @@ A summary covers the whole value, however large. One that could not be finished 
 
 import contextlib
 import contextvars
+import datetime
+import decimal
 import enum
 import functools
 import gc
@@ -33,6 +35,7 @@ _BYTES_PER_VALUE = 256
 _CODE = (type, FunctionType, BuiltinFunctionType, ModuleType)
 _CONTAINERS = set(map(id, (dict, list, tuple, set, frozenset)))
 _PLAIN = _CONTAINERS | set(map(id, (str, int, float, bool, type(None), bytes)))
+_WITH_A_FULL_TEXT = {datetime.date, datetime.timedelta, decimal.Decimal}
 _HOLDERS = (
     property,
     classmethod,
@@ -270,7 +273,7 @@ class _Pickler(pickle.Pickler):
             return self._identity_of(array), layout, base
         flat = array.ravel("K")
         if array.dtype.hasobject:
-            return layout, flat.tolist()
+            return layout, cells_of(flat)
         return layout, pickle.PickleBuffer(flat.view("u1"))
 
 
@@ -302,6 +305,13 @@ class _PicklerOfOneTable(_Pickler):
             else:
                 self.parts += kind.__name__, len(obj), *obj, *(obj.values() if kind is dict else ())
         return self._met[id(obj)][0]
+
+
+def cells_of(array: Any) -> object:
+    """Those of an array of objects. A long column of dates is far quicker to compare as text."""
+    cells = array.ravel("K").tolist()
+    kinds = set(map(type, cells)) - {str, float, int, type(None)} if len(cells) > _TABLE_LENGTH else None
+    return repr(cells) if kinds and kinds <= _WITH_A_FULL_TEXT else cells
 
 
 def _has_no_gaps(array: Any) -> bool:

@@ -58,7 +58,7 @@ _CONSTANTS = {
     "uuid": "UUID",
     "zoneinfo": "ZoneInfo",
 }
-"""By package. Being hashable or read-only does not make a class one of these, and nor does deriving from one."""
+"""By package. A class is not one of these for being hashable or read-only, or for deriving from one."""
 
 _FIXED_PARTS: dict[type, tuple[str, ...]] = {
     BuiltinFunctionType: ("__self__",),
@@ -77,10 +77,9 @@ _BASES: dict[type, tuple[str, ...]] = {
 """The libraries' classes whose parts are known, with the attributes that are not in a `__dict__`."""
 _PLAIN_MODULES = {"__main__", "abc", "argparse", "collections.abc", "dataclasses", "enum", "typing"}
 _DISGUISES = {"__class__", "__getattribute__"}
-_FUNCTION_PARTS = (
-    *("__annotations__", "__code__", "__defaults__", "__kwdefaults__"),
-    *("__doc__", "__module__", "__name__", "__qualname__"),
-)
+_FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
+_LABELS = ("__annotations__", "__doc__", "__name__", "__qualname__")
+"""Each parent's child has these as that parent does. A driver's change to one is no cause to send anew."""
 
 Opener = Callable[[list[Any]], object]
 """Adds the parts of some values of one class."""
@@ -130,7 +129,8 @@ class Watch:
                 self._add_attributes([cell], ["cell_contents"])
             except ValueError:
                 self._empty_cells.append(cell)
-        self._add_attributes([function], _FUNCTION_PARTS)
+        self._add_attributes([function], _FUNCTION_PARTS + (() if _classes.running is None else _LABELS))
+        self._found += function.__annotations__.values()
         if attributes is None or attributes is vars(function):
             self._add_attributes([function], ["__dict__"])
         else:
