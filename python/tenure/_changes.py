@@ -43,6 +43,7 @@ _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker if the task's code would load it, unless the script has set it."""
 _MANY_VERSIONS = 100
 _LONG = 1000
+_TABLE_BYTES = 1 << 20
 _DEEPEST_ENTRY = 4
 _WATCH_LIFE_S = 5
 _COLLECTIONS = list, set, deque
@@ -346,7 +347,8 @@ def _is_large(value: Any) -> bool:
 def _is_workers_table(variable: Variable) -> bool:
     """A large value that the import made. A task does not pass on its changes to one (W42)."""
     marks = _modules.records[variable.module].marks or {}
-    return _is_original(variable) and not marks[variable.path].summary.is_small
+    is_large = _is_original(variable) and marks[variable.path].summary.size > _TABLE_BYTES
+    return is_large and not _is_changed(variable, is_thorough=False)
 
 
 def _may_have_handles(value: object) -> bool:

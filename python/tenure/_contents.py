@@ -24,6 +24,7 @@ from tenure._pickling import FunctionPickler
 from tenure._summaries import Sink, cells_of, without_caches
 from tenure._watch import Watch, is_code, own_bases
 
+_DEEPEST = 10_000
 _PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
 _OF_A_DICT = {"__iter__", "items", "keys"}
 _PLAIN_PICKLING = [
@@ -131,10 +132,12 @@ class _Reader:
     ) -> int:
         pickler = _Pickler(sink := Sink(), lambda it: self._parts_of(it, code))
         pickler.memo = memo
-        while values:  # Breadth first, since a long chain of objects would overflow the stack.
+        for _ in range(max(_DEEPEST, sys.getrecursionlimit())):  # Breadth first, to spare the stack.
             pickler.dump(values)
             values, pickler.parts = pickler.parts, []
-        return sink.checksum
+            if not values:
+                return sink.checksum
+        raise RecursionError("A reducer makes new objects without end.")
 
     def _parts_of(self, obj: Any, code: list[object] | None) -> object:
         kind = type(obj)

@@ -219,9 +219,11 @@ class _Pickler(pickle.Pickler):
             return NotImplemented
         self._sink.spend(_BYTES_PER_OBJECT)
         try:
-            self.parts.append((serial_of(type(obj)), self._parts_of(obj)))
+            parts = self._parts_of(obj)
         except Exception:
-            self.parts.append(self._identity_of(obj))
+            parts = self._identity_of(obj)
+        flat = parts if type(parts) is tuple else (parts,)  # The memo would keep a tuple for each object.
+        self.parts += serial_of(type(obj)), len(flat), *flat
         return tuple, ()
 
     def _identity_of(self, obj: object) -> object:
@@ -244,7 +246,7 @@ class _Pickler(pickle.Pickler):
                 self.is_data &= not _runs_code_for_a_copy(kind)
             if (numbers := numbers_of(obj)) is not None:
                 return id(obj), _contents_of(obj), self._parts_of_numbers(obj, numbers)
-            return id(obj), _contents_of(obj)
+            return id(obj), *_contents_of(obj)
         is_library_data = kind in (complex, range, slice) or module.partition(".")[0] in _LIBRARIES_OF_DATA
         if not is_library_data or kind.__name__ == "memmap" or is_global_generator(obj):
             return self._identity_of(obj)

@@ -38,6 +38,8 @@ from cloudpickle import cloudpickle
 from tenure import _classes
 
 _SLOW_S = 10
+_FEW_ITEMS = 1000
+"""A look at fewer is not timed, since reading the clock would slow a small call."""
 _LOOK_PERIOD_S = 5
 _ABSENT = object()
 
@@ -92,12 +94,12 @@ class Watch:
 
     def __init__(self) -> None:
         self._clear()
-        self._found: list[object] = []
-        """The values that are yet to be searched."""
-        self._others: list[object] = []
         self._is_spent = False
 
     def _clear(self) -> None:
+        self._found: list[object] = []
+        """The values that are yet to be searched."""
+        self._others: list[object] = []
         self._variables: tuple[list[dict[str, Any]], list[str], list[object]] = [], [], []
         self._attributes: tuple[list[object], list[str], list[object]] = [], [], []
         self._items: tuple[list[Collection[object]], list[object]] = [], []
@@ -196,6 +198,8 @@ class Watch:
 
     def _is_plain(self, kind: type) -> bool:
         """Whether its instances have no parts but their items, their slots and their `__dict__`."""
+        if any(type(vars(it).get("__dict__")) is property for it in kind.__mro__):
+            return False
         if hasattr(kind, "__getattr__") and _slots_in(kind):  # It would be called for one that is not set.
             return False
         return all(_is_of_a_plain_module(it) and _DISGUISES.isdisjoint(vars(it)) for it in own_bases(kind))
@@ -221,7 +225,7 @@ class Watch:
         self._others += values
 
     def has_changed(self) -> bool:
-        if self._checksum is None and len(self._items[1]) < 1000:  # Reading the clock would take longer.
+        if self._checksum is None and len(self._items[1]) < _FEW_ITEMS:
             return self._has_other_parts() or self._is_spent
         start_s, checksum = time.thread_time(), self._checksum
         is_changed = self._has_other_parts() or (checksum is not None and checksum[0]() != checksum[1])
