@@ -14,10 +14,10 @@ The watch of [W30](W30-variables-of-the-first-call.md) looked at about 1,000 par
 
 Each call now also reads what that watch leaves out (`_contents.py`). Containers and the job's own instances are compared part by
 part, by identity. Arrays and the objects of libraries get a checksum of what their pickle would contain. Code, constants and
-read-only memory are skipped.
+read-only memory were skipped, until [R3](R3-what-a-pickle-would-contain.md).
 
 Inside a module's variable, a call sees what a function's first call does. [W5g](W5g-changes-that-are-not-seen.md) lists what that
-leaves out, such as all past 64 MiB of one array. A parent task's large variables of modules are [W42](W42-left-to-the-worker.md).
+leaves out. A parent task's large variables of modules are [W42](W42-left-to-the-worker.md).
 
 ## Tests
 

@@ -10,7 +10,7 @@ W5b compared only small, plain data, and only in the program's own modules.
 
 ## Fix
 
-For the program's own modules it now sees generators, frames, models, slots, deletions, and values of up to 64 MiB. A constant that was changed before tenure was imported
+For the program's own modules it now sees generators, frames, models, slots, deletions, and values of any size ([R40](R40-a-modules-large-book.md)). A constant that was changed before tenure was imported
 is found by comparing it with the source. See W51 too.
 
 A plain value that the script assigns in an installed package, outside its functions, as in `mpmath.mp.dps = 50`, is sent too (`_library_values.py`). A worker sets it when it
@@ -28,7 +28,7 @@ the script's changes, such as `encodings._cache` and `threading._shutdown_locks`
 These are still not seen, and a call then has the value that importing gives:
 - Other changes to an installed package, such as those that its own functions make, but for the settings of W10c. Libraries keep handles, caches and flags of their process in their globals, and nothing tells those from settings.
 - An assignment to a library inside a function of the script other than `main`. In a pool, also one to a name that one of the program's modules mentions outside its functions.
-- Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, under a name that starts with `__`, or past 64 MiB (1 MiB in a very large module, W90).
+- Changes inside an object of a library other than NumPy, SciPy, pandas, Arrow and scikit-learn, inside a closure or a function's defaults, or under a name that starts with `__`.
 - Changes to anything but a constant before tenure is imported.
 - A global of the script that only a module's function looks up, in `__main__`.
 - What an object's own `__getstate__` leaves out, also of a global of the script.

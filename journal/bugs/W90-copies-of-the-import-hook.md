@@ -15,7 +15,7 @@ W50's hook made deep copies of the user's objects, pickled as deep as the progra
 ## Fix
 
 An object whose class has its own `__new__`, `__del__` or way of pickling is not copied, and a worker keeps its copy alive. The recursion limit is lowered while
-a program with one thread is summarized. Once 384 MiB of a module have been read, only the first MiB of each further value is compared.
+a program with one thread is summarized. Once 384 MiB of a module have been read, only the first MiB of each further value was compared. [R40](R40-a-modules-large-book.md) has replaced that rule.
 
 ## Tests
 
@@ -23,7 +23,7 @@ a program with one thread is summarized. Once 384 MiB of a module have been read
 
 ## Cost
 
-That module imports in about 2 s on a loaded machine. A change in place beyond that first MiB is not seen (W5g). If such an object is changed
+That module imports in about 2 s on a loaded machine. If such an object is changed
 both before and after an import, a worker's import sees its last state. With several threads, Python 3.11 can still crash on the chain.
 
 ## Review

@@ -1,0 +1,33 @@
+# R40: tasks missed every change to a module's book of over 65,536 objects
+
+Found by a tester, in the review of e9aff426. After `BOOK["notional"] *= 2`, a task gave 70,000 for 140,000.
+
+## Cause
+
+A summary ended after 64 MiB, with 1 KiB for each object, or at any error. What it had by then counted as the whole.
+
+## Fix
+
+A summary has no limit, and one that could not be finished equals no other (`_summaries.py`). A value that is too deep for the pickler is read level by level.
+Where hundreds of globals lead to one table ([W90](W90-copies-of-the-import-hook.md)), that table is read once for all of them, where it was cut short.
+Between calls, modules' variables have the watch of [R3](R3-what-a-pickle-would-contain.md).
+
+The objects of most libraries are still known by their identity there ([W5g](W5g-changes-that-are-not-seen.md)). Comparing their pickles too was tried. It mended 19 of
+92 wrong runs, but a pool then refused a module whose own pool of threads had been used. It would also run libraries' reducers at each import, and
+each change of a library's cache would cost a worker. So it was taken out.
+
+## Tests
+
+`every_row_of_a_modules_book` in `tests/bugs/test_modules.py`, and the modules' cases in `tests/test_watch.py`.
+
+## Cost
+
+The driver's CPU, before and now, on a busy machine. Workers pay for the import too.
+
+| A module that tasks reach has | Its import | Each call | Memory |
+|---|---|---|---|
+| A small dict, with a logger and a lock | The same | 12 µs, 41 µs | The same |
+| An array of 80 MB | 0.09 s, 0.03 s | 19 ms, 12 ms | The same |
+| An array of 800 MB | 0.6 s, 0.3 s | 18 ms, 136 ms | The same |
+| A frame with 70,000 dates | 0.4 s, 0.1 s | 400 ms, 35 ms | The same |
+| A million instances | 1.5 s, 6.5 s | 150 ms, 300 ms | 390 MB, 660 MB |
