@@ -38,6 +38,7 @@ from cloudpickle import cloudpickle
 from tenure import _classes
 
 _SLOW_S = 10
+_QUICK_S = 0.001
 _FEW_ITEMS = 1000
 """A look at fewer is not timed, since reading the clock would slow a small call."""
 _LOOK_PERIOD_S = 5
@@ -260,6 +261,8 @@ class Watch:
 
 def _note_cost(seconds: float) -> None:
     global _spent_s
+    if seconds < _QUICK_S:  # Enough calls would add up to the warning, with nothing to give to `put`.
+        return
     before_s, _spent_s = _spent_s, _spent_s + seconds
     if before_s < _SLOW_S <= _spent_s:
         warnings.warn(
