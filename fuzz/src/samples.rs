@@ -169,8 +169,13 @@ fn segments(batch: &[u8]) -> Vec<u8> {
 fn messages() -> Vec<Message> {
     let location =
         Location { job: JobId::of_driver(NODE), copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
-    let output =
-        Output { body: Body::Inline(blob()), digest: Digest(1), opaque_type: None, inner: vec![RESULT] };
+    let output = Output {
+        body: Body::Inline(blob()),
+        digest: Digest(1),
+        opaque_type: None,
+        doubt: None,
+        inner: vec![RESULT],
+    };
     let outcome = Outcome::Returned {
         outputs: vec![output; 2].into(),
         reach: Reach::Handles,
@@ -223,6 +228,7 @@ fn requests() -> Vec<Request> {
         checksum: Checksum(1),
         digest: Digest(1),
         opaque_type: Some("model.Curve".into()),
+        doubt: Some("model.Curve".into()),
         inner: vec![RESULT],
     };
     vec![

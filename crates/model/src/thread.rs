@@ -132,7 +132,14 @@ pub fn ids(handles: &[Handle]) -> Vec<ResultId> {
 pub fn seal(inner: &[Handle]) -> Sealed {
     let bytes = postcard::to_stdvec(inner).expect("it is plain data");
     let (checksum, digest) = (Checksum(xxh3_64(&bytes)), Digest(xxh3_64(&bytes)));
-    Sealed { payload: Payload::Bytes(bytes.into()), checksum, digest, opaque_type: None, inner: ids(inner) }
+    Sealed {
+        payload: Payload::Bytes(bytes.into()),
+        checksum,
+        digest,
+        opaque_type: None,
+        doubt: None,
+        inner: ids(inner),
+    }
 }
 
 pub fn read(view: &View) -> Vec<Handle> {

@@ -222,7 +222,9 @@ impl Session {
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();
         let digest = value.digest(py, checksum, meaning)?;
-        let sealed = Sealed { payload, checksum, digest, opaque_type: value.take_opaque_type(), inner };
+        let opaque_type = value.take_opaque_type();
+        let doubt = opaque_type.clone();
+        let sealed = Sealed { payload, checksum, digest, opaque_type, doubt, inner };
         Ok(Ok(Unsent { sealed, room, handles: value.into_handles() }))
     }
 

@@ -170,6 +170,7 @@ fn accept(
     let is_rebuild = task.run.as_ref().is_some_and(|run| run.is_rebuild);
     let prospect = match outputs.iter().all(|output| output.inner.is_empty()) {
         true if is_rebuild => Prospect::Recipe,
+        true if outputs.iter().any(|it| it.doubt.is_some() && it.stored_bytes() > 0) => Prospect::Keep,
         true => prospect(books, seq, outputs, reach, services),
         false => Prospect::Keep,
     };

@@ -66,10 +66,12 @@ fn store_all(
     services: &mut Services,
 ) -> Result<SmallVec<[Output; 1]>, StoreFull> {
     let (mut outputs, mut copies, mut refusal) = (SmallVec::new(), SmallVec::<[_; 1]>::new(), None);
-    for (index, Sealed { payload, checksum, digest, opaque_type, inner }) in sealed.into_iter().enumerate() {
+    for (index, Sealed { payload, checksum, digest, opaque_type, doubt, inner }) in
+        sealed.into_iter().enumerate()
+    {
         let extent = match payload {
             Payload::Bytes(bytes) if (bytes.len() as u64) < INLINE_BYTES => {
-                outputs.push(Output { body: Body::Inline(bytes), digest, opaque_type, inner });
+                outputs.push(Output { body: Body::Inline(bytes), digest, opaque_type, doubt, inner });
                 continue;
             }
             Payload::Bytes(bytes) => services.store.write(bytes, &mut services.cx),
@@ -82,6 +84,7 @@ fn store_all(
                     body: Body::Stored { checksum, size: extent.len },
                     digest,
                     opaque_type,
+                    doubt,
                     inner,
                 });
             }

@@ -452,6 +452,8 @@ pub struct Output {
     pub digest: Digest,
     /// As in [`Sealed`](crate::Sealed).
     pub opaque_type: Option<Box<str>>,
+    /// As in [`Sealed`](crate::Sealed).
+    pub doubt: Option<Box<str>>,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
 }

@@ -99,6 +99,8 @@ pub struct Sealed {
     pub digest: Digest,
     /// A type in the value that may make the digests of equal values differ.
     pub opaque_type: Option<Box<str>>,
+    /// Why another run of the task might not give this digest, although the task is deterministic.
+    pub doubt: Option<Box<str>>,
     /// The live handles inside it. The process still holds them when it sends this.
     pub inner: Vec<ResultId>,
 }

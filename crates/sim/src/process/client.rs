@@ -269,6 +269,7 @@ impl Client {
             checksum: value.checksum,
             digest: value.digest,
             opaque_type: None,
+            doubt: None,
             inner: value.inner.clone(),
         }
     }

@@ -82,6 +82,7 @@ impl<P: Program> Worker<P> {
             checksum: Checksum(0),
             digest: Digest(0),
             opaque_type: None,
+            doubt: None,
             inner: Vec::new(),
         }];
         let ending = Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32 };

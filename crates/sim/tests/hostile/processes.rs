@@ -168,6 +168,7 @@ fn ending(returns: u32, rng: &mut Rng) -> Ending {
         checksum: Checksum(rng.u64(..2)),
         digest: Digest(rng.u64(..2)),
         opaque_type: None,
+        doubt: None,
         inner: Vec::new(),
     };
     if is_raised {
