@@ -30,6 +30,7 @@ struct Placed {
     task: TaskId,
     function: FunctionId,
     lane: AttemptId,
+    leader: Option<AttemptId>,
     follower: Option<AttemptId>,
     is_void: bool,
     constraints: Option<Arc<Constraints>>,
@@ -109,7 +110,9 @@ pub(crate) struct Ended {
     pub is_lost: bool,
     /// Its outcome was withheld until the driver's verdict, so the workers that own handles inside it may have died since.
     pub was_withheld: bool,
-    pub follower: Option<AttemptId>,
+    pub leader: Option<AttemptId>,
+    /// Its leader's outputs are neither ready nor given up. Only its owner can tell.
+    pub awaits_leader: bool,
     /// The last task of its lane, if it is time to top that up.
     pub extend: Option<TaskId>,
 }
@@ -125,7 +128,15 @@ impl Lanes {
         let function = template.function;
         self.attempts.insert(
             id,
-            Placed { task, function, lane: id, follower: None, is_void: false, constraints: None },
+            Placed {
+                task,
+                function,
+                lane: id,
+                leader: None,
+                follower: None,
+                is_void: false,
+                constraints: None,
+            },
         );
         self.lanes.insert(
             id,
@@ -180,10 +191,17 @@ impl Lanes {
     }
 
     pub fn follow(&mut self, leader: AttemptId, id: AttemptId, task: TaskId, function: FunctionId) {
-        let leader = self.attempts.get_mut(&leader).expect("it can be followed");
-        leader.follower = Some(id);
-        let placed =
-            Placed { task, function, lane: leader.lane, follower: None, is_void: false, constraints: None };
+        let ahead = self.attempts.get_mut(&leader).expect("it can be followed");
+        ahead.follower = Some(id);
+        let placed = Placed {
+            task,
+            function,
+            lane: ahead.lane,
+            leader: Some(leader),
+            follower: None,
+            is_void: false,
+            constraints: None,
+        };
         let lane = self.lanes.get_mut(&placed.lane).expect("a lane outlasts its attempts");
         lane.len += 1;
         lane.last = id;
@@ -193,12 +211,18 @@ impl Lanes {
     /// Also returns its turn, and the lane if that was the last of it.
     pub fn end(&mut self, id: AttemptId, outcome: &Outcome) -> Option<(Ended, Turn, Option<Lane>)> {
         let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
-        let Placed { task, function, lane: first, follower, is_void, .. } = self.attempts.remove(&id)?;
+        let Placed { task, function, lane: first, leader, follower, is_void, .. } =
+            self.attempts.remove(&id)?;
         self.withheld.remove(&id);
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
         let turn = Turn { id, job: lane.template.job.id, function };
         if lane.front == id {
             lane.front = follower.unwrap_or(id);
+            // A follower's outcome overtakes one that its runner withholds.
+            if lane.len > 1 && !self.attempts.contains_key(&lane.front) {
+                let rest = self.attempts.iter().filter(|(_, placed)| placed.lane == first);
+                lane.front = rest.map(|(&id, _)| id).min().expect("the lane has more");
+            }
             if let Some(next) =
                 self.attempts.get(&lane.front).filter(|_| matches!(outcome, Outcome::Returned { .. }))
             {
@@ -214,24 +238,20 @@ impl Lanes {
             is_void,
             is_lost: false,
             was_withheld: false,
-            follower,
+            leader,
+            awaits_leader: false,
             extend: last.map(|placed| placed.task),
         };
         let is_last = lane.len == 0;
         Some((ended, turn, is_last.then(|| self.lanes.remove(&first).expect("a lane ends once"))))
     }
 
-    /// Voids an attempt and all that follow it, and returns those that were not void already.
-    pub fn void(&mut self, first: AttemptId) -> Vec<(AttemptId, TaskId)> {
-        let (mut voided, mut next) = (Vec::new(), Some(first));
-        while let Some(id) = next
-            && let Some(placed) = self.attempts.get_mut(&id).filter(|placed| !placed.is_void)
-        {
-            placed.is_void = true;
-            voided.push((id, placed.task));
-            next = placed.follower;
-        }
-        voided
+    pub fn void(&mut self, id: AttemptId) {
+        self.attempts.entry(id).and_modify(|placed| placed.is_void = true);
+    }
+
+    pub fn leader_of(&self, attempt: AttemptId) -> Option<AttemptId> {
+        self.attempts.get(&attempt)?.leader
     }
 
     /// Gives up on the lanes that `can_move`, and returns their attempts, oldest first.

@@ -81,10 +81,6 @@ impl Placement {
         self.outstanding.get(&node)?.task_of(attempt)
     }
 
-    pub fn follower_of(&self, node: NodeId, attempt: AttemptId) -> Option<(AttemptId, TaskId)> {
-        self.outstanding.get(&node)?.follower_of(attempt)
-    }
-
     pub fn on_ended(
         &mut self,
         node: NodeId,
@@ -132,8 +128,9 @@ impl Placement {
         all
     }
 
-    pub fn void(&mut self, node: NodeId, attempt: AttemptId) -> Vec<(AttemptId, TaskId)> {
-        self.outstanding.get_mut(&node).map(|lanes| lanes.void(attempt)).unwrap_or_default()
+    /// Nothing more may follow the attempt.
+    pub fn void(&mut self, node: NodeId, attempt: AttemptId) {
+        self.outstanding.entry(node).and_modify(|lanes| lanes.void(attempt));
     }
 
     /// The attempts on a suspect or a shunned node that should now be made elsewhere. They stay outstanding.
@@ -311,7 +308,8 @@ impl Placement {
             is_void: true,
             is_lost: true,
             was_withheld: false,
-            follower: None,
+            leader: lanes.leader_of(id),
+            awaits_leader: false,
             extend: None,
         };
         lanes.attempts().into_iter().map(ended).collect()

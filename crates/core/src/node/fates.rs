@@ -339,11 +339,7 @@ impl Node {
         for (runner, attempt, outcome) in services.placement.take_withheld(services.cx.me.node) {
             let ended = services.placement.on_ended(runner, attempt, &outcome, &mut services.cx);
             let ended = ended.expect("a withheld outcome goes when its attempt ends");
-            returned.push((
-                runner,
-                Ended { was_withheld: true, follower: None, extend: None, ..ended },
-                outcome,
-            ));
+            returned.push((runner, Ended { was_withheld: true, extend: None, ..ended }, outcome));
         }
         returned.iter().for_each(|(_, it, _)| self.owners.prolong_cover(it.task, services));
         if !returned.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::followers::Followers;
 use super::lineage::Lineage;
 use super::pacing::Pacing;
 use super::packs::Packs;
@@ -28,6 +29,7 @@ pub(super) struct Books {
     pub replication: Replication,
     pub stand_ins: StandIns,
     pub repeats: Repeats,
+    pub followers: Followers,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
     /// Results that were lost with a node while no task held them. Some may have been rebuilt or dropped since.
@@ -72,6 +74,7 @@ impl Books {
             replication: Replication::default(),
             stand_ins: StandIns::default(),
             repeats: Repeats::default(),
+            followers: Followers::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),

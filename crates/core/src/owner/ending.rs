@@ -8,10 +8,10 @@ use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
 use super::pacing::{self, FirstRun};
 use super::stand_ins::{self, Prospect};
-use super::tasks::Phase;
+use super::tasks::{Phase, Run};
 use super::{
-    copies, exceptions, failing, hedging, lineage, nested_reads, poison, repeats, replicas, retries,
-    securing, starting, verifying,
+    copies, exceptions, failing, followers, hedging, lineage, nested_reads, poison, repeats, replicas,
+    retries, securing, starting, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -29,11 +29,12 @@ pub(super) enum RunEnd {
 pub(super) fn on_ended(
     books: &mut Books,
     runner: NodeId,
-    ended: Ended,
+    mut ended: Ended,
     outcome: Outcome,
     services: &mut Services,
 ) {
     let seq = ended.task.seq;
+    ended.awaits_leader = books.followers.on_ended(&mut ended);
     let phase = books.tasks.phase(seq);
     let is_current = phase == Some(Phase::Placed(runner, ended.id));
     if phase.is_some() {
@@ -41,7 +42,8 @@ pub(super) fn on_ended(
         poison::on_ended(books, seq, ended.id, &outcome);
     }
     let is_spoiled = repeats::on_ended(books, ended, &outcome, services);
-    let mut can_be_followed = false;
+    let was_frozen = outcome == Outcome::WorkerDied(Exit::SIGSTOP);
+    let can_be_followed = matches!(outcome, Outcome::Returned { .. }) && !ended.is_void;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
             retries::on_returned(books, seq, runner, services);
@@ -66,7 +68,14 @@ pub(super) fn on_ended(
                     replicas::on_rebuilt(books, seq);
                 }
             }
-            can_be_followed = !ended.is_void && ended.follower.is_some() && vouch_for(books, seq, outputs);
+            if can_be_followed {
+                followers::on_leader_returned(books, ended, outputs, services);
+            }
+        }
+        Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
+            if is_current && !ended.is_void && ended.awaits_leader =>
+        {
+            followers::defer_setback(books, runner, ended, outcome)
         }
         _ if is_current && !ended.is_void => on_no_outputs(books, runner, ended, &outcome, services),
         _ => {
@@ -74,46 +83,36 @@ pub(super) fn on_ended(
             repeats::review(books, seq, services);
         }
     }
-    if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
-        // The backup of an attempt that was killed for being frozen takes its place, or the task would run three times.
-        let (run, was_frozen) = (books.tasks.run(seq), outcome == Outcome::WorkerDied(Exit::SIGSTOP));
-        match run.attempts.iter().find(|&&(_, attempt)| was_frozen && Some(attempt) == run.backup) {
-            Some(&(node, backup)) => run.phase = Phase::Placed(node, backup),
-            None => starting::restart(books, seq),
-        }
-    }
-    if let Some(follower) = ended.follower.filter(|_| !can_be_followed) {
-        // The followers start again now, not when their attempts end: a failed rebuild that they should
-        // inherit may have expired by then.
-        restart_followers(books, runner, follower, services);
+    replace_if_current(books, runner, ended, was_frozen);
+    if !can_be_followed {
+        followers::give_up(books, ended.id, services);
     }
     books.attempts_outstanding -= 1;
     books.tasks.uncover(seq, &mut books.results, services);
-    if let Some(last) = ended.extend.filter(|_| can_be_followed) {
-        starting::extend_lane(books, last.seq, services);
-    }
 }
 
-/// Has the tasks that were sent to follow this attempt look at their inputs again, without waiting for it to end.
-pub(super) fn take_back_followers(
+/// The attempt was a follower, and its leader's outputs are now ready.
+pub(super) fn on_deferred_setback(
     books: &mut Books,
     runner: NodeId,
-    leader: AttemptId,
+    ended: Ended,
+    outcome: &Outcome,
     services: &mut Services,
 ) {
-    if let Some((follower, task)) = services.placement.follower_of(runner, leader)
-        && books.tasks.phase(task.seq) == Some(Phase::Placed(runner, follower))
-    {
-        services.cx.send(runner, Message::Stop { attempt: follower, how: Stop::IfQueued });
-        restart_followers(books, runner, follower, services);
-    }
+    books.tasks.run(ended.task.seq).phase = Phase::Placed(runner, ended.id);
+    on_no_outputs(books, runner, ended, outcome, services);
+    replace_if_current(books, runner, ended, *outcome == Outcome::WorkerDied(Exit::SIGSTOP));
 }
 
-/// Gives up on an attempt that follows another, and on all that follow it in turn.
-fn restart_followers(books: &mut Books, runner: NodeId, first: AttemptId, services: &mut Services) {
-    for (attempt, task) in services.placement.void(runner, first) {
-        if books.tasks.phase(task.seq) == Some(Phase::Placed(runner, attempt)) {
-            starting::restart(books, task.seq);
+/// Has the task run again, if nothing else has come of its current attempt's end.
+fn replace_if_current(books: &mut Books, runner: NodeId, ended: Ended, was_frozen: bool) {
+    let seq = ended.task.seq;
+    if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
+        // The backup of an attempt that was killed for being frozen takes its place, or the task would run three times.
+        let run = books.tasks.run(seq);
+        match run.attempts.iter().find(|&&(_, attempt)| was_frozen && Some(attempt) == run.backup) {
+            Some(&(node, backup)) => run.phase = Phase::Placed(node, backup),
+            None => starting::restart(books, seq),
         }
     }
 }
@@ -170,7 +169,6 @@ fn accept(
     let is_rebuild = task.run.as_ref().is_some_and(|run| run.is_rebuild);
     let prospect = match outputs.iter().all(|output| output.inner.is_empty()) {
         true if is_rebuild => Prospect::Recipe,
-        true if outputs.iter().any(|it| it.doubt.is_some() && it.stored_bytes() > 0) => Prospect::Keep,
         true => prospect(books, seq, outputs, reach, services),
         false => Prospect::Keep,
     };
@@ -178,7 +176,8 @@ fn accept(
         nested_reads::record(books, seq, read);
     }
     let must_keep = prospect == Prospect::Keep;
-    let mut pending = 0;
+    books.tasks.run(seq).gives_up_recipe = must_keep;
+    let mut pending = u32::from(ended.awaits_leader);
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
         if is_news(books, seq, result, runner, (output, reach), services) {
@@ -204,7 +203,7 @@ fn accept(
         books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
     } else {
         settle(runner, attempt, outputs.iter(), &mut services.cx);
-        commit(books, seq, must_keep, services);
+        commit(books, seq, services);
     }
 }
 
@@ -219,7 +218,12 @@ fn prospect(
     let task = books.tasks.get(seq).expect("it has a run");
     let bytes = outputs.iter().map(Output::stored_bytes).sum();
     match reach {
-        Reach::Handles if task.handles().iter().all(|&each| books.results.is_self_contained(each)) => {
+        Reach::Handles
+            if task
+                .leads_on(&books.results)
+                .into_iter()
+                .all(|each| books.results.is_self_contained(each)) =>
+        {
             Prospect::Recipe
         }
         Reach::Inputs if task.inputs().iter().all(|&input| books.results.own(input).is_some()) => {
@@ -256,17 +260,18 @@ fn is_news(
 }
 
 /// Makes the accepted outputs ready, and ends the run.
-pub(super) fn commit(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) {
-    if repeats::hold_back(books, seq, are_kept, services) {
+pub(super) fn commit(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    if repeats::hold_back(books, seq, services) {
         return;
     }
+    let &mut Run { gives_up_recipe, phase, .. } = books.tasks.run(seq);
     let weight = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
         let Some(entry) = books.results.get_mut(result) else { continue };
         let Stage::Securing(digest) = entry.stage else { continue };
         entry.stage = Stage::Finished(Some(digest));
-        if are_kept || matches!(entry.value, Value::Inline(_)) {
+        if gives_up_recipe || matches!(entry.value, Value::Inline(_)) {
             (entry.output, entry.lineage_bytes) = (None, 0);
             if entry.inner.is_none() {
                 entry.kept_bytes = 0;
@@ -277,6 +282,9 @@ pub(super) fn commit(books: &mut Books, seq: TaskSeq, are_kept: bool, services: 
             lineage::on_ready(books, result, services);
         }
         books.results.release(result);
+    }
+    if let Phase::Securing { attempt, .. } = phase {
+        followers::decide(books, seq, attempt, services);
     }
     end_run(books, seq, RunEnd::Succeeded, services);
 }
@@ -295,10 +303,8 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
         let is_obsolete = matches!(end, RunEnd::Succeeded) && services.cx.suspicion.is_suspect(node);
         let how = if is_obsolete { Stop::BeforeItWrites } else { how };
         services.cx.send(node, Message::Stop { attempt, how });
-        // If it has started it may run for long yet, and its follower need not wait for a value that is ready.
-        if matches!(end, RunEnd::Succeeded) {
-            take_back_followers(books, node, attempt, services);
-        }
+        // If it has started it may run for long yet, and its follower need not wait for a run that has ended.
+        followers::take_back(books, attempt, services);
     }
     if run.is_rebuild {
         pacing::on_ended(books, seq);
@@ -317,17 +323,6 @@ fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, c
         books.waiters.wake(copy.result.seq);
     }
     settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
-}
-
-/// Whether these outputs are the values that stand. If so, a follower has now seen them.
-fn vouch_for(books: &mut Books, seq: TaskSeq, outputs: &[Output]) -> bool {
-    outputs.iter().enumerate().all(|(index, output)| {
-        books.results.get_mut(seq.output(index)).is_none_or(|entry| {
-            let stands = entry.stage == Stage::Finished(Some(output.digest));
-            entry.is_seen |= stands;
-            stands
-        })
-    })
 }
 
 fn settle<'a>(

@@ -35,7 +35,7 @@ pub(super) fn secure(
     }
     books.results.entry(seq).stage = Stage::Securing(exception.digest);
     books.results.set(seq, ending::value(exception, runner), &mut services.cx);
-    let pending = securing::secure(books, ended, seq, exception, services);
+    let pending = securing::secure(books, ended, seq, exception, services) + u32::from(ended.awaits_leader);
     let run = books.tasks.run(task);
     (run.phase, run.raised) = (Phase::Securing { runner, attempt: ended.id, pending }, Some(failure));
     if pending == 0 {

@@ -18,6 +18,7 @@
 //! | `tasks` | its pending tasks and recipes, and what they hold |
 //! | `waiters` | who waits for which result |
 //! | `starting`, `ending` | how a task comes to run, and how its outputs come to count |
+//! | `followers` | attempts that read outputs which are not ready yet |
 //! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `retries` | where a task runs again, and which of its failures count |
@@ -44,6 +45,7 @@ mod entry;
 mod estates;
 mod exceptions;
 mod failing;
+mod followers;
 mod hangs;
 mod hedging;
 mod hints;

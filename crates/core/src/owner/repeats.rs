@@ -54,8 +54,6 @@ struct Held {
     until: Time,
     /// The attempts from this one on may have opened a file after `attempt` did, so they count even on a suspected node.
     awaited_from: AttemptId,
-    /// Whether they are kept at the owner's node. `None` until nothing but the other attempts is waited for.
-    are_kept: Option<bool>,
 }
 
 /// An attempt's outputs are about to be accepted.
@@ -69,12 +67,12 @@ pub(super) fn on_returned(books: &mut Books, runner: NodeId, ended: Ended, servi
     }
     others.iter().for_each(|&(node, attempt)| cx.send(node, Message::Stop { attempt, how: Stop::IfQueued }));
     let until = cx.now + patience(books, seq, &placement.policy);
-    let held = Held { runner, attempt: ended.id, until, awaited_from: ended.id, are_kept: None };
+    let held = Held { runner, attempt: ended.id, until, awaited_from: ended.id };
     books.repeats.held.insert(seq, held);
 }
 
 /// Whether outputs that could now be made ready must wait for the task's other attempts, or have been given up.
-pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, services: &mut Services) -> bool {
+pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
     let Some(held) = books.repeats.held.get_mut(&seq) else { return false };
     let may_be_stopped = books.tasks.task(seq).template.backup != BackupRule::Never;
     let run = books.tasks.run(seq);
@@ -96,7 +94,6 @@ pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, are_kept: bool, service
         awaited().for_each(|&(node, attempt)| services.cx.send(node, Message::Stop { attempt, how }));
         run.times_doubted = DOUBTS_LIMIT;
     }
-    held.are_kept = Some(are_kept);
     run.phase = held.phase();
     // With no head, there may never be a verdict.
     if is_overdue || (is_any_silent && take_doubt(run, silence.unwrap_or_default())) {
@@ -121,10 +118,10 @@ fn run_again(books: &mut Books, seq: TaskSeq, services: &mut Services) {
 
 /// Makes a task's outputs ready, if they were held back and need no longer be.
 pub(super) fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    if let Some(&held @ Held { are_kept: Some(are_kept), .. }) = books.repeats.held.get(&seq)
+    if let Some(held) = books.repeats.held.get(&seq)
         && books.tasks.phase(seq) == Some(held.phase())
     {
-        ending::commit(books, seq, are_kept, services);
+        ending::commit(books, seq, services);
     }
 }
 

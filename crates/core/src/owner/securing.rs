@@ -8,7 +8,7 @@ use super::books::Books;
 use super::entry::{Entry, Stage, Value};
 use super::stand_ins::{self, Prospect};
 use super::tasks::Phase;
-use super::{copies, ending, exceptions, failing, starting};
+use super::{copies, ending, exceptions, failing, followers, starting};
 use crate::borrows::Gate;
 use crate::context::Services;
 use crate::lanes::Ended;
@@ -69,16 +69,19 @@ pub(super) fn on_input_fetched(
     has_arrived: bool,
     services: &mut Services,
 ) {
-    let Some(Phase::Securing { runner, attempt: securing, .. }) = books.tasks.phase(seq) else { return };
+    let Some(Phase::Securing { runner, attempt: securing, mut pending }) = books.tasks.phase(seq) else {
+        return;
+    };
     if securing != attempt {
         return;
     }
     if !has_arrived {
         books.stand_ins.forget_spent();
     } else if stand_ins::substitute(books, seq, 0, services) == Prospect::Recipe {
-        return ending::commit(books, seq, false, services);
+        return on_secured(books, seq, attempt, Ok(()), services);
     }
-    let (mut pending, mut step) = (1, Ok(()));
+    books.tasks.run(seq).gives_up_recipe = true;
+    let mut step = Ok(());
     for result in books.tasks.task(seq).outputs(seq) {
         match books.results.get(result).filter(|entry| matches!(entry.stage, Stage::Securing(_))) {
             Some(Entry { value: Value::Absent, .. }) => {
@@ -113,7 +116,7 @@ pub(super) fn on_secured(
             exceptions::commit(books, seq, services);
         } else {
             services.cx.send(runner, Message::Settled(attempt));
-            ending::commit(books, seq, true, services);
+            ending::commit(books, seq, services);
         }
         return;
     };
@@ -150,4 +153,5 @@ pub(super) fn undo(books: &mut Books, seq: TaskSeq, services: &mut Services) {
         books.results.release(result);
     }
     services.cx.send(runner, Message::Settled(attempt));
+    followers::take_back(books, attempt, services);
 }

@@ -385,7 +385,7 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
     else {
         return false;
     };
-    // The outputs of a task with borrowed inputs are not ready until the owner's node has them.
+    // The outputs of a task with borrowed inputs are not ready until the owner's node has them, and may be given up.
     let can_follow = !books.is_suspended()
         && services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
@@ -401,7 +401,8 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         && matches!(readiness_of_nested_reads(books, seq, input as usize, &services.cx), Readiness::Ready)
         && pacing::may_follow(books, seq, services);
     if can_follow {
-        send(books, seq, node, Some((leader, attempt)), services);
+        let follower = send(books, seq, node, Some((leader, attempt)), services);
+        books.followers.on_sent(node, attempt, follower, seq);
     }
     can_follow
 }

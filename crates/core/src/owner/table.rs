@@ -17,8 +17,8 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, disowning, ending, failing, hangs, hedging, lineage, pacing, packs, poison, repeats, replicas,
-    retries, stalling, starting, suspension, unread, verifying,
+    copies, disowning, ending, failing, followers, hangs, hedging, lineage, pacing, packs, poison, repeats,
+    replicas, retries, stalling, starting, suspension, unread, verifying,
 };
 use crate::cluster::LateHolds;
 use crate::context::{Context, Services};
@@ -372,7 +372,7 @@ impl Owner {
         } else {
             stalling::on_shelved(&mut self.books, task, loss);
         }
-        ending::take_back_followers(&mut self.books, runner, attempt, services);
+        followers::take_back(&mut self.books, attempt, services);
     }
 
     /// Tells other jobs of the tasks that cannot go on without the job's silent driver. These wait for a value of its as an input.
@@ -532,6 +532,9 @@ impl Owner {
     /// Does one small piece of outstanding work. Returns whether there was any.
     pub(super) fn step(&mut self, services: &mut Services) -> bool {
         let (is_suspended, books) = (self.books.is_suspended(), &mut self.books);
+        if followers::step(books, services) {
+            return true;
+        }
         let pass_on = before_release(&self.holders, is_suspended);
         if let Some(Changed { seq, tasks, is_wanted }) =
             books.waiters.next_changed(&mut books.results, services)
@@ -571,8 +574,12 @@ impl Owner {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        let Books { waiters, stirred, results, pacing, .. } = &self.books;
-        waiters.is_idle() && stirred.is_empty() && results.is_idle() && pacing.is_idle()
+        let Books { waiters, stirred, results, pacing, followers, .. } = &self.books;
+        followers.is_idle()
+            && waiters.is_idle()
+            && stirred.is_empty()
+            && results.is_idle()
+            && pacing.is_idle()
     }
 
     pub(super) fn tick(&mut self, services: &mut Services) {
@@ -703,6 +710,7 @@ impl Owner {
             ("stand-ins", stand_ins.len()),
             ("packs", packs.len()),
             ("rebuilds", self.books.pacing.len()),
+            ("followers", self.books.followers.len()),
             ("failures", unread.len()),
         ]);
         sizes

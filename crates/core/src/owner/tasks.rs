@@ -127,6 +127,8 @@ pub(super) struct Run {
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
+    /// Whether the outputs that it is securing could not be rebuilt, so that the owner's copy takes the recipe's place.
+    pub gives_up_recipe: bool,
     /// The failure that it will end with, if what it is securing is an exception.
     pub raised: Option<Arc<Failure>>,
 }
@@ -146,8 +148,8 @@ pub(super) enum Phase {
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),
-    /// For this many things that the owner's node needs in order to keep the attempt's outputs. If that is none, for
-    /// the task's other attempts to end.
+    /// For this many things that the owner's node needs in order to keep the attempt's outputs. A follower's
+    /// leader counts as one. If that is none, for the task's other attempts to end.
     Securing {
         runner: NodeId,
         attempt: AttemptId,
@@ -181,6 +183,15 @@ impl Task {
 
     pub fn handles(&self) -> &[ResultId] {
         &self.handles
+    }
+
+    /// The handles through which it could reach more than the values of its owner's that it was given. An input with no
+    /// handles inside is not among them, even if it is a leader's output that is not ready yet.
+    pub fn leads_on(&self, results: &Results) -> SmallVec<[ResultId; 4]> {
+        let (inputs, carried) = self.handles.split_at(self.inputs as usize);
+        let containers =
+            inputs.iter().filter(|&&input| results.own(input).is_none_or(|it| it.inner.is_some()));
+        containers.chain(carried).copied().collect()
     }
 
     /// The handles that it holds while it is covering. A packed task only retains its frontier, since a failing disk may
@@ -448,6 +459,7 @@ impl Tasks {
             is_shelved: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
+            gives_up_recipe: false,
             raised: None,
         };
         self.task(seq).unshield(results);

@@ -18,8 +18,8 @@ use crate::context::{Context, Services};
 use crate::store::{Taker, Unavailable};
 use crate::timing::PING_AFTER;
 use crate::{
-    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Rank, Reach, Sizes,
-    Supervision, Template, Time, View,
+    Attempt, Extent, Input, Map, Message, NodeId, Outcome, Output, ProcessId, Rank, Sizes, Supervision,
+    Template, Time, View,
 };
 
 /// Inputs that come more slowly than this count against the node.
@@ -326,10 +326,7 @@ impl Slots {
         self.set_activity(id, Activity::None);
         let mut slot = self.all.remove(&id).expect("it has not ended");
         slot.views.drain(..).flatten().for_each(|view| services.store.unpin_view(&view));
-        let (outputs, loaded_names) = match &outcome {
-            Outcome::Returned { outputs, reach, .. } => (Some(outputs), *reach == Reach::Names),
-            _ => (None, false),
-        };
+        let outputs = if let Outcome::Returned { outputs, .. } = &outcome { Some(outputs) } else { None };
         let inner: Vec<_> =
             outcome.values(slot.attempt.task).flat_map(|(_, value)| &value.inner).copied().collect();
         let has_handles_inside = !inner.is_empty();
@@ -342,7 +339,8 @@ impl Slots {
         slot.covered.extend(&inner);
         self.unsettled.hold(id, inner, services);
         let is_gated = services.borrows.wait(Gate::Outcome(id), &slot.covered, &mut services.cx);
-        let followable = if is_gated || loaded_names || has_handles_inside { None } else { outputs };
+        // Its worker may have begun the follower by now, so this must refuse no more than `Ending::followable` does.
+        let followable = outputs.filter(|_| !has_handles_inside);
         let follower = self.lead(id, &slot, followable, services);
         // If only the follower reads the outputs, nobody is waiting to hear of them.
         let is_unawaited = follower

@@ -226,7 +226,7 @@ pub enum Ending {
 impl Ending {
     /// The outputs that the worker's next assignment may read as [`Argument::Previous`].
     pub fn followable(&self) -> Option<&[Sealed]> {
-        let Self::Returned { outputs, loaded_names: false, .. } = self else { return None };
+        let Self::Returned { outputs, .. } = self else { return None };
         outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
     }
 }
