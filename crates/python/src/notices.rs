@@ -35,6 +35,8 @@ pub struct Notices {
     excluded: FxHashSet<NodeId>,
     /// When each node's disk was last warned of. Every value that waits for it is reported.
     disks: FxHashMap<NodeId, Instant>,
+    /// Every owner that has no room for its doubted results says so.
+    has_warned_of_room: bool,
 }
 
 impl Notices {
@@ -148,6 +150,15 @@ impl Notices {
                 }
                 self.disks.insert(node, Instant::now());
                 disk_at_fault(node)
+            }
+            Warning::NoRoomToKeep { .. } if self.has_warned_of_room => return String::new(),
+            Warning::NoRoomToKeep { task, node } => {
+                self.has_warned_of_room = true;
+                format!(
+                    "node {node} has no room for its copies of results that a rebuild might not reproduce, such as \
+                     those of task {task}. Each gets a second copy on another node instead, if there is one with \
+                     room. One that loses both copies may become unreadable. Give this node more room on disk."
+                )
             }
             Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
             Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),

@@ -7,8 +7,8 @@ use crate::context::Services;
 use crate::owner::Owners;
 use crate::reads::{Known, ReadId};
 use crate::{
-    Cover, Effect, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request, RequestId,
-    ResultId, Violation, Wanter,
+    Cover, Effect, Ending, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request,
+    RequestId, ResultId, Violation, Wanter,
 };
 
 impl Node {
@@ -132,7 +132,10 @@ impl Node {
             Request::Importing(is_importing) => {
                 self.runner.on_importing(process, is_importing, services.cx.now)
             }
-            Request::Done(ending) => {
+            Request::Done(mut ending) => {
+                if let Ending::Returned { outputs, .. } = &mut ending {
+                    owner.pass_doubt_on(outputs);
+                }
                 if owner.take_used_other_platforms() {
                     self.runner.on_other_platforms(process);
                 }

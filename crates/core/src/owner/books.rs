@@ -6,6 +6,7 @@ use super::followers::Followers;
 use super::lineage::Lineage;
 use super::pacing::Pacing;
 use super::packs::Packs;
+use super::precautions::Precautions;
 use super::repeats::Repeats;
 use super::results::Results;
 use super::stand_ins::StandIns;
@@ -30,6 +31,7 @@ pub(super) struct Books {
     pub stand_ins: StandIns,
     pub repeats: Repeats,
     pub followers: Followers,
+    pub precautions: Precautions,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
     /// Results that were lost with a node while no task held them. Some may have been rebuilt or dropped since.
@@ -51,6 +53,8 @@ pub(super) struct Books {
     /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
     pub shelved_for_driver: BTreeMap<TaskSeq, (Phase, ResultId)>,
     pub has_used_other_platforms: bool,
+    /// Why all that this owner's worker makes is doubted, if its children are the cause.
+    pub inherited_doubt: Option<Box<str>>,
     pub unread: Unread,
     pub attempts_outstanding: usize,
     pub tally: Tally,
@@ -75,6 +79,7 @@ impl Books {
             stand_ins: StandIns::default(),
             repeats: Repeats::default(),
             followers: Followers::default(),
+            precautions: Precautions::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),
@@ -89,6 +94,7 @@ impl Books {
             suspended_until: None,
             shelved_for_driver: BTreeMap::new(),
             has_used_other_platforms: false,
+            inherited_doubt: None,
             unread: Unread::default(),
             attempts_outstanding: 0,
             tally: Tally::default(),

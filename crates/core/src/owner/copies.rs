@@ -9,7 +9,7 @@
 
 use super::books::Books;
 use super::entry::Entry;
-use super::{replicas, securing, starting};
+use super::{precautions, replicas, securing, starting};
 use crate::context::{Context, Services};
 use crate::store::Keeping;
 use crate::{CopyId, Happening, Message, NodeId, Seq};
@@ -80,6 +80,9 @@ fn promote_next(books: &mut Books, seq: Seq, cx: &mut Context) {
 }
 
 pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+    if precautions::on_adopted(books, heir, copy, services) {
+        return;
+    }
     let Services { cx, placement, .. } = services;
     // A copy that was listed has been adopted to take the first one's place.
     if !is_listed(books, copy, heir) {
@@ -102,6 +105,7 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
         services.cx.note(copy.result, Happening::Evicted(node));
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
+        precautions::on_copy_lost(books, copy.result.seq, node, services);
     }
 }
 
@@ -110,6 +114,7 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
     for seq in books.results.remove_node(node).iter() {
         services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));
         books.waiters.wake(seq);
+        precautions::on_copy_lost(books, seq, node, services);
         // Left until the task's turn came, the rebuild would run alone at the end of the job.
         if books.results.entry(seq).task_holds > 0 {
             starting::demand_in_turn(books, seq, services);

@@ -2,7 +2,7 @@
 //!
 //! The first outputs to arrive are accepted, from whichever attempt, unless they would be stranded. Once a
 //! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
-//! go through `securing` first, and an attempt that has no outputs goes to `failing`.
+//! go through `securing` first, doubted ones through `precautions`, and an attempt that has no outputs goes to `failing`.
 
 use super::books::{Books, Tally};
 use super::entry::{Stage, Stored, Value};
@@ -10,8 +10,8 @@ use super::pacing::{self, FirstRun};
 use super::stand_ins::{self, Prospect};
 use super::tasks::{Phase, Run};
 use super::{
-    copies, exceptions, failing, followers, hedging, lineage, nested_reads, poison, repeats, replicas,
-    retries, securing, starting, verifying,
+    copies, doubted, exceptions, failing, followers, hedging, lineage, nested_reads, poison, precautions,
+    repeats, replicas, retries, securing, starting, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -41,6 +41,7 @@ pub(super) fn on_ended(
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(books, seq, ended.id, &outcome);
     }
+    doubted::on_ended(books, &outcome);
     let is_spoiled = repeats::on_ended(books, ended, &outcome, services);
     let was_frozen = outcome == Outcome::WorkerDied(Exit::SIGSTOP);
     let can_be_followed = matches!(outcome, Outcome::Returned { .. }) && !ended.is_void;
@@ -176,7 +177,9 @@ fn accept(
         nested_reads::record(books, seq, read);
     }
     let must_keep = prospect == Prospect::Keep;
-    books.tasks.run(seq).gives_up_recipe = must_keep;
+    let is_doubted = !must_keep && doubted::is_doubted(books, seq, outputs, reach);
+    let run = books.tasks.run(seq);
+    (run.gives_up_recipe, run.is_doubted) = (must_keep, is_doubted);
     let mut pending = u32::from(ended.awaits_leader);
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
@@ -188,7 +191,13 @@ fn accept(
                 books.tasks.task(seq).made_on = services.placement.policy.platforms().of(runner);
             }
             books.results.hold(result);
-            pending += if must_keep { securing::secure(books, ended, result, output, services) } else { 0 };
+            let entry = books.results.entry(result);
+            entry.is_doubted |= is_doubted;
+            if must_keep {
+                pending += securing::secure(books, ended, result, output, services);
+            } else if entry.is_doubted {
+                pending += u32::from(precautions::take(books, result, Some((seq, attempt)), services));
+            }
         } else if let Body::Stored { checksum, .. } = output.body {
             copies::add_lasting(books, books.results.copy(result, checksum), runner, &mut services.cx);
         }
@@ -264,7 +273,10 @@ pub(super) fn commit(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     if repeats::hold_back(books, seq, services) {
         return;
     }
-    let &mut Run { gives_up_recipe, phase, .. } = books.tasks.run(seq);
+    let &mut Run { gives_up_recipe, is_doubted, is_rebuild, phase, .. } = books.tasks.run(seq);
+    if is_doubted && !is_rebuild {
+        books.tasks.mark_doubted(seq, &mut books.results);
+    }
     let weight = lineage::weigh(books, seq);
     for result in books.tasks.task(seq).outputs(seq) {
         books.waiters.wake(result);
@@ -279,7 +291,7 @@ pub(super) fn commit(books: &mut Books, seq: TaskSeq, services: &mut Services) {
             books.tasks.lose_dependent(seq, &mut books.results);
         } else {
             (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);
-            lineage::on_ready(books, result, services);
+            lineage::on_ready(books, result, weight.dropped_bytes, services);
         }
         books.results.release(result);
     }

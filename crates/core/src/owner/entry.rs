@@ -19,12 +19,18 @@ pub(super) struct Entry {
     pub retains: u32,
     /// How many of those are tasks that are not shielded, and so may yet run.
     pub unshielded_readers: u32,
+    /// How many of its retainers are doubted tasks.
+    pub doubted_readers: u32,
     /// Which of its task's results it is, for as long as it depends on that task.
     pub output: Option<u32>,
     /// Whether anybody may have seen the value, after which it must never change.
     pub is_seen: bool,
     /// Whether it was put inside another value before it was finished.
     pub was_contained_early: bool,
+    /// Whether it must not rely on its recipe alone (`doubted.rs`).
+    pub is_doubted: bool,
+    /// Whether its task has `verify=False`.
+    pub is_unverified: bool,
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
@@ -88,7 +94,10 @@ pub(super) struct Inner {
 pub(super) enum Search {
     NotMade,
     /// None can be reached from here, and that is final.
-    SelfContained,
+    SelfContained {
+        /// Whether a result that [may change](Entry::may_change) can.
+        may_change: bool,
+    },
     /// This result can be reached from here. It was unfinished, or had another owner's handle inside.
     StoppedAt(crate::Seq),
 }
@@ -122,9 +131,12 @@ impl Entry {
             task_holds: 0,
             retains: 0,
             unshielded_readers: 0,
+            doubted_readers: 0,
             output,
             is_seen: false,
             was_contained_early: false,
+            is_doubted: false,
+            is_unverified: false,
             inner: None,
             lineage_bytes: 0,
             kept_bytes: 0,
@@ -135,6 +147,19 @@ impl Entry {
 
     pub fn is_finished(&self) -> bool {
         matches!(self.stage, Stage::Finished(_))
+    }
+
+    /// Whether a rebuild might give it another value, which would be accepted.
+    pub fn may_change(&self) -> bool {
+        self.is_unverified && self.output.is_some()
+    }
+
+    /// Whether it is doubted, and is held or may be wanted by something that has no precaution of its own.
+    pub fn needs_precaution(&self) -> bool {
+        self.is_doubted
+            && self.output.is_some()
+            && self.stored().is_some()
+            && (self.holds > 0 || self.retains > self.doubted_readers)
     }
 
     pub fn is_replicated(&self) -> bool {
@@ -151,6 +176,7 @@ impl Entry {
         self.holds == 0
             && self.unshielded_readers == 0
             && !self.stored().is_some_and(|stored| stored.is_spared)
+            && (self.is_replicated() || !self.needs_precaution())
     }
 
     /// Whether it can be read now, even if as an error.

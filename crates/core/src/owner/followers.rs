@@ -80,8 +80,7 @@ pub(super) fn on_leader_returned(
     let Some(follower) = books.followers.undecided.get_mut(&ended.id) else { return };
     follower.inputs = outputs.iter().map(|output| output.digest).collect();
     follower.extend = ended.extend.map(|last| last.seq);
-    if !matches!(books.tasks.phase(ended.task.seq), Some(Phase::Securing { attempt, .. }) if attempt == ended.id)
-    {
+    if !books.tasks.is_securing(ended.task.seq, ended.id) {
         decide(books, ended.task.seq, ended.id, services);
     }
 }
@@ -155,7 +154,6 @@ pub(super) fn give_up(books: &mut Books, leader: AttemptId, services: &mut Servi
 impl Follower {
     /// Its task may have been cancelled meanwhile, or have gone on to another attempt.
     fn is_waiting(&self, books: &Books) -> bool {
-        self.has_ended
-            && matches!(books.tasks.phase(self.task), Some(Phase::Securing { attempt, .. }) if attempt == self.attempt)
+        self.has_ended && books.tasks.is_securing(self.task, self.attempt)
     }
 }

@@ -21,6 +21,7 @@
 //! | `followers` | attempts that read outputs which are not ready yet |
 //! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
+//! | `doubted`, `precautions` | results whose rebuilds may not match, and their second copies |
 //! | `retries` | where a task runs again, and which of its failures count |
 //! | `stalling` | tasks that wait for a failure to pass |
 //! | `hangs` | attempts that hang |
@@ -40,6 +41,7 @@ mod copies;
 mod creator;
 mod critical;
 mod disowning;
+mod doubted;
 mod ending;
 mod entry;
 mod estates;
@@ -56,6 +58,7 @@ mod pacing;
 mod packs;
 mod parking;
 mod poison;
+mod precautions;
 mod read_ahead;
 mod repeats;
 mod replicas;

@@ -195,7 +195,10 @@ fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: Histor
         tasks.task(task).first_run = first_run;
         tasks.set_nested_reads(task, nested_reads);
         (1..template.returns).for_each(|_| tasks.lose_dependent(task, results));
-        results.insert(result, Entry { stage: Stage::Finished(digest), is_seen, ..entry });
+        results.insert(
+            result,
+            Entry { stage: Stage::Finished(digest), is_seen, is_unverified: !template.verify, ..entry },
+        );
         results.release(result);
     }
     tasks.replace_handles(pack.task, history.inputs, history.carried, results);

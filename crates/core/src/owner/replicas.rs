@@ -29,7 +29,7 @@ pub(super) fn on_made(
     }
     let task = tasks.get(seq).expect("an attempt of it is ending");
     let inputs = task.needed().iter().filter_map(|&input| results.own(input));
-    let with_recipes = inputs.filter(|input| input.output.is_some());
+    let with_recipes = inputs.filter(|input| input.output.is_some() && !input.is_doubted);
     let replay = Replay::new(with_recipes.map(|input| (input.replay_us, input.retains)), ran_us);
     let mut outputs = Outputs::default();
     for result in task.outputs(seq) {
@@ -81,7 +81,7 @@ pub(super) fn prune_lost(Books { results, tasks, lost, .. }: &mut Books) {
 
 /// The value, if it is wanted and its loss would run its task again.
 fn at_risk(entry: &Entry) -> Option<&Stored> {
-    let is_wanted = entry.holds > 0 && entry.output.is_some() && entry.is_finished();
+    let is_wanted = entry.holds > 0 && entry.output.is_some() && entry.is_finished() && !entry.is_doubted;
     entry.stored().filter(|stored| is_wanted && !stored.is_replicated)
 }
 

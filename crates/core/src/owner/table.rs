@@ -17,8 +17,8 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, disowning, ending, failing, followers, hangs, hedging, lineage, pacing, packs, poison, repeats,
-    replicas, retries, stalling, starting, suspension, unread, verifying,
+    copies, disowning, doubted, ending, failing, followers, hangs, hedging, lineage, pacing, packs, poison,
+    precautions, repeats, replicas, retries, stalling, starting, suspension, unread, verifying,
 };
 use crate::cluster::LateHolds;
 use crate::context::{Context, Services};
@@ -86,9 +86,13 @@ impl Owner {
         let (seq, site, returns, books) = (call.seq, call.site, template.returns, &mut self.books);
         books.sites.progress(site).submitted += 1;
         services.cx.note_task(books.results.owner.task(seq), Happening::Submitted { site, returns });
+        doubted::on_submitted(books, &template);
+        let is_unverified = !template.verify;
         books.tasks.insert(call, template, depth, &mut books.results);
         for index in 0..returns {
-            books.results.insert(seq.output(index as usize), Entry::new(Some(index), site));
+            books
+                .results
+                .insert(seq.output(index as usize), Entry { is_unverified, ..Entry::new(Some(index), site) });
             self.creator.add_handle(seq.output(index as usize));
         }
         books.tasks.begin_run(seq, RunKind::First, &mut books.results, services);
@@ -163,6 +167,13 @@ impl Owner {
     /// Whether any of its tasks has used another kind of platform than its own, since this was last asked.
     pub fn take_used_other_platforms(&mut self) -> bool {
         std::mem::take(&mut self.books.has_used_other_platforms)
+    }
+
+    /// Adds the doubt that this owner's worker has inherited from its children to outputs that the worker has made.
+    pub fn pass_doubt_on(&self, outputs: &mut [Sealed]) {
+        for output in outputs.iter_mut().filter(|output| output.doubt.is_none()) {
+            output.doubt.clone_from(&self.books.inherited_doubt);
+        }
     }
 
     /// Cancels the task that makes this result.
@@ -411,18 +422,26 @@ impl Owner {
         services: &mut Services,
     ) {
         let books = &mut self.books;
-        let step = extent.and_then(|extent| {
-            let is_kept = securing::on_fetched(books, copy, extent, services);
+        let keep = |books: &mut Books, services: &mut Services| {
+            let is_kept = securing::on_fetched(books, copy, extent.clone()?, services);
             if is_kept { Ok(()) } else { Err(Unavailable::NoSource) }
-        });
+        };
         match keeping {
             Keeping::Output { task, attempt } => {
-                securing::on_secured(books, task, attempt, step.map_err(Insecure::Unavailable), services);
+                let step = keep(books, services).map_err(Insecure::Unavailable);
+                securing::on_secured(books, task, attempt, step, services);
             }
-            Keeping::Cut { size } => lineage::on_fetched(books, copy, size, step.is_ok(), services),
-            // A store refuses only after it has waited for room, so this does not spin.
-            Keeping::Repair if step.is_err() => copies::repair(books, copy.result.seq, services),
-            Keeping::Repair => {}
+            Keeping::Precaution(awaited) => precautions::on_fetched(books, copy, awaited, extent, services),
+            Keeping::Cut { size } => {
+                let is_kept = keep(books, services).is_ok();
+                lineage::on_fetched(books, copy, size, is_kept, services);
+            }
+            Keeping::Repair => {
+                // A store refuses only after it has waited for room, so this does not spin.
+                if keep(books, services).is_err() {
+                    copies::repair(books, copy.result.seq, services);
+                }
+            }
         }
     }
 
@@ -600,6 +619,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        precautions::tick(books, services);
         books.waiters.review_stalled(&services.cx);
         replicas::prune_lost(books);
         pacing::tick(books, services.cx.now);

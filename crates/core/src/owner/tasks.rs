@@ -67,6 +67,8 @@ pub(super) struct Task {
     covers: u32,
     /// Its only cover is its run, and it has let go of its handles.
     is_asleep: bool,
+    /// Its first run's outputs were doubted.
+    is_doubted: bool,
     /// The results that depend on it.
     dependents: u32,
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
@@ -129,6 +131,8 @@ pub(super) struct Run {
     pub borrowed: Map<ResultId, Option<Answer>>,
     /// Whether the outputs that it is securing could not be rebuilt, so that the owner's copy takes the recipe's place.
     pub gives_up_recipe: bool,
+    /// Whether they are doubted instead.
+    pub is_doubted: bool,
     /// The failure that it will end with, if what it is securing is an exception.
     pub raised: Option<Arc<Failure>>,
 }
@@ -219,6 +223,10 @@ impl Task {
                 None => services.borrows.release(handle, &mut services.cx),
             }
         }
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.is_doubted
     }
 
     pub fn is_asleep(&self) -> bool {
@@ -344,6 +352,7 @@ impl Tasks {
                 first_run: FirstRun::default(),
                 covers: 0,
                 is_asleep: false,
+                is_doubted: false,
                 dependents,
                 safe_outputs: 0,
                 depth,
@@ -388,6 +397,10 @@ impl Tasks {
         task.inputs = inputs.len() as u32;
         let before = std::mem::replace(&mut task.handles, [inputs, carried].concat().into());
         task.handles.iter().for_each(|handle| results.retain(handle.seq));
+        if task.is_doubted {
+            results.add_doubted_reader(&task.handles);
+            results.remove_doubted_reader(&before);
+        }
         if !task.is_shielded() {
             results.unshield(&task.handles);
             results.shield(&before);
@@ -399,6 +412,12 @@ impl Tasks {
         before.iter().for_each(|handle| results.unretain(handle.seq));
         let bytes = task.bytes();
         self.bytes = self.bytes + bytes - bytes_before;
+    }
+
+    /// Call it once, as its first run succeeds.
+    pub fn mark_doubted(&mut self, seq: TaskSeq, results: &mut Results) {
+        self.task(seq).is_doubted = true;
+        results.add_doubted_reader(&self.task(seq).handles);
     }
 
     pub fn set_nested_reads(&mut self, seq: TaskSeq, count: u32) {
@@ -427,6 +446,10 @@ impl Tasks {
 
     pub fn phase(&self, seq: TaskSeq) -> Option<Phase> {
         self.get(seq)?.phase()
+    }
+
+    pub fn is_securing(&self, seq: TaskSeq, attempt: AttemptId) -> bool {
+        matches!(self.phase(seq), Some(Phase::Securing { attempt: securing, .. }) if securing == attempt)
     }
 
     pub fn begin_run(&mut self, seq: TaskSeq, kind: RunKind, results: &mut Results, services: &mut Services) {
@@ -460,6 +483,7 @@ impl Tasks {
             attempts: SmallVec::new(),
             borrowed: Map::default(),
             gives_up_recipe: false,
+            is_doubted: false,
             raised: None,
         };
         self.task(seq).unshield(results);
@@ -576,6 +600,9 @@ impl Tasks {
         }
         self.bytes -= task.bytes();
         let task = self.all.remove(seq.first_output()).expect("it was just found");
+        if task.is_doubted {
+            results.remove_doubted_reader(&task.handles);
+        }
         for &handle in &task.handles {
             if results.own(handle).is_some() {
                 results.unretain(handle.seq);

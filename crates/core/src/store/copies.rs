@@ -18,7 +18,7 @@ pub(super) enum Kind {
     Cached,
     /// Made here, or kept for a local owner. It may be the only one, so it is spilled instead.
     Primary,
-    /// It was primary, but its owner relies on another node's. It is spilled, and dropped only when the disk is full.
+    /// Its owner relies on another node's, but wants this one too, or did. It is spilled, and dropped only when the disk is full.
     Spare,
     /// Its owner is a driver that has been declared dead, and may return (`orphans.rs`).
     Orphan,

@@ -34,6 +34,7 @@ mod sources;
 mod space;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use archive::Archive;
 use arrivals::Arrivals;
@@ -59,6 +60,9 @@ use crate::{
 
 /// The writer of a smaller value would be through most of its blocks before other threads could help.
 const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
+
+/// A full disk drops all its spare copies. Filling it with more at once would only have those dropped too.
+const REFUSAL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// Who wants a copy pinned on this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +102,7 @@ impl Taker {
     fn needs_this_node(&self) -> bool {
         match self {
             Self::Read(_) | Self::LongWait(_) | Self::Unpacker(_) => true,
-            Self::Owner { keeping, .. } => !matches!(keeping, Keeping::Cut { .. }),
+            Self::Owner { keeping, .. } => !matches!(keeping, Keeping::Cut { .. } | Keeping::Precaution(_)),
             Self::Input { .. }
             | Self::Heir { .. }
             | Self::StandIn { .. }
@@ -125,6 +129,8 @@ impl Taker {
 pub(crate) enum Keeping {
     /// It could not be rebuilt, and is not ready until it is kept.
     Output { task: TaskSeq, attempt: AttemptId },
+    /// It is doubted. This attempt's outputs wait for the copy, unless they are ready already.
+    Precaution(Option<(TaskSeq, AttemptId)>),
     /// So that its recipe can go.
     Cut { size: u64 },
     /// It was kept already, but that copy was damaged.
@@ -226,6 +232,21 @@ impl Store {
     pub fn keep(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.make_primary(copy, extent, job);
         self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
+    }
+
+    /// The same, for a copy that is here.
+    pub fn keep_in_place(&mut self, copy: CopyId) {
+        let found = self.shelf.copies.get(copy).expect("it is here");
+        self.keep(copy, found.extent, found.job);
+    }
+
+    /// Makes sure that the copy in this pinned extent is dropped only when the disk is full, if at all.
+    pub fn keep_as_spare(&mut self, copy: CopyId, extent: Extent, job: JobId) {
+        if self.shelf.copies.get(copy).is_none_or(|found| !matches!(found.kind, Kind::Primary | Kind::Spare))
+        {
+            self.pin(extent);
+            self.shelf.insert(copy, extent, Kind::Spare, job);
+        }
     }
 
     /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
@@ -573,6 +594,16 @@ impl Store {
 
     pub fn is_disk_full(&self, cx: &Context) -> bool {
         self.shelf.is_disk_full(cx.now)
+    }
+
+    /// Whether the disk has refused nothing lately. It is tried again much sooner for what must have room.
+    pub fn is_disk_accepting(&self, cx: &Context) -> bool {
+        !self.shelf.has_refused_within(REFUSAL_REMEMBERED_FOR, cx.now)
+    }
+
+    /// Whether a copy of this size could probably be had without another's being dropped for it.
+    pub fn has_room_to_spare(&self, size: u64, cx: &Context) -> bool {
+        self.is_disk_accepting(cx) || self.shelf.extents.memory_bytes() + size <= self.room.budget
     }
 
     pub fn budget_bytes(&self) -> u64 {

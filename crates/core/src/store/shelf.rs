@@ -3,6 +3,7 @@
 //! Every copy that appears or disappears without its owner's asking is reported to that owner.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::copies::{Copies, Copy, Kind};
 use super::extents::Extents;
@@ -155,6 +156,10 @@ impl Shelf {
 
     pub fn is_disk_full(&self, now: Time) -> bool {
         now < self.disk_rests_until
+    }
+
+    pub fn has_refused_within(&self, span: Duration, now: Time) -> bool {
+        self.has_refused && now < self.disk_rests_until + span
     }
 
     /// Ask only while the disk counts as full.

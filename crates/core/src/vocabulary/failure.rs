@@ -156,6 +156,11 @@ pub enum Warning {
     DiskAtFault {
         node: NodeId,
     },
+    /// This node owns a doubted result of this task, and has no room for a copy of it.
+    NoRoomToKeep {
+        task: String,
+        node: NodeId,
+    },
 }
 
 /// Why nodes cannot connect to a driver.
@@ -214,6 +219,7 @@ impl Warning {
             | Self::NoWorkers { task, .. }
             | Self::Hung { task, .. }
             | Self::NoStore { task, .. }
+            | Self::NoRoomToKeep { task, .. }
             | Self::LastTryWaits { task } => task.len(),
             Self::UnreadFailure(failure) => match &failure.cause {
                 Cause::Raised { summary, .. } => size_of::<Failure>() + summary.len(),

@@ -215,6 +215,10 @@ impl Process {
                 scene.env.coverage.count("driver: warned of a wait for a disk");
                 Ok(())
             }
+            Reply::Warn(Warning::NoRoomToKeep { .. }) => {
+                scene.env.coverage.count("driver: warned of no room for a doubted result");
+                Ok(())
+            }
             Reply::Warn(Warning::Hung { .. }) => {
                 scene.env.coverage.count("driver: warned of a task that hung");
                 Ok(())

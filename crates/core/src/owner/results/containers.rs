@@ -25,7 +25,8 @@ impl Results {
         }
         borrowed.iter().for_each(|&handle| services.borrows.hold_arrival(handle, None, &services.cx));
         let own: Vec<_> = own.iter().map(|handle| handle.seq).collect();
-        self.entry(seq).kept_bytes = self.kept_share(own.iter().copied()).try_into().unwrap_or(u32::MAX);
+        self.entry(seq).kept_bytes =
+            self.kept_share(own.iter().copied(), false).try_into().unwrap_or(u32::MAX);
         let inner = Inner { own, borrowed: borrowed.clone(), is_holding: true, search: Search::NotMade };
         self.entry(seq).inner = Some(Box::new(inner));
         self.look_for_cycle(seq);
@@ -74,32 +75,49 @@ impl Results {
     /// Whether this handle leads to nothing but this owner's results. One that is unfinished may yet lead
     /// anywhere, and a task need not wait for it to pass it on.
     pub fn is_self_contained(&mut self, handle: ResultId) -> bool {
-        let Some(entry) = self.own(handle) else { return false };
-        if entry.inner.as_ref().is_none_or(|inner| inner.search == Search::SelfContained) {
-            return entry.is_finished();
+        matches!(self.search_once(handle), Search::SelfContained { .. })
+    }
+
+    /// Whether this handle is or leads to a result that [may change](Entry::may_change). Where it may lead to other
+    /// owners' results, the answer says nothing of those.
+    pub fn may_lead_to_change(&mut self, handle: ResultId) -> bool {
+        self.own(handle).is_some_and(Entry::may_change)
+            || self.search_once(handle) == Search::SelfContained { may_change: true }
+    }
+
+    fn search_once(&mut self, handle: ResultId) -> Search {
+        let Some(entry) = self.own(handle).filter(|entry| entry.is_finished()) else {
+            return Search::StoppedAt(handle.seq);
+        };
+        match entry.inner.as_ref().map(|inner| inner.search) {
+            None => Search::SelfContained { may_change: false },
+            Some(search @ Search::SelfContained { .. }) => search,
+            Some(_) => {
+                let search = self.search(handle.seq);
+                self.entry(handle.seq).inner.as_mut().expect("it has handles inside").search = search;
+                search
+            }
         }
-        let search = self.search(handle.seq);
-        self.entry(handle.seq).inner.as_mut().expect("it has handles inside").search = search;
-        search == Search::SelfContained
     }
 
     fn search(&self, from: Seq) -> Search {
         let may_lead_outside = |entry: &Entry| {
             !entry.is_finished() || entry.inner.as_ref().is_some_and(|inner| !inner.borrowed.is_empty())
         };
-        let (mut found, mut frontier) = (Set::default(), vec![from]);
+        let (mut found, mut frontier, mut may_change) = (Set::default(), vec![from], false);
         while let Some(seq) = frontier.pop() {
             let entry = self.get(seq).expect("it is retained");
             if may_lead_outside(entry) {
                 return Search::StoppedAt(seq);
             }
+            may_change |= entry.may_change();
             let Some(inner) = &entry.inner else { continue };
             match inner.search {
-                Search::SelfContained => {}
+                Search::SelfContained { may_change: inside } => may_change |= inside,
                 Search::StoppedAt(at) if self.get(at).is_some_and(may_lead_outside) => return inner.search,
                 _ => frontier.extend(inner.own.iter().filter(|&&own| found.insert(own))),
             }
         }
-        Search::SelfContained
+        Search::SelfContained { may_change }
     }
 }

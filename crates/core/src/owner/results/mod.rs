@@ -1,10 +1,11 @@
 //! An owner's table of results: what holds each, and what goes when nothing does.
 //!
 //! A value and its recipe have separate lives. The value goes with its last hold, unless it cannot be
-//! rebuilt or is replicated, and the entry goes when nothing retains it either.
+//! rebuilt, is doubted or is replicated, and the entry goes when nothing retains it either.
 
 mod containers;
 mod cycles;
+mod doubted;
 mod names;
 mod replicated;
 mod retained;
@@ -155,7 +156,7 @@ impl Results {
     pub fn unretain(&mut self, seq: Seq) {
         let entry = self.entry(seq);
         entry.retains -= 1;
-        if entry.retains == 0 && entry.holds == 0 {
+        if entry.holds == 0 && (entry.retains == 0 || entry.is_doubted) {
             self.loose.push(seq);
         }
     }
@@ -191,15 +192,19 @@ impl Results {
             return Some(Swept { seq, task, is_gone: true });
         }
         let me = self.owner.node;
+        let needs_precaution = self.entry(seq).needs_precaution();
+        if needs_precaution && !self.keep_for_recipes(seq, services) {
+            return Some(Swept { seq, task: None, is_gone: false });
+        }
         let stored = self.entry(seq).stored();
-        if task.is_some() {
+        if task.is_some() && !needs_precaution {
             self.free_or_archive(seq, &mut services.cx);
         } else if let Some(size) = stored.filter(|stored| stored.copies.contains(&me)).map(|it| it.size) {
             self.retained.insert(seq, size);
             self.free_copies(seq, |node| node != me, &mut services.cx);
             self.parking.push(services.cx.now + PARK_AFTER, seq);
         }
-        Some(Swept { seq, task: None, is_gone: false })
+        Some(Swept { seq, task: task.filter(|_| needs_precaution), is_gone: false })
     }
 
     /// Moves to disk the kept values that have gone unheld for long enough.
@@ -210,6 +215,8 @@ impl Results {
             if !services.store.park(copy, &mut services.cx) {
                 self.on_not_parked(seq, services.cx.now);
                 self.parking.push(services.cx.now + PARK_AFTER, seq);
+            } else if self.entry(seq).needs_precaution() {
+                self.loose.push(seq);
             }
         }
     }

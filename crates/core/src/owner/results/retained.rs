@@ -34,10 +34,12 @@ impl Results {
     }
 
     /// The bytes of kept values that these retained results are or lead to. Each one's are split among its retainers.
-    pub fn kept_share(&self, retained: impl IntoIterator<Item = Seq>) -> u64 {
+    /// A doubted value will be kept too, unless the retainer `is_doubted` itself.
+    pub fn kept_share(&self, retained: impl IntoIterator<Item = Seq>, is_doubted: bool) -> u64 {
         let share = |seq| {
             let entry = self.get(seq).expect("it is retained");
-            let kept = entry.stored().filter(|_| entry.output.is_none() && !is_pack(seq));
+            let is_kept = entry.output.is_none() || (entry.is_doubted && !is_doubted);
+            let kept = entry.stored().filter(|_| is_kept && !is_pack(seq));
             (u64::from(entry.kept_bytes) + kept.map_or(0, |stored| stored.size)) / u64::from(entry.retains)
         };
         retained.into_iter().map(share).sum()

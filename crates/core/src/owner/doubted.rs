@@ -1,0 +1,55 @@
+//! Which results are *doubted*: their tasks are deterministic, but a rebuild might fail or be refused all the same.
+//!
+//! The worker says so of its own outputs. Its node adds what only an owner knows: that the task was given a result which
+//! may be rebuilt differently, or that its worker has had a child which may not repeat. `precautions` acts on it.
+
+use super::books::Books;
+use super::entry::Entry;
+use crate::{Outcome, Output, Reach, TaskSeq, Template};
+
+/// Whether outputs that have a recipe must not rely on it alone. Inline ones never do.
+pub(super) fn is_doubted(books: &mut Books, seq: TaskSeq, outputs: &[Output], reach: Reach) -> bool {
+    let Books { tasks, results, .. } = books;
+    let task = tasks.get(seq).expect("it has a run");
+    if outputs.iter().all(|output| output.stored_bytes() == 0) {
+        return false;
+    }
+    if task.is_doubted() || outputs.iter().any(|output| output.doubt.is_some()) {
+        return true;
+    }
+    task.template.verify
+        && (task.inputs().iter().any(|&input| results.own(input).is_some_and(Entry::may_change))
+            || (reach == Reach::Handles
+                && task.handles().iter().any(|&each| results.may_lead_to_change(each))))
+}
+
+/// A parent's rebuild runs its children again, whatever has been kept of them. And a worker may cache what a child has
+/// shown it, for any later task. So one child that may not repeat casts doubt on all that its worker makes from then on.
+pub(super) fn on_submitted(books: &mut Books, template: &Template) {
+    let doubt = if !template.verify {
+        Some("a child with verify=False")
+    } else {
+        template.timeout.map(|_| "a child with a time limit")
+    };
+    inherit(books, doubt);
+}
+
+/// The same, for what only a child's outcome shows.
+pub(super) fn on_ended(books: &mut Books, outcome: &Outcome) {
+    let Outcome::Returned { outputs, reach, .. } = outcome else { return };
+    let doubt = if *reach == Reach::Names {
+        Some("a child that loaded a pickled handle")
+    } else if outputs.iter().any(|output| !output.inner.is_empty()) {
+        // This owner hears nothing of the tasks behind those handles.
+        Some("a child that returned handles")
+    } else {
+        outputs.iter().find_map(|output| output.doubt.as_deref())
+    };
+    inherit(books, doubt);
+}
+
+fn inherit(books: &mut Books, doubt: Option<&str>) {
+    if books.inherited_doubt.is_none() {
+        books.inherited_doubt = doubt.map(Box::from);
+    }
+}

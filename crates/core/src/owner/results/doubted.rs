@@ -1,0 +1,60 @@
+//! Doubted values that nothing holds, but that recipes may need.
+//!
+//! A recipe that is not doubted itself can be relied on only while the doubted values that it names still exist. So such a
+//! value is kept by the owner's node like a dropped `put`, and gives up its own recipe, which frees all that is behind it.
+//! If only doubted recipes name it, it is freed as usual, since their results have their own copies.
+//!
+//! A kept value is never evicted. So beyond a part of the store, one is kept only once it has reached the disk.
+
+use super::Results;
+use crate::context::Services;
+use crate::timing::PARK_AFTER;
+use crate::{Message, ResultId, Seq};
+
+/// Dropped values take no more than one part in this many of shared memory for good.
+const MEMORY_PARTS: u64 = 4;
+
+impl Results {
+    /// A doubted task has these handles, which it retains.
+    pub fn add_doubted_reader(&mut self, handles: &[ResultId]) {
+        let owner = self.owner;
+        for handle in handles.iter().filter(|handle| handle.owner == owner) {
+            self.get_mut(handle.seq).into_iter().for_each(|entry| entry.doubted_readers += 1);
+        }
+    }
+
+    pub fn remove_doubted_reader(&mut self, handles: &[ResultId]) {
+        let owner = self.owner;
+        for handle in handles.iter().filter(|handle| handle.owner == owner) {
+            self.get_mut(handle.seq).into_iter().for_each(|entry| entry.doubted_readers -= 1);
+        }
+    }
+
+    /// For an unheld result that still needs its precaution. Returns whether it is now kept, and has no recipe.
+    pub(super) fn keep_for_recipes(&mut self, seq: Seq, services: &mut Services) -> bool {
+        let (me, Services { cx, store, .. }) = (self.owner.node, services);
+        let stored = self.entry(seq).stored().expect("it needs a precaution").clone();
+        let copy = self.copy(seq, stored.checksum);
+        let shelved = store.shelved(copy).filter(|_| stored.copies.contains(&me));
+        let has_room = self.retained_bytes() + stored.size <= store.budget_bytes() / MEMORY_PARTS;
+        let entry = self.entry(seq);
+        // With no copy here, the others are archived like replicas.
+        entry.stored_mut().expect("it is stored").is_replicated = shelved.is_none();
+        match shelved {
+            Some(shelved) if has_room || shelved.is_on_disk => {
+                (entry.output, entry.lineage_bytes, entry.kept_bytes) = (None, 0, 0);
+                store.keep_in_place(copy);
+                return true;
+            }
+            Some(_) => {
+                store.make_spare(copy);
+                for &node in stored.copies.iter().filter(|&&node| node != me) {
+                    cx.send_unhurried(node, Message::Archive(copy), stored.size);
+                }
+                self.parking.push(cx.now + PARK_AFTER, seq);
+            }
+            None => self.free_or_archive(seq, cx),
+        }
+        false
+    }
+}
