@@ -15,6 +15,7 @@ use crate::world::World;
 const FROZEN_CHECK_EVERY: Duration = Duration::from_millis(500);
 
 pub fn inject(fault: Fault, world: &mut World) -> Checked {
+    world.oracle.history.has_had_mishap = true;
     match fault {
         Fault::CrashWorker(slot) => {
             strike(slot, "fault: worker crash", world).map(|node| crash_worker(node, world))

@@ -22,6 +22,10 @@ pub enum Rule {
     NoRevival,
     /// While nothing goes wrong, nothing is rebuilt, however many nodes drain.
     NoNeedlessRebuild,
+    /// While nothing goes wrong, a task runs again only if it has failed.
+    RunsOnce,
+    /// A deterministic task's result is never refused as different, unless its owner's disk was full or damaged.
+    DoubtedResultsAreKept,
     /// A recipe is in one pack at a time.
     PackedOnce,
     /// Bytes do not change under a view, a writer or a transfer.

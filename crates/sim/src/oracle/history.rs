@@ -83,6 +83,8 @@ pub struct History {
     declared: FxHashMap<Incarnation, Time>,
     /// When the head last reported each live driver as silent, in its grace period.
     reported_silent: FxHashMap<NodeId, Time>,
+    /// Whether there has been a fault, a death, a value with no room or a backup attempt.
+    pub has_had_mishap: bool,
     /// The nodes that have a driver and no CPUs.
     pub only_drivers: FxHashSet<NodeId>,
     /// The nodes whose processes have ended, and when.

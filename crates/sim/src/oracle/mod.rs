@@ -18,6 +18,7 @@ mod packs;
 mod platforms;
 mod rebuilds;
 mod reclaim;
+mod repeats;
 mod starvation;
 mod value;
 
@@ -285,6 +286,7 @@ impl Oracle {
                 let is_isolated = matches!(attempt.supervision, Some(Supervision::Isolated(_)));
                 let is_rebuild = self.results[&call.id.first_output()].handed_out.is_some();
                 call.attempts.borrow_mut().sent.push(Sent { to, at: now, is_isolated, is_rebuild });
+                self.history.has_had_mishap |= attempt.is_backup;
                 self.waits.note_sent(attempt.task.owner.node, to, now);
             }
         }
@@ -327,6 +329,7 @@ impl Oracle {
 
     pub fn ended(&mut self, task: TaskId, worker: OwnerId, ending: &Ending, env: &Env) {
         self.stopped(task, worker, env.now());
+        self.history.has_had_mishap |= matches!(ending, Ending::NoRoom(_));
         match ending {
             Ending::Raised { .. } => {
                 self.update(task, |fate| fate.raises += 1);
@@ -356,6 +359,7 @@ impl Oracle {
 
     /// The tasks that it descends from share the blame only if they are on that node too.
     pub fn brought_node_down(&mut self, task: TaskId, node: NodeId) {
+        self.history.has_had_mishap = true;
         self.update(task, |fate| fate.nodes_downed += 1);
         let parent = |&task: &TaskId| self.call_of(task)?.parent;
         for child in std::iter::successors(Some(task), parent).filter(|child| child.owner.node == node) {
@@ -370,6 +374,8 @@ impl Oracle {
     pub fn died(&mut self, process: OwnerId, death: Death, task: Option<TaskId>, env: &mut Env) -> Checked {
         if death == Death::Retired {
             self.check_unneeded(process, env)?;
+        } else {
+            self.history.has_had_mishap = true;
         }
         if let Some(task) = task {
             self.stopped(task, process, env.now());

@@ -120,6 +120,8 @@ pub enum Nature {
     ReadsOthers,
     /// Every run gives another value.
     Random,
+    /// Every run gives another digest, and its worker says that it may.
+    Doubted,
 }
 
 impl Task {

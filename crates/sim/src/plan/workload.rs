@@ -40,10 +40,17 @@ pub(super) struct Workload {
     task_time: Duration,
     span: Duration,
     most_cpu: u64,
+    /// So many in four of the deterministic tasks are doubted.
+    doubted_quarters: u64,
 }
 
 fn chance(rng: &mut Rng, probability: f32) -> bool {
     rng.f32() < probability
+}
+
+/// One of four numbers. It draws nothing, so that the rest of each seed's plan stays as it was.
+fn quarter(rng: &Rng) -> u64 {
+    rng.clone().u64(..) >> 20 & 3
 }
 
 impl Workload {
@@ -69,6 +76,7 @@ impl Workload {
             task_time: Duration::from_micros(one_of(rng, &[0, 300, 20_000, 500_000])),
             span,
             most_cpu,
+            doubted_quarters: [0, 0, 1, 3][quarter(rng) as usize],
         }
     }
 
@@ -124,6 +132,8 @@ impl Workload {
                 let mut task = Task::new([Step::Sleep(takes)], vec![output.clone()]);
                 if chance(rng, self.odd_natures) {
                     task.nature = one_of(rng, &[Nature::UnstableBytes, Nature::Random]);
+                } else if quarter(rng) < self.doubted_quarters {
+                    task.nature = Nature::Doubted;
                 }
                 let before = round.checked_sub(1).into_iter().flat_map(row);
                 let inputs = before.cycle().skip(index).take(reach).collect();
@@ -349,6 +359,8 @@ impl Workload {
         let mut task = Task { backup, ..Task::new(steps, outputs) };
         if chance(rng, self.odd_natures) {
             task.nature = one_of(rng, &[Nature::UnstableBytes, Nature::Random]);
+        } else if quarter(rng) < self.doubted_quarters {
+            task.nature = Nature::Doubted;
         }
         if chance(rng, self.odd_options) {
             self.vary_options(rng, &mut task, waits, runs);

@@ -113,6 +113,7 @@ impl Worker {
         let task = assignment.task;
         client.is_in_task = true;
         let call = scene.oracle.started(task, client.id, scene.env);
+        scene.oracle.check_runs_once(&call, scene.env)?;
         let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");
         ensure!(

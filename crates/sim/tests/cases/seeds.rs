@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::Fault;
+use tenure_sim::plan::{Fault, Pace};
 use tenure_sim::{Plan, replay};
 
 use crate::script::passes;
@@ -28,6 +28,14 @@ fn seeds_that_once_failed_keep_every_promise() {
         200293224, 200294724,
     ] {
         passes(&Plan::from_seed(seed));
+    }
+}
+
+/// Few random plans get far before their first fault, and until then each task must run once.
+#[test]
+fn seeds_keep_every_promise_with_their_faults_left_out() {
+    for seed in 0..300 {
+        passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::from_seed(seed) });
     }
 }
 

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tenure_core::{Blob, CARRIED_BYTES, Ending, Extent, FilesChanged, ResultId, StoreFull, TaskId, Time};
+use tenure_core::{
+    Blob, CARRIED_BYTES, Ending, Extent, FilesChanged, ResultId, Sealed, StoreFull, TaskId, Time,
+};
 
 use super::row::Row;
 use crate::env::Env;
@@ -130,7 +132,11 @@ impl Attempt {
     pub fn end(&self, client: &mut Client, scene: &mut Scene) -> Ending {
         let Some(abort) = self.abort.clone() else {
             let ran_us = (scene.env.now() - self.began).as_micros() as u32;
-            let outputs = self.outputs.iter().map(|(value, extent)| client.seal(value, *extent, scene.store));
+            let doubt = (self.task.nature == Nature::Doubted).then(|| Box::from("a type"));
+            let outputs = self.outputs.iter().map(|(value, extent)| Sealed {
+                doubt: doubt.clone(),
+                ..client.seal(value, *extent, scene.store)
+            });
             return Ending::Returned { outputs: outputs.collect(), loaded_names: self.loaded_names, ran_us };
         };
         self.outputs.iter().filter_map(|output| output.1).for_each(|extent| client.discard(extent, scene));
