@@ -1,5 +1,5 @@
 """Canonical forms for the types whose pickles show more than their values: padding, what lies under a null,
-chunks, slices, strides, addresses and scratch space.
+chunks, slices, strides and caches. Only types that `_trust.py` trusts need one.
 
 Two objects of one type have equal forms exactly if they hold equal data. A form is only hashed, so it may
 replace bulky data by its hash. No library is imported here before a value of its own has been met.
@@ -29,26 +29,30 @@ _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
 
 
 def form_for(cls: type) -> Form | None:
-    """A subclass has the form of its base, unless it pickles itself and so may have more to its value."""
-    for base in cls.__mro__:
-        if (form := _FORMS.get(name_of(base))) is not None:
+    """A subclass has the form of its base only if one package has both, and it does not pickle itself."""
+    if (form := PUBLIC_FORMS.get(name_of(cls))) is not None:
+        return form
+    for name, base in family_of(cls).items():
+        if (form := _FORMS.get(name)) is not None:
             return form
         if any(method in vars(base) for method in _PICKLING_METHODS):
             break
     return None
 
 
+def family_of(cls: type) -> dict[str, type]:
+    """The class and those of its bases that are of its package, by `name_of`, the nearest first."""
+    package = name_of(cls).partition(".")[0]
+    return {name: base for base in cls.__mro__ if (name := name_of(base)).partition(".")[0] == package}
+
+
+def full_name(cls: type) -> str:
+    return f"{cls.__module__}.{cls.__qualname__}"
+
+
 def name_of(cls: type) -> str:
     """The package and the class, without the modules between them, which libraries often rename."""
     return f"{str(getattr(cls, '__module__', '')).partition('.')[0]}.{cls.__name__}"
-
-
-def module_that_pickles(cls: type) -> str:
-    """Where the code is that decides what an instance's pickle holds."""
-    base, method = next(
-        (base, vars(base)[name]) for base in cls.__mro__ for name in _PICKLING_METHODS if name in vars(base)
-    )
-    return str(getattr(method, "__module__", None) or base.__module__)
 
 
 # NumPy
@@ -93,7 +97,9 @@ def _numpy_array(array: Any) -> object:
 
 
 def _masked_array(array: Any) -> object:
-    return array.filled(), sys.modules["numpy.ma"].getmaskarray(array), array.fill_value
+    """A number's default `fill_value` takes the array's type once it has been read. Any other has it already."""
+    fill = array.fill_value.astype(array.dtype) if array.dtype.kind in "iufc" else array.fill_value
+    return array.filled(), sys.modules["numpy.ma"].getmaskarray(array), fill
 
 
 # pandas
@@ -105,8 +111,9 @@ def _pandas_blocks(manager: Any) -> object:
     numeric: dict[str, list[Any]] = {}
     others: dict[int, object] = {}
     for block in manager.blocks:
-        if isinstance(block.dtype, numpy.dtype) and block.dtype.char in _PLAIN_NUMBERS:
-            numeric.setdefault(block.dtype.str, []).append(block)
+        dtype = block.dtype
+        if isinstance(dtype, numpy.dtype) and dtype.char in _PLAIN_NUMBERS and dtype.metadata is None:
+            numeric.setdefault(dtype.str, []).append(block)
         else:
             others |= {int(column): manager.iget_values(column) for column in block.mgr_locs}
     numbers = [(dtype, _pandas_numbers(manager, numeric[dtype])) for dtype in sorted(numeric)]
@@ -123,6 +130,23 @@ def _pandas_numbers(manager: Any, blocks: list[Any]) -> object:
 
 def _pandas_nullable_array(array: Any) -> object:
     return array.dtype, array.isna(), array.to_numpy(array.dtype.numpy_dtype, na_value=0)
+
+
+def _pandas_times(array: Any) -> object:
+    """In newer versions of pandas, only an index has a frequency."""
+    return array.dtype, getattr(array, "freq", None), array.asi8
+
+
+def _pandas_objects(array: Any) -> object:
+    return array.dtype, sys.modules["numpy"].asarray(array)
+
+
+def _pandas_arrow(array: Any) -> object:
+    return array.dtype, array.__arrow_array__()
+
+
+def _pandas_sparse(array: Any) -> object:
+    return array.dtype, len(array), array.kind, array.sp_index.indices, array.sp_values
 
 
 def _pandas_dtype(dtype: Any) -> object:
@@ -241,42 +265,21 @@ def _polars_elements(series: Any) -> object:
     return hash_pieces([series.to_numpy()])
 
 
-# SciPy
-
-
-def _kd_tree(tree: Any) -> object:
-    """Its nodes hold addresses. They follow from the data and the order into which the tree sorted it."""
-    return tree.data, tree.indices, tree.leafsize, tree.boxsize, tree.size
-
-
-def _fitpack_spline(spline: Any) -> object:
-    """FITPACK's arrays are longer than what it writes into them, and the last two are scratch space."""
-    x, y, weights, start, end, degree, smoothing, *_ = spline._data
-    fit = spline.get_knots(), spline.get_coeffs(), spline.get_residual()
-    others = {name: value for name, value in vars(spline).items() if name not in ("_data", "_eval_args")}
-    return x, y, weights, start, end, degree, smoothing, fit, others
-
-
-# scikit-learn
-
-
-def _text_vectorizer(vectorizer: Any) -> object:
-    """It notes the address of its stop words, to know whether it has checked them."""
-    return {name: value for name, value in vectorizer.__getstate__().items() if name != "_stop_words_id"}
-
-
-# The standard library
-
-
-def _set(members: Any) -> object:
-    """A subclass of `set` pickles its members as a list."""
-    return frozenset(members), members.__getstate__()
-
+PUBLIC_FORMS: dict[str, Form] = {
+    "pandas.ArrowExtensionArray": _pandas_arrow,
+    "pandas.ArrowStringArray": _pandas_arrow,
+    "pandas.Categorical": lambda array: (array.dtype, array.codes),
+    "pandas.DatetimeArray": _pandas_times,
+    "pandas.IntervalArray": lambda array: (array.dtype, array.left.array, array.right.array),
+    "pandas.NumpyExtensionArray": _pandas_objects,
+    "pandas.PeriodArray": _pandas_times,
+    "pandas.SparseArray": _pandas_sparse,
+    "pandas.StringArray": _pandas_objects,
+    "pandas.TimedeltaArray": _pandas_times,
+}
+"""For the exact types whose pickles have their caches. These forms use only public attributes."""
 
 _FORMS: dict[str, Form] = {
-    "builtins.frozenset": _set,
-    "builtins.set": _set,
-    "_weakrefset.WeakSet": frozenset,
     "numpy.MaskedArray": _masked_array,
     "numpy.clongdouble": _numpy_array,
     "numpy.longdouble": _numpy_array,
@@ -289,8 +292,5 @@ _FORMS: dict[str, Form] = {
     "polars.Series": _polars_series,
     "pyarrow.Array": _arrow_array,
     "pyarrow.ChunkedArray": _arrow_array,
-    "scipy.UnivariateSpline": _fitpack_spline,
-    "scipy.cKDTree": _kd_tree,
-    "sklearn._VectorizerMixin": _text_vectorizer,
 }
 """By `name_of`."""

@@ -59,8 +59,7 @@ class RuntimeContext:
 
     def get_task_id(self) -> str | None:
         """The `hex()` of the running task's first result, or `None` outside a task."""
-        task = self._client.running_task()
-        return None if task is None else task[0]
+        return self._client.task_id
 
     def get_task_name(self) -> str | None:
         task = self._client.running_task()

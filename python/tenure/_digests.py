@@ -10,7 +10,6 @@ import dataclasses
 import functools
 import io
 import pickle
-import sys
 import uuid
 from collections.abc import Callable
 from types import FunctionType
@@ -19,18 +18,11 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _circles, _classes, _mappings, _native, _wrappers
+from tenure import _canonical, _circles, _classes, _mappings, _native, _trust, _wrappers
 from tenure._native import ObjectRef
 from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value
 
 T = TypeVar("T")
-
-_TRANSPARENT_MODULES = {"dateutil", "numpy", "pandas", "pyarrow", "sklearn", "tenure"} | (
-    sys.stdlib_module_names - {"_ctypes", "ctypes"}
-)
-"""Where a class of these packages pickles itself, and has no canonical form, it saves only its value."""
-
-_TRANSPARENT_PREFIXES = ("_cython_", "polars.datatypes.", "scipy.sparse.", "scipy.stats.")
 
 
 class DumpedResult(NamedTuple):
@@ -41,11 +33,12 @@ class DumpedResult(NamedTuple):
     """A type in the value whose pickles may differ although its values are equal."""
 
 
-def dump_result(value: object) -> DumpedResult:
+def dump_result(value: object, finds_opaque_type: bool) -> DumpedResult:
     notes = _Notes()
     pickled = dump_value(value, functools.partial(_ResultPickler, notes))
     digest = functools.partial(_canonical_digest, pickled, notes) if notes.layout_type else None
-    return DumpedResult(pickled, digest, notes.opaque_type)
+    opaque_type = _trust.untrusted_type(value) if finds_opaque_type and notes.has_objects else None
+    return DumpedResult(pickled, digest, opaque_type)
 
 
 def fingerprint(value: object) -> object:
@@ -81,7 +74,8 @@ class _Notes:
     def __init__(self) -> None:
         self.layout_type: str | None = None
         """The first that has a canonical form."""
-        self.opaque_type: str | None = None
+        self.has_objects = False
+        """Whether it has anything but built-in scalars and containers."""
         self.classes: dict[str, type] = {}
         """Those that are pickled by value, by cloudpickle's tracking id."""
 
@@ -94,6 +88,7 @@ class _ResultPickler(ValuePickler):
         self._notes = notes
 
     def reducer_override(self, obj: Any) -> Any:
+        self._notes.has_objects = True
         reduce = _reducer_for(type(obj))
         return NotImplemented if reduce is None else reduce(self, obj)
 
@@ -101,15 +96,11 @@ class _ResultPickler(ValuePickler):
         return super().reducer_override(obj)
 
     def reduce_with_layout(self, obj: object) -> Any:
-        self._notes.layout_type = self._notes.layout_type or _full_name(type(obj))
+        self._notes.layout_type = self._notes.layout_type or _canonical.full_name(type(obj))
         return self.reduce_as_usual(obj)
 
     def reduce_array(self, array: Any) -> Any:
         return self.reduce_as_usual(array) if _canonical.is_dense(array) else self.reduce_with_layout(array)
-
-    def reduce_opaque(self, obj: object) -> Any:
-        self._notes.opaque_type = self._notes.opaque_type or _full_name(type(obj))
-        return self.reduce_as_usual(obj)
 
     def reduce_function(self, function: FunctionType) -> Any:
         reduced = self.reduce_as_usual(function)
@@ -178,15 +169,8 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_array
     if _canonical.form_for(cls) is not None:
         return _ResultPickler.reduce_with_layout
-    module = _canonical.module_that_pickles(cls)
-    if module.partition(".")[0] in _TRANSPARENT_MODULES or module.startswith(_TRANSPARENT_PREFIXES):
-        is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
-        return _ResultPickler.reduce_as_usual if is_special else None
-    return _ResultPickler.reduce_opaque
-
-
-def _full_name(cls: type) -> str:
-    return f"{cls.__module__}.{cls.__qualname__}"
+    is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
+    return _ResultPickler.reduce_as_usual if is_special else None
 
 
 def _canonical_digest(pickled: Pickled, notes: _Notes) -> int | str:

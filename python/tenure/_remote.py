@@ -50,7 +50,7 @@ class _Function:
         self.given = _put_globals.Names()
         """The variables that the script has changed since it `put` a value that mentions them."""
         self.accepted_shapes: set[object] = set()
-        self._pickled_in: str | None = None
+        self._pickled_in: object = None
         self._pickled: _Pickled | None = None
         self.sending: Sending | None = None
         """What it was last pickled with, or `None` if that may have changed."""
@@ -79,8 +79,9 @@ class _Function:
         self.accepted_shapes.add(shape)
 
     def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
-        if self._pickled_in != client.worker_id:  # What an earlier session pickled may contain its handles.
-            self._pickled_in, self._pickled = client.worker_id, None
+        # What an earlier session pickled may contain its handles.
+        if self._pickled_in != (session := client.session_key):
+            self._pickled_in, self._pickled = session, None
         code, sending, templates = self._pickle_if_needed()
         if (template := templates.get(options)) is not None:
             return template, sending

@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyTuple};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tenure_core::{Cancellation, Cover, NodeId, Reply, Request, RequestId, SiteId, WorkerGroup};
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
@@ -25,7 +26,7 @@ use crate::session::Session;
 use crate::template::{Code, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
-use crate::{errors, insight, reads, sites, text};
+use crate::{doubt, errors, insight, reads, sites, text};
 
 /// How long a driver that is leaving waits for other nodes to report unread failures.
 const LAST_WARNINGS_PATIENCE: Duration = Duration::from_secs(1);
@@ -47,6 +48,7 @@ enum Role {
 impl Client {
     pub fn for_worker(session: Session, pass: Pass) -> Self {
         let activity = Arc::default();
+        doubt::note_code_folder();
         session.channel.report_side_reads(&activity);
         Self { session, activity, role: Role::Worker(pass), notices: Mutex::default() }
     }
@@ -101,6 +103,19 @@ impl Client {
         })
     }
 
+    /// Makes doubt the default for every method, also for one that is added later.
+    fn __getattribute__<'py>(
+        slf: &Bound<'py, Self>,
+        name: &Bound<'py, PyString>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        static USUAL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let py = slf.py();
+        doubt::note_use(name.to_str()?);
+        let usual = USUAL
+            .get_or_try_init(py, || py.get_type::<PyAny>().getattr("__getattribute__").map(Bound::unbind))?;
+        usual.bind(py).call1((slf, name))
+    }
+
     /// A descriptor that the next forked child must keep open, for the views that it inherits to stay valid.
     fn expect_heir(&self) -> PyResult<Option<RawFd>> {
         Ok(self.session.channel.expect_heir()?.map(IntoRawFd::into_raw_fd))
@@ -143,7 +158,18 @@ impl Client {
         format!("{}{:08x}", self.session.owner.node, self.session.owner.process.0)
     }
 
-    /// Its id, its name and its resources.
+    /// Tells this session from others, for the package's own use.
+    #[getter]
+    fn session_key(&self) -> (u64, u32) {
+        (self.session.owner.node.0, self.session.owner.process.0)
+    }
+
+    #[getter]
+    fn task_id(&self) -> Option<String> {
+        self.activity.running().map(|(id, _)| id.to_string())
+    }
+
+    /// Its id, its name and its resources. A task is shown the id only through `task_id`, which causes doubt.
     fn running_task(&self) -> Option<(String, String, Amounts)> {
         let (id, template) = self.activity.running()?;
         Some((id.to_string(), template.name.clone(), resources::to_amounts(&template.needs)))
@@ -172,7 +198,7 @@ impl Client {
     }
 
     fn define(&self, code: Bound<'_, Code>, name: String, options: Options<'_>) -> PyResult<Template> {
-        Template::define(self.open_session()?, code, name, options)
+        Template::define(self.open_session()?, code, name, options).inspect_err(doubt::note_error)
     }
 
     /// Whether the template is this client's, and not an earlier one's.
@@ -212,17 +238,22 @@ impl Client {
         kwargs: &Bound<'py, PyDict>,
         is_current: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        template.submit(self.open_session()?, &self.activity, args, kwargs, is_current)
+        template
+            .submit(self.open_session()?, &self.activity, args, kwargs, is_current)
+            .inspect_err(doubt::note_error)
     }
 
     fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<Py<ObjectRef>> {
         let (py, session, what) = (value.py(), self.open_session()?, "the value given to put()");
         let encoded = Encoded::new(value).map_err(|error| errors::unpicklable(py, what, error))?;
-        session.put(py, encoded, what)?.into_python(py)
+        session.put(py, encoded, what).inspect_err(doubt::note_error)?.into_python(py)
     }
 
     fn get<'py>(&self, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        reads::get(self.session_for_read()?, refs, timeout)
+        if timeout.is_some() {
+            doubt::note("its worker has called get with a timeout");
+        }
+        reads::get(self.session_for_read()?, refs, timeout).inspect_err(doubt::note_error)
     }
 
     fn wait<'py>(
@@ -232,7 +263,10 @@ impl Client {
         timeout: Option<f64>,
         fetch: bool,
     ) -> PyResult<(reads::Handles<'py>, reads::Handles<'py>)> {
-        reads::wait(self.session_for_read()?, refs, enough, timeout, fetch)
+        if timeout.is_some() || enough < refs.len()? {
+            doubt::note("its worker has called wait with a timeout, or for only some results");
+        }
+        reads::wait(self.session_for_read()?, refs, enough, timeout, fetch).inspect_err(doubt::note_error)
     }
 
     fn cancel(&self, handle: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {

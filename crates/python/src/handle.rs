@@ -15,6 +15,7 @@ use tenure_core::{NodeId, OwnerId, ProcessId, Refusal, Request, ResultId, Seq};
 
 use crate::channel::{Channel, Lease};
 use crate::client::Client;
+use crate::doubt;
 
 /// A handle on a result, which is kept for as long as any handle on it lives.
 #[pyclass(frozen, generic, module = "tenure")]
@@ -43,6 +44,12 @@ impl ObjectRef {
         Ok(handle)
     }
 
+    /// For whatever Python can see of the id, which another run of a task would not repeat.
+    fn shown_id(&self, py: Python<'_>) -> ResultId {
+        doubt::note_id(py);
+        self.id
+    }
+
     /// Fails for a handle of an earlier session or of a parent process. Only one channel is open at a
     /// time, so a handle that passes is the current session's.
     pub fn mention(&self) -> PyResult<Mention> {
@@ -67,13 +74,13 @@ impl Drop for ObjectRef {
 #[pymethods]
 impl ObjectRef {
     /// The result's name, as forty hex digits.
-    fn hex(&self) -> String {
-        self.id.to_string()
+    fn hex(&self, py: Python<'_>) -> String {
+        self.shown_id(py).to_string()
     }
 
     /// The result's name, as twenty bytes.
-    fn binary(&self) -> Vec<u8> {
-        let ResultId { owner, seq } = self.id;
+    fn binary(&self, py: Python<'_>) -> Vec<u8> {
+        let ResultId { owner, seq } = self.shown_id(py);
         [&owner.node.0.to_be_bytes()[..], &owner.process.0.to_be_bytes(), &seq.0.to_be_bytes()].concat()
     }
 
@@ -90,16 +97,17 @@ impl ObjectRef {
         slf.py().import("tenure._futures")?.call_method1("awaited", (slf,))
     }
 
-    fn __repr__(&self) -> String {
-        format!("ObjectRef({})", self.id)
+    fn __repr__(&self, py: Python<'_>) -> String {
+        format!("ObjectRef({})", self.shown_id(py))
     }
 
-    fn __hash__(&self) -> u64 {
-        FxBuildHasher.hash_one(self.id)
+    fn __hash__(&self, py: Python<'_>) -> u64 {
+        FxBuildHasher.hash_one(self.shown_id(py))
     }
 
-    fn __richcmp__(&self, other: &Self, operator: CompareOp) -> bool {
-        operator.matches(self.id.cmp(&other.id))
+    fn __richcmp__(&self, other: &Self, operator: CompareOp, py: Python<'_>) -> bool {
+        let is_equality = matches!(operator, CompareOp::Eq | CompareOp::Ne);
+        operator.matches(if is_equality { self.id } else { self.shown_id(py) }.cmp(&other.id))
     }
 
     fn __copy__(slf: Bound<'_, Self>) -> Bound<'_, Self> {
@@ -120,7 +128,7 @@ impl ObjectRef {
         {
             client.get().session.make_known(py, self.id)?;
         }
-        Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary()),)))
+        Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary(py)),)))
     }
 }
 

@@ -9,6 +9,7 @@ mod arguments;
 mod channel;
 mod client;
 mod completions;
+mod doubt;
 mod driver;
 mod errors;
 mod files;
@@ -48,6 +49,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<template::Template>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(files::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::list_files, module)?)?;

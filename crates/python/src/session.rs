@@ -222,8 +222,7 @@ impl Session {
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();
         let digest = value.digest(py, checksum, meaning)?;
-        let opaque_type = value.take_opaque_type();
-        let doubt = opaque_type.clone();
+        let (doubt, opaque_type) = (value.doubt(py), value.take_opaque_type());
         let sealed = Sealed { payload, checksum, digest, opaque_type, doubt, inner };
         Ok(Ok(Unsent { sealed, room, handles: value.into_handles() }))
     }
@@ -247,6 +246,10 @@ impl Sink for StoreSink {
 }
 
 impl Unsent {
+    pub fn add_doubt(&mut self, doubt: Option<Box<str>>) {
+        self.sealed.doubt = self.sealed.doubt.take().or(doubt);
+    }
+
     /// The caller must post the value, and only then drop the handles.
     pub fn send(mut self) -> (Sealed, Vec<Py<ObjectRef>>) {
         if let Some(room) = &mut self.room {

@@ -22,6 +22,8 @@ const SITES: usize = 4096;
 const NAMES_PER_PLACE: usize = 32;
 const OTHER_NAMES: &str = "(other tasks)";
 
+static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+
 thread_local! {
     /// The site of the call that this thread is making on behalf of another.
     pub static ON_BEHALF_OF: Cell<Option<SiteId>> = const { Cell::new(None) };
@@ -48,7 +50,6 @@ struct Place {
 impl Sites {
     /// The site of the call that is being made, for this task or for a `put`.
     pub fn current(&self, py: Python<'_>, task: Option<&str>, channel: &Channel) -> PyResult<SiteId> {
-        static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         if let Some(site) = ON_BEHALF_OF.get() {
             return Ok(site);
         }
@@ -108,9 +109,21 @@ impl Known {
     }
 }
 
+/// Whether the innermost Python frame is this package's.
+pub fn is_called_by_this_package(py: Python<'_>) -> bool {
+    let frame = GET_FRAME.import(py, "sys", "_getframe").and_then(Bound::call0);
+    frame.and_then(|frame| is_our_own(&frame)).unwrap_or(false)
+}
+
+fn is_our_own(frame: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let py = frame.py();
+    let globals = frame.getattr(intern!(py, "f_globals"))?;
+    let module = globals.call_method1(intern!(py, "get"), (intern!(py, "__name__"),))?;
+    Ok(module.extract::<&str>().is_ok_and(|name| name.starts_with("tenure.")))
+}
+
 fn line(frame: &Bound<'_, PyAny>, code: &Bound<'_, PyAny>) -> PyResult<Option<(String, u32)>> {
-    let module = frame.getattr("f_globals")?.call_method1("get", ("__name__",))?;
-    if module.extract::<&str>().is_ok_and(|name| name.starts_with("tenure.")) {
+    if is_our_own(frame)? {
         return Ok(None);
     }
     let file = short_name(&code.getattr("co_filename")?.str()?.to_string_lossy());

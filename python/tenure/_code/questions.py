@@ -12,17 +12,22 @@ from itertools import islice
 from typing import Any
 
 from tenure._code import local
-from tenure._native import Client, file_checksum
+from tenure._native import Client, file_checksum, note_doubt
 
 PREFIX = "question/"
 
 _MOST_NAMES = 1000
+
+_SAFE_SUBJECTS = {"age", "claim", "content", "has_imported", "imported", "shares", "stamp"}
+"""Any other answer, such as a listing, changes when the driver writes a new file, so it causes doubt."""
 
 
 def ask(client: Client, subject: str, *arguments: object) -> Any:
     """`None` if the driver cannot tell. Each key is unique, so that no old answer is given."""
     if not client.is_open:
         return None
+    if subject not in _SAFE_SUBJECTS:
+        note_doubt("its worker has looked at the driver's folders")
     return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))
 
 

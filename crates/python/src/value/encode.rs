@@ -10,6 +10,7 @@ use tenure_codec::{Digesting, Form, Header, Layout};
 use tenure_core::{Checksum, Digest, ResultId};
 
 use super::plain;
+use crate::doubt;
 use crate::handle::{self, Mention, ObjectRef};
 
 /// What the runtime's pickler makes of a value.
@@ -50,6 +51,8 @@ pub struct Encoded {
     comparison: Comparison,
     /// A type in the value whose pickles may differ although its values are equal.
     opaque_type: Option<Box<str>>,
+    /// Whether it is a task's result, and a rebuild would be compared with it.
+    is_inspected: bool,
 }
 
 /// What the value's digest is taken from.
@@ -80,8 +83,13 @@ impl Encoded {
         Self::without_pickle(value).map_or_else(|| Self::from_pickled(value.py(), Pickled::value(value)?), Ok)
     }
 
-    /// For a task's result, whose digest must equal that of any equal value.
-    pub fn comparable(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+    /// For a task's result that a rebuild would be compared with.
+    pub fn inspected(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Ok(Self { is_inspected: true, ..Self::comparable(value, true)? })
+    }
+
+    /// Its digest equals that of any equal value, unless it has an opaque type.
+    pub(super) fn comparable(value: &Bound<'_, PyAny>, finds_opaque_type: bool) -> PyResult<Self> {
         static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let py = value.py();
         if let Some(mut encoded) = Self::without_pickle(value) {
@@ -91,8 +99,10 @@ impl Encoded {
             }
             return Ok(encoded);
         }
-        let (parts, canonical_digest, opaque_type): (_, Option<_>, Option<String>) =
-            DUMP.import(py, "tenure._digests", "dump_result")?.call1((value,))?.extract()?;
+        let (parts, canonical_digest, opaque_type): (_, Option<_>, Option<String>) = DUMP
+            .import(py, "tenure._digests", "dump_result")?
+            .call1((value, finds_opaque_type))?
+            .extract()?;
         Ok(Self {
             comparison: canonical_digest.map_or(Comparison::Pickle, Comparison::Canonical),
             opaque_type: opaque_type.map(String::into_boxed_str),
@@ -121,7 +131,15 @@ impl Encoded {
         let header = Header { mentions, form };
         let bytes = postcard::to_extend(&header, Vec::with_capacity(32)).expect("a Vec takes any header");
         let (comparison, opaque_type) = (Comparison::Checksum, None);
-        Self { header: bytes, body, mentions: header.mentions, handles, comparison, opaque_type }
+        Self {
+            header: bytes,
+            body,
+            mentions: header.mentions,
+            handles,
+            comparison,
+            opaque_type,
+            is_inspected: false,
+        }
     }
 
     pub fn layout(&self, py: Python<'_>) -> Layout<'_> {
@@ -162,6 +180,23 @@ impl Encoded {
         let layout = self.layout(py);
         let is_unchanged = py.detach(|| layout.hasher().digest()) == checksum.0;
         Ok(Digest(if is_unchanged { digest } else { checksum.0 }))
+    }
+
+    /// Why the value itself gives cause to keep a copy. Ask after `digest`, which may find an opaque type.
+    pub fn doubt(&self, py: Python<'_>) -> Option<Box<str>> {
+        if let Some(name) = &self.opaque_type {
+            return Some(format!("it contains a {name}").into());
+        }
+        let (body, buffers): (&[u8], &[_]) = match &self.body {
+            _ if !self.is_inspected => return None,
+            Body::Empty => (&self.header, &[]),
+            Body::Bytes(bytes) => (bytes.as_bytes(py), &[]),
+            Body::Array(buffer) => (contents(buffer), &[]),
+            Body::Pickle(pickle, buffers) => (pickle.as_bytes(py), buffers),
+        };
+        // Wider numbers hold no text, and searching them would slow the commonest results.
+        let is_numbers = matches!(&self.body, Body::Array(buffer) if buffer.item_size() > 1);
+        if is_numbers { None } else { doubt::of_bytes(buffers.iter().map(contents).chain([body])) }
     }
 
     pub fn take_opaque_type(&mut self) -> Option<Box<str>> {

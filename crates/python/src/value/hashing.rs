@@ -11,7 +11,7 @@ use super::encode::{Encoded, as_array, contents};
 /// The digest that `value` would have as a task's result. Two values that differ in it fail verification.
 #[pyfunction]
 pub fn digest(value: &Bound<'_, PyAny>) -> PyResult<u64> {
-    let mut encoded = Encoded::comparable(value)?;
+    let mut encoded = Encoded::comparable(value, false)?;
     let (blob, of_pickle) = encoded.layout(value.py()).to_blob(encoded.digesting());
     Ok(encoded.digest(value.py(), tenure_store::checksum(&blob), of_pickle)?.0)
 }

@@ -22,10 +22,10 @@ use super::function::{Function, LargeFunctions};
 use crate::arguments::{self, Decoded};
 use crate::channel::{Channel, Topic};
 use crate::client::Client;
-use crate::errors;
 use crate::handle::ObjectRef;
 use crate::session::{Session, Unsent};
 use crate::value::{Encoded, Source};
+use crate::{doubt, errors};
 
 pub struct Performer<'a> {
     client: &'a Client,
@@ -229,8 +229,8 @@ fn execute<'py>(
     session.channel.check_open()?;
     litter.push(returned.clone());
 
-    let encode = if function.template.verify { Encoded::comparable } else { Encoded::new };
-    let mut sealed = SmallVec::new();
+    let encode = if function.template.verify { Encoded::inspected } else { Encoded::new };
+    let mut sealed = SmallVec::<[Unsent; 1]>::new();
     for output in function.outputs(&returned) {
         let encoded = encode(&output?).map_err(|error| {
             errors::unpicklable(py, &format!("what {} returned", function.template.name), error)
@@ -241,6 +241,7 @@ fn execute<'py>(
         }
     }
     loaded.call_method0(intern!(py, "confirm"))?;
+    sealed.iter_mut().for_each(|output| output.add_doubt(doubt::of_worker()));
     Ok(Ok(sealed))
 }
 
