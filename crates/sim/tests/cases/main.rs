@@ -9,6 +9,7 @@ mod broken;
 mod busy;
 mod covers;
 mod disks;
+mod doubted;
 mod drains;
 mod found;
 mod headless;

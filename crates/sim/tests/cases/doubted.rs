@@ -1,0 +1,127 @@
+//! A result that a rebuild might not match has a second copy. Keeping it fails no task, and runs none twice.
+
+use tenure_sim::plan::{Manner, Nature, Pick, Step, Task};
+
+use crate::script::*;
+
+fn doubted(task: Task) -> Task {
+    Task { nature: Nature::Doubted, ..task }
+}
+
+fn unverified(task: Task) -> Task {
+    Task { nature: Nature::Random, verify: false, ..task }
+}
+
+/// A task on slot 1 sees the value. Both nodes crash, and then the driver reads it.
+fn outlasts_its_nodes(steps: impl IntoIterator<Item = Step>, place: usize) -> Script {
+    let look = [submit(task_on(1, [], value(SMALL, &[])), &[place], &[]), get(place + 1)];
+    let steps: Vec<_> = steps.into_iter().chain(look).chain([sleep(20.0), get(place)]).collect();
+    Script::new(2, steps).at(10.0, crash(1, Manner::Plain)).at(10.0, crash(2, Manner::Plain))
+}
+
+fn is_read(report: &tenure_sim::Report) {
+    saw(report, "error", ..1);
+}
+
+#[test]
+fn a_doubted_result_outlasts_its_node() {
+    outlasts_its_nodes([submit(doubted(leaf(1)), &[], &[])], 0).check(|report| {
+        is_read(report);
+        saw(report, "task: run again", ..1);
+    });
+}
+
+#[test]
+fn a_dropped_doubted_value_is_kept_for_the_recipes_that_need_it() {
+    let steps = [submit(doubted(leaf(1)), &[], &[]), submit(leaf(1), &[0], &[]), finish(1), release(0)];
+    outlasts_its_nodes(steps, 1).check(|report| {
+        is_read(report);
+        saw(report, "task: run again", 1..=1);
+    });
+}
+
+#[test]
+fn a_result_outlasts_an_unverified_input() {
+    let steps = [submit(unverified(leaf(1)), &[], &[]), submit(leaf(1), &[0], &[])];
+    outlasts_its_nodes(steps, 1).check(is_read);
+}
+
+#[test]
+fn a_result_is_not_rebuilt_if_its_task_could_reach_an_unverified_one() {
+    let reader = task_on(1, [get(0)], value(LARGE, &[]));
+    let steps = [submit(unverified(leaf(1)), &[], &[]), finish(0), put(SMALL, &[0]), put(SMALL, &[1])];
+    let steps =
+        steps.into_iter().chain([submit(reader, &[2], &[]), finish(3), release(0), release(1), release(2)]);
+    outlasts_its_nodes(steps, 3).check(|report| saw(report, "task: run again", ..1));
+}
+
+#[test]
+fn all_that_a_worker_makes_is_doubted_once_a_child_of_its_has_been() {
+    let parent = task_on(1, [submit(doubted(leaf(2)), &[], &[]), get(0)], value(LARGE, &[]));
+    let steps = [submit(parent, &[], &[]), finish(0), submit(leaf(1), &[], &[])];
+    outlasts_its_nodes(steps, 1).check(|report| saw(report, "task: run again", ..1));
+}
+
+/// Besides its input, each step carries the first handle, which is `first`.
+fn chain(first: Task, link: Task) -> Script {
+    const LINKS: usize = 100;
+    let links = (0..LINKS).flat_map(|place| [submit(link.clone(), &[place + 1], &[0]), release(place + 1)]);
+    let steps = [submit(first, &[], &[]), put(SMALL, &[])].into_iter().chain(links);
+    Script::new(2, steps.chain([get(LINKS + 1)]).collect::<Vec<_>>())
+}
+
+#[test]
+fn each_step_of_a_chain_runs_once_whatever_its_outputs_wait_for() {
+    let link = |size| Task::new([], vec![value(size, &[])]);
+    let lender = || Task::new([put(SMALL, &[])], vec![value(SMALL, &[0])]);
+    let pending = Task::new([sleep(2.0)], vec![value(SMALL, &[])]);
+    for script in [
+        chain(link(SMALL), doubted(link(LARGE))),
+        chain(lender(), link(LARGE)),
+        chain(lender(), link(SMALL)),
+        chain(pending, link(LARGE)),
+    ] {
+        script.check(|report| {
+            saw(report, "worker: ran ahead", 1..);
+            saw(report, "task: run again", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_follower_that_raises_while_its_leader_is_secured_runs_once() {
+    let leader = doubted(task_on(1, [sleep(0.1)], value(LARGE, &[])));
+    let follower = task_on(1, [Step::Raise { runs: u32::MAX }], value(SMALL, &[]));
+    Script::new(1, [submit(leader, &[], &[]), submit(follower, &[0], &[]), get(1)]).check(|report| {
+        saw(report, "error: raised", 1..);
+        saw(report, "task: run again", ..1);
+    });
+}
+
+#[test]
+fn followers_are_void_if_their_leaders_outputs_are_lost_on_the_way() {
+    let link = || Task::new([sleep(0.1)], vec![value(SMALL, &[])]);
+    let leader = doubted(Task::new([sleep(0.1)], vec![value(LARGE, &[])]));
+    let steps =
+        [submit(leader, &[], &[]), submit(link(), &[0], &[]), submit(link(), &[1], &[]), get(2), get(0)];
+    let mut script = Script::new(1, steps).at(1.0, crash(1, Manner::Plain));
+    script.0.pace.transfer_per_mib = std::time::Duration::from_secs(30);
+    script.check_until_seen("task: run again", 3, is_read);
+}
+
+#[test]
+fn an_owner_with_no_room_has_another_node_take_the_second_copy() {
+    const RESULTS: usize = 12;
+    let anywhere = || Task::new([], vec![value(SMALL, &[])]);
+    let made = (0..RESULTS).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let read = |place| [submit(anywhere(), &[place], &[]), Step::Get(vec![Pick::Recent(0)])];
+    let steps =
+        made.chain([put(LARGE, &[]), put(LARGE, &[]), sleep(40.0)]).chain((0..RESULTS).flat_map(read));
+    let mut script = Script::new(2, steps.chain((0..RESULTS).map(release)).collect::<Vec<_>>());
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
+    script.at(30.0, crash(1, Manner::Plain)).check(|report| {
+        is_read(report);
+        saw(report, "task: run again", ..1);
+        saw(report, "driver: warned of no room for a doubted result", 1..=1);
+    });
+}
