@@ -113,11 +113,11 @@ impl Node {
                 }
                 services.store.unpin_if_acquired(extent);
             }
-            Taker::Heir { copy, job } => {
-                if let Ok(extent) = extent {
-                    services.store.on_inherited(copy, job, extent, &mut services.cx);
-                }
-            }
+            Taker::Heir { copy, job } => match extent {
+                Ok(extent) => services.store.on_inherited(copy, job, extent, &mut services.cx),
+                Err(_) if services.store.has(copy) || services.cx.roster.is_dead(copy.result.owner.node) => {}
+                Err(_) => services.cx.send(copy.result.owner.node, Message::Dropped(copy)),
+            },
             Taker::StandIn { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);

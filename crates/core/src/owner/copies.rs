@@ -106,6 +106,8 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
         precautions::on_copy_lost(books, copy.result.seq, node, services);
+    } else {
+        precautions::on_declined(books, node, copy, services);
     }
 }
 

@@ -17,9 +17,12 @@ use crate::policy::replica_node;
 use crate::store::{Keeping, Taker, Unavailable};
 use crate::{AttemptId, CopyId, Extent, Map, Message, NodeId, Seq, TaskSeq, Time, Warning};
 
-/// A node that cannot take a copy does not say so. It gets this long, and as long as the bytes would take on a slow link.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// Outputs wait for other nodes to take a copy for this long, and as long as the bytes would take on a slow link.
+const PATIENCE: Duration = Duration::from_secs(3);
 const SLOW_LINK_BYTES_PER_US: u64 = 10;
+
+/// A download that breaks is tried again at the next tick, this many times, before outputs are given up as out of reach.
+const FETCH_RETRIES: u8 = 20;
 
 /// The attempt whose outputs wait for the copy, unless the result is ready already.
 type Awaited = Option<(TaskSeq, AttemptId)>;
@@ -43,12 +46,16 @@ struct Effort {
 /// Starts to get a doubted result its second copy. Returns whether that takes time.
 pub(super) fn take(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
     books.precautions.efforts.remove(&seq);
+    fetch(books, seq, awaited, FETCH_RETRIES, services)
+}
+
+fn fetch(books: &mut Books, seq: Seq, awaited: Awaited, retries: u8, services: &mut Services) -> bool {
     let Services { cx, store, .. } = services;
     let Some(location) = books.results.location(seq, cx) else { return false };
     if !store.has(location.copy) && !store.has_room_to_spare(location.size, cx) {
         return ask_another_node(books, seq, awaited, services);
     }
-    let taker = Taker::Owner { copy: location.copy, keeping: Keeping::Precaution(awaited) };
+    let taker = Taker::Owner { copy: location.copy, keeping: Keeping::Precaution { awaited, retries } };
     let Some(extent) = store.acquire(&location, taker, cx) else { return true };
     keep(books, location.copy, extent, services);
     services.store.unpin(extent);
@@ -59,35 +66,57 @@ pub(super) fn take(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut
 pub(super) fn on_fetched(
     books: &mut Books,
     copy: CopyId,
-    awaited: Awaited,
+    (awaited, retries): (Awaited, u8),
     extent: Result<Extent, Unavailable>,
     services: &mut Services,
 ) {
     let seq = copy.result.seq;
-    if books.results.stored_as(copy).is_none() {
-        return resume(books, awaited, false, services);
-    }
-    match extent {
-        Ok(extent) => keep(books, copy, extent, services),
-        // An attempt that has been given up may have made the same bytes as the one that is waiting now.
-        Err(_) if books.precautions.efforts.contains_key(&seq) && awaited.is_none() => return,
-        Err(Unavailable::NoRoom(_)) if is_current(books, awaited) => {
-            if ask_another_node(books, seq, awaited, services) {
-                return;
-            }
+    let Some(stored) = books.results.stored_as(copy) else { return resume(books, awaited, false, services) };
+    let is_in_reach = stored.copies.iter().any(|&node| !services.cx.suspicion.is_suspect(node));
+    // The outputs may have been given up since, or another effort may have begun.
+    let is_superseded = match awaited {
+        Some((task, attempt)) => !books.tasks.is_securing(task, attempt),
+        None => books.precautions.efforts.contains_key(&seq),
+    };
+    let takes_time = match extent {
+        Ok(extent) => {
+            keep(books, copy, extent, services);
+            false
         }
-        Err(_) => {
-            if awaited.is_none() {
-                review_later(books, seq, None, None, services.cx.now + PATIENCE);
-            }
-            return resume(books, awaited, false, services);
+        Err(_) if is_superseded => return,
+        Err(Unavailable::NoRoom(_)) => ask_another_node(books, seq, awaited, services),
+        Err(Unavailable::NoSource) if awaited.is_none() => {
+            return review_later(books, seq, None, None, services.cx.now + PATIENCE);
         }
+        Err(Unavailable::NoSource) if is_in_reach && retries > 0 => {
+            fetch(books, seq, awaited, retries - 1, services)
+        }
+        Err(Unavailable::NoSource) => return resume(books, awaited, false, services),
+    };
+    if !takes_time {
+        resume(books, awaited, true, services);
     }
-    resume(books, awaited, true, services);
+}
+
+/// A node says that it lacks the copy. If it was asked for the second, and outputs wait for that, the next node is tried.
+pub(super) fn on_declined(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+    let seq = copy.result.seq;
+    let is_awaited = |effort: &Effort| effort.heir == Some(node) && effort.awaited.is_some();
+    if books.precautions.efforts.get(&seq).is_some_and(is_awaited) && books.results.stored_as(copy).is_some()
+    {
+        let heir = ask_heir(books, seq, None, services);
+        books.precautions.efforts.entry(seq).and_modify(|effort| effort.heir = heir);
+    }
 }
 
 /// Returns whether the node's copy is the second that was asked for. It is then a spare, like the owner's.
 pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) -> bool {
+    let is_doubted =
+        books.results.get(copy.result.seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+    if is_doubted && heir == services.cx.me.node && services.store.has(copy) {
+        // The owner's copy has taken the place of the runner's.
+        services.store.keep_in_place(copy);
+    }
     let effort = books.precautions.efforts.get_mut(&copy.result.seq).filter(|it| it.heir == Some(heir));
     let Some((effort, stored)) = effort.zip(books.results.stored_as(copy)) else { return false };
     let (awaited, first) = (effort.awaited.take(), stored.copies[0]);
@@ -133,7 +162,12 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
 }
 
 fn keep(books: &mut Books, copy: CopyId, extent: Extent, services: &mut Services) {
-    services.store.keep_as_spare(copy, extent, books.results.job);
+    if books.results.stored_as(copy).is_some_and(|stored| stored.copies[0] == services.cx.me.node) {
+        // It may be the only one, so a disk that fails to read it is given as long as for a value with no recipe.
+        services.store.keep(copy, extent, books.results.job);
+    } else {
+        services.store.keep_as_spare(copy, extent, books.results.job);
+    }
     books.results.add_copy(copy, services.cx.me.node, &mut services.cx);
     books.waiters.wake(copy.result.seq);
 }
@@ -150,24 +184,32 @@ fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mu
     let first = books.results.stored_as(location.copy).expect("it is stored").copies[0];
     let machine_of = |node| cx.roster.peer(node).map(|peer| peer.address.ip());
     let neighbour = replica_node(first, &task.template, &placement.policy, machine_of);
-    let others = std::iter::from_fn(|| placement.policy.next_heir()).take(3);
-    let heir = neighbour.into_iter().chain(others).find(|&node| node != first && node != cx.me.node);
     let review_at = cx.now + PATIENCE + Duration::from_micros(location.size / SLOW_LINK_BYTES_PER_US);
+    let heir = ask_heir(books, seq, neighbour, services);
     review_later(books, seq, heir, heir.and(awaited), review_at);
-    if let Some(heir) = heir {
-        cx.expect(heir);
-        cx.send(heir, Message::Adopt(location));
-    }
     heir.is_some()
+}
+
+/// Asks a node that has neither the first copy nor the owner, and returns which.
+fn ask_heir(
+    books: &mut Books,
+    seq: Seq,
+    preferred: Option<NodeId>,
+    services: &mut Services,
+) -> Option<NodeId> {
+    let Services { cx, placement, .. } = services;
+    let unfit = [books.results.get(seq)?.stored()?.copies[0], cx.me.node];
+    let in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(unfit.len() + 1);
+    let heir = preferred.into_iter().chain(in_turn).find(|node| !unfit.contains(node))?;
+    let location = books.results.location(seq, cx)?;
+    cx.expect(heir);
+    cx.send(heir, Message::Adopt(location));
+    Some(heir)
 }
 
 fn review_later(books: &mut Books, seq: Seq, heir: Option<NodeId>, awaited: Awaited, review_at: Time) {
     books.precautions.efforts.insert(seq, Effort { heir, awaited, review_at });
     books.precautions.reviews.push(review_at, seq);
-}
-
-fn is_current(books: &Books, awaited: Awaited) -> bool {
-    awaited.is_none_or(|(task, attempt)| books.tasks.is_securing(task, attempt))
 }
 
 /// Outputs that were lost before they had a second copy have not been seen, so their task simply runs again.

@@ -431,7 +431,9 @@ impl Owner {
                 let step = keep(books, services).map_err(Insecure::Unavailable);
                 securing::on_secured(books, task, attempt, step, services);
             }
-            Keeping::Precaution(awaited) => precautions::on_fetched(books, copy, awaited, extent, services),
+            Keeping::Precaution { awaited, retries } => {
+                precautions::on_fetched(books, copy, (awaited, retries), extent, services)
+            }
             Keeping::Cut { size } => {
                 let is_kept = keep(books, services).is_ok();
                 lineage::on_fetched(books, copy, size, is_kept, services);

@@ -32,7 +32,7 @@ pub(super) struct Copy {
     pub extent: Extent,
     pub kind: Kind,
     pub job: JobId,
-    /// Whether a local owner keeps it because no task could make it again.
+    /// Whether a local owner keeps it because no task could be relied on to make it again.
     pub is_kept: bool,
     /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
     pub is_hot: bool,

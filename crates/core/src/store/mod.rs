@@ -102,7 +102,9 @@ impl Taker {
     fn needs_this_node(&self) -> bool {
         match self {
             Self::Read(_) | Self::LongWait(_) | Self::Unpacker(_) => true,
-            Self::Owner { keeping, .. } => !matches!(keeping, Keeping::Cut { .. } | Keeping::Precaution(_)),
+            Self::Owner { keeping, .. } => {
+                !matches!(keeping, Keeping::Cut { .. } | Keeping::Precaution { .. })
+            }
             Self::Input { .. }
             | Self::Heir { .. }
             | Self::StandIn { .. }
@@ -130,7 +132,7 @@ pub(crate) enum Keeping {
     /// It could not be rebuilt, and is not ready until it is kept.
     Output { task: TaskSeq, attempt: AttemptId },
     /// It is doubted. This attempt's outputs wait for the copy, unless they are ready already.
-    Precaution(Option<(TaskSeq, AttemptId)>),
+    Precaution { awaited: Option<(TaskSeq, AttemptId)>, retries: u8 },
     /// So that its recipe can go.
     Cut { size: u64 },
     /// It was kept already, but that copy was damaged.
@@ -238,6 +240,11 @@ impl Store {
     pub fn keep_in_place(&mut self, copy: CopyId) {
         let found = self.shelf.copies.get(copy).expect("it is here");
         self.keep(copy, found.extent, found.job);
+    }
+
+    /// The copy's owner can do without it after all, so it may be made spare or archived.
+    pub fn stop_keeping(&mut self, copy: CopyId) {
+        self.shelf.copies.get_mut(copy).into_iter().for_each(|found| found.is_kept = false);
     }
 
     /// Makes sure that the copy in this pinned extent is dropped only when the disk is full, if at all.

@@ -6,7 +6,7 @@
 //!
 //! A kept value is never evicted. So beyond a part of the store, one is kept only once it has reached the disk.
 
-use super::Results;
+use super::{Entry, Results};
 use crate::context::Services;
 use crate::timing::PARK_AFTER;
 use crate::{Message, ResultId, Seq};
@@ -27,6 +27,14 @@ impl Results {
         let owner = self.owner;
         for handle in handles.iter().filter(|handle| handle.owner == owner) {
             self.get_mut(handle.seq).into_iter().for_each(|entry| entry.doubted_readers -= 1);
+        }
+    }
+
+    /// While the result was held, the owner's store may have kept it as its only copy. That would now prevent its archiving.
+    pub(super) fn stop_keeping_if_doubted(&self, seq: Seq, services: &mut Services) {
+        let doubted = self.get(seq).filter(|entry| entry.is_doubted && entry.output.is_some());
+        if let Some(stored) = doubted.and_then(Entry::stored) {
+            services.store.stop_keeping(self.copy(seq, stored.checksum));
         }
     }
 

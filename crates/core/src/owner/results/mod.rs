@@ -193,6 +193,7 @@ impl Results {
         }
         let me = self.owner.node;
         let needs_precaution = self.entry(seq).needs_precaution();
+        self.stop_keeping_if_doubted(seq, services);
         if needs_precaution && !self.keep_for_recipes(seq, services) {
             return Some(Swept { seq, task: None, is_gone: false });
         }
