@@ -161,7 +161,7 @@ def test_the_corpus_has_the_same_digests_under_two_hash_seeds(script):
     """A node fixes its workers' hash seed, so this needs processes of its own."""
     programs = [script(CORPUS_DIGESTS, **unlike_processes(number)) for number in (1, 2)]
     first, second = (set(program.succeed(120).splitlines()) for program in programs)
-    assert first == second
+    assert {line.partition(" ")[2] for line in first ^ second} <= corpus.UNSTABLE <= corpus.KEPT
     assert len({line.split()[0] for line in first}) == len(corpus.VALUES)
 
 
@@ -177,17 +177,25 @@ def outcome(handle) -> str:
 def test_the_corpus_is_rebuilt_on_another_node(cluster, trace, library):
     @tenure.remote(**ON_MODEL)
     def make(name):
-        trace.note("make")
+        trace.note(name)
         return corpus.make(name), np.zeros(20_000)  # Large enough to stay on its node.
+
+    def digests(names):
+        take = tenure.remote(**ON_MODEL)(lambda name: digest(corpus.make(name)))
+        return {name: get(take.remote(name)) for name in names if name in corpus.KEPT - corpus.UNSTABLE}
 
     os.environ.update(unlike_processes(1))
     first = cluster.start_model()
     handles = {name: make.remote(name) for name in corpus.VALUES if name.startswith(library)}
     get([tenure.remote(**ON_MODEL)(len).remote(handle) for handle in handles.values()])
+    first_digests = digests(handles)
     os.environ.update(unlike_processes(2))
     cluster.replace_model(first)
     assert {name: outcome(handles[name]) for name in reversed(handles)} == dict.fromkeys(handles, "read")
-    assert trace.count("make") == 2 * len(handles)
+    assert {name: trace.count(name) for name in handles} == {
+        it: 1 if it in corpus.KEPT else 2 for it in handles
+    }
+    assert digests(reversed(handles)) == first_digests  # For when a kept copy is lost too.
 
 
 def outcome_of_a_rebuild(cluster, make) -> str:
@@ -218,8 +226,13 @@ class Solver:
         return {"address": (os.getpid(), id(self))}
 
 
+def test_a_type_that_cannot_be_compared_outlives_its_node(cluster):
+    assert outcome_of_a_rebuild(cluster, lambda _: {"solver": Solver()}) == "read"
+
+
 def test_the_error_names_a_type_that_cannot_be_compared(cluster):
-    error = outcome_of_a_rebuild(cluster, lambda _: {"solver": Solver()})
+    """A first run that had one would have been kept."""
+    error = outcome_of_a_rebuild(cluster, lambda is_first: {"solver": None if is_first else Solver()})
     assert "test_digests.Solver, which cannot be compared" in error
     assert "seed" not in error
 

@@ -20,6 +20,7 @@ from support import OWNER_LOST_LIMIT_S
 from support.clusters import ON_MODEL
 from support.tasks import digest, digest_of, echo, finish, get, lend, make, noise
 from support.trace import eventually
+from tenure import _native
 from tenure.exceptions import NondeterministicTaskError, OwnerLostError
 
 glance = tenure.remote(**ON_MODEL)(lambda value: None)
@@ -92,6 +93,9 @@ DETERMINISTIC = {
     "filtered arrow table": lambda: pa.Table.from_pandas(frame()).filter(np.arange(2000) % 7 == 0).slice(3),
 }
 
+KEPT = {"dataclass", "local class"}
+"""One has a method, and a task defines the other. They are not rebuilt, so their digests are compared directly."""
+
 
 def same(a, b) -> bool:
     if isinstance(a, pd.DataFrame | pa.Table):
@@ -115,34 +119,46 @@ def test_a_deterministic_value_is_rebuilt_on_another_node_without_a_false_alarm(
         trace.note("pass on")
         return value
 
+    @tenure.remote(**ON_MODEL)
+    def digests(value):
+        return _native.digest(build()), _native.digest(value)
+
     os.environ["PYTHONHASHSEED"] = "1"
     first = cluster.start_model()
     produced = produce.remote()
     passed_on = pass_on.remote(produced)
     hand_out(passed_on)
+    first_digests = get(digests.remote(produced))
     os.environ["PYTHONHASHSEED"] = "2"
     second = cluster.replace_model(first)
 
     assert same(get(passed_on), build())
     assert same(get(produced), build())
+    assert get(digests.remote(produced)) == first_digests
+    nodes = [first.name] if kind in KEPT else [first.name, second.name]
     for event in ("produce", "pass on"):
-        assert [note.node for note in trace.notes(event)] == [first.name, second.name]
+        assert [note.node for note in trace.notes(event)] == nodes
 
 
-def test_instances_of_the_scripts_own_class_are_rebuilt_without_a_false_alarm(cluster, trace):
+@pytest.mark.parametrize("has_method", [False, True], ids=["rebuilt", "kept"])
+def test_instances_of_the_scripts_own_class_are_rebuilt_without_a_false_alarm(cluster, trace, has_method):
     @dataclass
     class Quote:
         name: str
 
-        def is_special(self):
-            return self.name in {"trade-1", "trade-2", "trade-3"}
+        @(lambda function: function if has_method else staticmethod(function))
+        def is_special(quote):
+            return quote.name in {"trade-1", "trade-2", "trade-3"}
 
+    digest_there = tenure.remote(**ON_MODEL)(lambda: _native.digest(list(map(Quote, names()))))
     first = cluster.start_model()
     handle = tenure.remote(**ON_MODEL)(lambda: trace.note("run") and list(map(Quote, names()))).remote()
     hand_out(handle)
+    first_digest = get(digest_there.remote())
     cluster.replace_model(first)
     assert get(handle) == list(map(Quote, names()))
-    assert trace.count("run") == 2
+    assert get(digest_there.remote()) == first_digest
+    assert trace.count("run") == (1 if has_method else 2)
 
 
 def test_a_task_that_reads_and_makes_handles_is_rebuilt_without_a_false_alarm(cluster, trace):
