@@ -58,7 +58,15 @@ _FAMILIES = {
 
 _PLAIN_BASES = {object, dict, float, int, list, str, tuple, ABC, Generic, Protocol}
 
-_CONSTRUCTION = {"__new__", "__init__", "__post_init__", "__annotate_func__", "__annotate__"}
+_CONSTRUCTION = {
+    "__new__",
+    "__init__",
+    "__post_init__",
+    "__subclasshook__",
+    "__annotate_func__",
+    "__annotate__",
+}
+"""Functions that run before an instance is finished, or are about the class."""
 
 _FIELDS = {"_tuplegetter", MemberDescriptorType.__name__, GetSetDescriptorType.__name__}
 

@@ -19,7 +19,7 @@ use crate::holds::Claim;
 use crate::session::Session;
 use crate::value::{Encoded, Pickled};
 use crate::worker::Activity;
-use crate::{arguments, doubt, errors, holds, resources};
+use crate::{arguments, errors, holds, resources};
 
 /// A larger function goes through the store, which has one copy for each node and a budget. A template is copied
 /// for each worker, in memory that nothing limits.
@@ -106,9 +106,6 @@ impl Template {
         options: Options<'_>,
     ) -> PyResult<Self> {
         let (py, name) = (code.py(), crate::text::short_name(&name));
-        if !options.verify || options.timeout.is_some() {
-            doubt::note("its worker has submitted a task with verify=False or a time limit");
-        }
         let Options { num_returns, retry_exceptions, .. } = &options;
         let retry_on =
             (!retry_exceptions.is_empty()).then(|| Pickled::function(retry_exceptions)).transpose()?;
