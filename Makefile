@@ -83,6 +83,7 @@ test-promises: install $(VENV)/.tools ## Long: load and faults on seed CHAOS_SEE
 
 test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	$(MAKE) test-sim SEEDS=1000000
+	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --doubts
 	$(PYTHON) crates/core/planted/plant.py simulator
 
 model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs

@@ -22,6 +22,9 @@ enum Command {
         /// Stop after this many failures.
         #[arg(long, default_value_t = 10)]
         failures: usize,
+        /// Make some of the plan's values doubted.
+        #[arg(long)]
+        doubts: bool,
     },
     /// Run one seed, and tell the story of the result at fault.
     Replay {
@@ -29,18 +32,22 @@ enum Command {
         /// Print every event and effect instead.
         #[arg(long)]
         all: bool,
+        /// Make some of the plan's values doubted.
+        #[arg(long)]
+        doubts: bool,
     },
 }
 
 fn main() -> io::Result<ExitCode> {
     let out = &mut io::BufWriter::new(io::stdout().lock());
+    let planner = |doubts| if doubts { Plan::with_doubts } else { Plan::from_seed };
     let has_passed = match Command::parse() {
-        Command::Run { from, seeds, threads, failures } => {
+        Command::Run { from, seeds, threads, failures, doubts } => {
             let threads =
                 threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-            run_seeds(from..from + seeds, threads, failures, out)?
+            run_seeds(from..from + seeds, planner(doubts), threads, failures, out)?
         }
-        Command::Replay { seed, all } => replay_seed(seed, all, out)?,
+        Command::Replay { seed, all, doubts } => replay_seed(seed, planner(doubts)(seed), all, out)?,
     };
     out.flush()?;
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -48,12 +55,13 @@ fn main() -> io::Result<ExitCode> {
 
 fn run_seeds(
     seeds: std::ops::Range<u64>,
+    plan: fn(u64) -> Plan,
     threads: usize,
     failures: usize,
     out: &mut impl Write,
 ) -> io::Result<bool> {
     let began = Instant::now();
-    let sweep = sweep(seeds, threads, failures);
+    let sweep = sweep(seeds, plan, threads, failures);
     writeln!(out, "{}", sweep.coverage)?;
     writeln!(out, "{:>14}{:>14}  exemption (see docs/guarantees.md)", "seeds", "cases")?;
     for exemption in Exemption::ALL {
@@ -67,13 +75,12 @@ fn run_seeds(
     let (run, failed) = (sweep.seeds_run, sweep.failures.len());
     writeln!(out, "{run} seeds, {failed} failed, in {:.1?} on {threads} threads", began.elapsed())?;
     if let Some((seed, _)) = sweep.failures.first() {
-        writeln!(out, "See why with `tenure-sim replay {seed}`.")?;
+        writeln!(out, "See why with `tenure-sim replay {seed}`, and `--doubts` if this run had it.")?;
     }
     Ok(failed == 0)
 }
 
-fn replay_seed(seed: u64, all: bool, out: &mut impl Write) -> io::Result<bool> {
-    let plan = Plan::from_seed(seed);
+fn replay_seed(seed: u64, plan: Plan, all: bool, out: &mut impl Write) -> io::Result<bool> {
     for (slot, node) in plan.nodes.iter().enumerate() {
         let role = if node.driver.is_some() { "driver" } else { "node" };
         writeln!(out, "slot {slot}: {role}, {:?}, store {}", node.resources, node.store_bytes)?;

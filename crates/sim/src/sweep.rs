@@ -25,14 +25,14 @@ pub struct Uses {
 }
 
 /// Stops early once `most_failures` seeds have failed.
-pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> Sweep {
+pub fn sweep(seeds: Range<u64>, plan: fn(u64) -> Plan, threads: usize, most_failures: usize) -> Sweep {
     let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
     let work = || loop {
         let seed = next.fetch_add(1, Ordering::Relaxed);
         if seed >= seeds.end {
             break;
         }
-        let report = run(&Plan::from_seed(seed));
+        let report = run(&plan(seed));
         let mut sweep = sweep.lock().expect("no thread panics with the lock");
         sweep.seeds_run += 1;
         sweep.coverage.merge(&report.coverage);

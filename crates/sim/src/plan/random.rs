@@ -20,6 +20,15 @@ const DETOUR: Duration = Duration::from_millis(2200);
 
 impl Plan {
     pub fn from_seed(seed: u64) -> Self {
+        Self::random(seed, false)
+    }
+
+    /// The same plan, in which some or most of the deterministic tasks are [doubted](super::Nature::Doubted).
+    pub fn with_doubts(seed: u64) -> Self {
+        Self::random(seed, true)
+    }
+
+    fn random(seed: u64, has_doubts: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let is_large = rng.u8(..50) == 0;
         let drivers = one_of(&mut rng, &[1, 1, 1, 2, 2, 3]);
@@ -29,7 +38,7 @@ impl Plan {
         nodes[drivers].resources.named.insert(LICENCE.into(), 2 * UNIT);
 
         let span = Duration::from_millis(one_of(&mut rng, &[300, 3_000, 10_000, 30_000]));
-        let workload = Workload::new(&mut rng, nodes[drivers].resources.cpu, span);
+        let workload = Workload::new(&mut rng, nodes[drivers].resources.cpu, span, has_doubts);
         for node in &mut nodes[..drivers] {
             let steps = if is_large { rng.usize(100..600) } else { rng.usize(5..80) };
             node.driver = Some(workload.driver(&mut rng, steps));

@@ -55,7 +55,7 @@ fn quarter(rng: &Rng) -> u64 {
 
 impl Workload {
     /// Each driver's program takes about `span`, if nothing holds it up.
-    pub fn new(rng: &mut Rng, most_cpu: u64, span: Duration) -> Self {
+    pub fn new(rng: &mut Rng, most_cpu: u64, span: Duration, has_doubts: bool) -> Self {
         Self {
             nested_handles: one_of(rng, &[0.0, 0.2, 0.5, 0.8]),
             nested_tasks: one_of(rng, &[0.0, 0.1, 0.3, 0.5]),
@@ -76,7 +76,7 @@ impl Workload {
             task_time: Duration::from_micros(one_of(rng, &[0, 300, 20_000, 500_000])),
             span,
             most_cpu,
-            doubted_quarters: [0, 0, 1, 3][quarter(rng) as usize],
+            doubted_quarters: if has_doubts { [1, 3, 1, 3][quarter(rng) as usize] } else { 0 },
         }
     }
 

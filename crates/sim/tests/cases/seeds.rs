@@ -12,6 +12,12 @@ fn the_first_seeds_keep_every_promise() {
     (0..200).for_each(|seed| drop(passes(&Plan::from_seed(seed))));
 }
 
+/// In the last two, a disk failed for a while under the only copy, and the download of a second copy broke.
+#[test]
+fn the_first_seeds_keep_every_promise_with_doubted_values() {
+    (0..200).chain([5071, 5689]).for_each(|seed| drop(passes(&Plan::with_doubts(seed))));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for plan in (0..10).map(Plan::from_seed) {
@@ -34,8 +40,8 @@ fn seeds_that_once_failed_keep_every_promise() {
 /// Few random plans get far before their first fault, and until then each task must run once.
 #[test]
 fn seeds_keep_every_promise_with_their_faults_left_out() {
-    for seed in 0..300 {
-        passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::from_seed(seed) });
+    for seed in 0..200 {
+        passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_doubts(seed) });
     }
 }
 
