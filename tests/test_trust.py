@@ -78,7 +78,7 @@ class Frame(pd.DataFrame):
 
 
 def with_attribute(target, value):
-    target.unit = value
+    target.currency = value
     return target
 
 
