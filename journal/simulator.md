@@ -6,6 +6,7 @@ contract alone, before the core existed.
 ```
 cargo run --release -p tenure-sim -- run --seeds 100000   # failures, and counts of the paths reached
 cargo run --release -p tenure-sim -- replay SEED          # the story of the result at fault; --all for more
+cargo run --release -p tenure-sim -- run --doubts         # the same plans, with doubted values
 python3 crates/core/planted/plant.py simulator            # the table of planted bugs below
 ```
 

@@ -1,0 +1,72 @@
+# Doubted results: a second copy for what may not repeat
+
+A result used to rely on its recipe unless it reached another owner's handle. Now it does so only if nothing casts doubt on its
+rebuild. [The worker](trusted-results.md) judges the value, and its task's use of the runtime. This page has the owner's half,
+which is in `crates/core/src/owner/`: `doubted.rs`, `precautions.rs` and `results/doubted.rs`.
+
+## What the owner adds
+
+- **Down from inputs.** A verified task is doubted if a handle that it was given is, or leads to, a result with `verify=False` that
+  could be rebuilt ([R9](bugs/R9-unverified-inputs.md)).
+- **Up from children.** A worker is doubted for the rest of its life once a child of its has had `verify=False` or a time limit,
+  has been doubted, has returned handles, or has loaded a pickled handle ([R2](bugs/R2-names-that-a-child-loaded.md)).
+
+If one output of a task is doubted, all are. An output under 1 KiB needs nothing, since its owner has always kept it.
+
+## The second copy
+
+A doubted result is ready only once its owner's node has a copy. It keeps its recipe, and a rebuild is still compared.
+
+The runner's copy stays the one that is never evicted, and the owner's is a *spare*: it is spilled, and dropped only when the disk is full.
+So there is no budget to choose, and the owner's own `put` and `get` always come first. If the runner is lost, the owner's copy takes its place.
+
+If the owner has no room, or drops its copy later, another node takes a spare copy, and the driver is warned once. If no node takes one within 3 s,
+plus 0.1 s for each MB, the result is ready with one copy and its recipe, and the owner goes on trying. A download that breaks is tried again.
+The task runs again only if its runner is out of reach before anybody has seen the value.
+
+Steps of a chain do not wait for this, and do not run again for it ([R22](bugs/R22-chains-that-ran-again.md)).
+
+## After the last hold
+
+- If only doubted tasks have read the value, it is freed. So a chain keeps its end, and its recipes.
+- If a plain result's recipe needs it, the owner keeps it like a dropped `put`, and its own recipe goes. Beyond a quarter of the
+  store, that happens only once it is on disk.
+- A result that is at most half the size of the dropped values that it read is kept in their place.
+
+Doubt does not pass down from a doubted input. Otherwise one model object would send a whole job's results to its driver.
+
+## What is left
+
+- Plain data that really differs from run to run is not found out in advance.
+- A full disk drops all its spare copies at once. Until another node has one, each of those results has one copy and its recipe.
+  With no other node that has room, it stays so.
+- A dropped value that the owner has no room for is only archived on other nodes, which may drop it.
+- After a runner's death, the owner's copies of its results are no longer spare, so they can leave a small disk with no room for a `put`.
+
+## Cost
+
+One node of two CPUs and a driver, on loopback, on a busy machine. Medians, of two rounds.
+
+| | Plain | Doubted |
+|---|---|---|
+| A result of 10 MB is ready | 4.6 to 5.4 ms | 12.7 to 13.4 ms |
+| The driver has read it | 14.7 to 16.8 ms | 12.8 to 13.5 ms |
+| One step of a chain of 10 kB results | 0.16 to 0.20 ms | 0.21 ms |
+
+Every doubted result crosses its owner's link and takes room there, whether or not the owner reads it.
+The protocol has a new field and a new warning. A node that cannot adopt a copy now says so, with `Dropped`.
+
+## In the simulator
+
+`tenure-sim run --doubts` makes a quarter or three quarters of each plan's deterministic tasks doubted, with another digest in each run. The plain plans are as they were.
+Two rules are new, for all plans. `RunsOnce`: until something goes wrong, a task runs again only if it has failed. `DoubtedResultsAreKept`:
+a deterministic task's result is refused as different only if its owner's disk was full or damaged. `cases/doubted.rs` has the scripted cases.
+
+A first version failed 4 of 16,000 seeds, half of which had doubts:
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 5071 | The task ran on its owner's node, whose disk then failed for 5 s. The only copy was dropped at the first bad read. | Fixed: such a copy gets the patience of a `put`. |
+| 5689 | A download of the second copy broke, and the owner waited 5 s for it. Broken downloads also made the task run again. | Fixed: both are tried again at once. |
+| 2628 | Four nodes in a row crashed just as an innocent task started. | That is [L8](bugs/L8-innocent-tasks.md), and it still fails with `--doubts`. |
+| 13697 | A ready task waited 6.5 s beside a node on which workers had lately failed to start. No output was doubted. | Open, and not traced further. |
