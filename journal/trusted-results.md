@@ -13,6 +13,7 @@ This page has the worker's half. [The guide](../docs/guide.md#which-results-are-
   Constructors, and the methods that `dataclass` and `namedtuple` write, do not count. No bytecode is read and no heap is searched.
 - An error in the walk causes doubt, and never fails the task.
 - pandas' arrays are digested from their public attributes. Frames and indexes keep their own pickles, so declared attributes still count.
+- Reading a masked array's default fill value changes its pickle. The form gives it the array's type, and text is pickled as if it had not been read.
 - The encoded bytes are searched for the name of the node's code folder, also in buffers and as NumPy's wide text.
 
 Of the 366 values of `tests/bugs/test_digest_stability.py`, 124 are doubted, nearly all of SciPy and scikit-learn among them. Reading moves the digest of none of the others.
@@ -59,5 +60,4 @@ These counted reruns of values that are now kept. Each still reads the value aft
 
 - A function that adds a cache to a module's object from outside its class, or fills a module's dict. That is plain data that differs.
 - A path that has been compressed, encoded or hashed.
-- A module's masked array of strings under three characters long, with the default fill value. Reading it changes the fill value that its readers get, from `N/A` to `N`.
 - A new version of a library may add a cache to a listed type. `test_digest_stability.py` finds that, so run it for each.

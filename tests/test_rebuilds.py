@@ -94,7 +94,7 @@ DETERMINISTIC = {
 }
 
 KEPT = {"dataclass", "local class"}
-"""One has a method, and a task defines the other. They are not rebuilt, so their digests are compared directly."""
+"""One has a method, and a task defines the other. They are not rebuilt, so the test compares digests."""
 
 
 def same(a, b) -> bool:

@@ -196,6 +196,15 @@ def test_a_form_leaves_out_nothing_that_a_reader_can_see(kind):
     assert len({digest(value) for value in values}) == len(values)
 
 
+@pytest.mark.parametrize(
+    "kind", ["?", "i1", "u8", "f2", "f4", "g", "c8", "M8[D]", "m8[s]", "O", "U1", "S1", "U9", "i1,U1"]
+)
+def test_reading_a_masked_arrays_default_fill_value_does_not_move_its_digest(kind):
+    array = np.ma.array(np.zeros(2, kind), mask=[False, True])
+    before = digest(array)
+    assert array.fill_value is not None and digest(array) == before
+
+
 def catch():
     with pytest.raises(ZeroDivisionError):
         tenure.get(tenure.remote(lambda: 1 / 0).remote())
@@ -206,7 +215,7 @@ def children():
 
 
 def calls_with_handles():
-    """The package hashes them and reads their ids, to pickle them and to see whether the function has changed."""
+    """The package hashes them and reads their ids, to pickle them and to notice changes."""
     handles = {"a": tenure.put(1)}
     child = tenure.remote(lambda more: tenure.get([handles["a"], *more]))
     return tenure.get([child.remote(children()) for _ in range(2)]), handles["a"] in children()

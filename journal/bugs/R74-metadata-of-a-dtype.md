@@ -15,7 +15,7 @@ A frame's canonical form grouped its numeric columns by `dtype.str`, which leave
 A column with metadata is digested as an array of its own, with its whole dtype.
 
 The same mistake was in the forms of subclasses, which had their base's form and so lost their own attributes. A form now applies only within its own package.
-The new forms of [R1](R1-date-index.md) leave a frame's declared attributes in the digest, and only a number's default fill value is normalised.
+The new forms of [R1](R1-date-index.md) leave a frame's declared attributes in the digest, and only a default fill value is normalised.
 
 ## Tests
 

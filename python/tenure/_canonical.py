@@ -97,8 +97,12 @@ def _numpy_array(array: Any) -> object:
 
 
 def _masked_array(array: Any) -> object:
-    """A number's default `fill_value` takes the array's type once it has been read. Any other has it already."""
-    fill = array.fill_value.astype(array.dtype) if array.dtype.kind in "iufc" else array.fill_value
+    """The default `fill_value` takes the array's type once it has been read, and any other has it already.
+
+    Text is left alone, because that could cut it short.
+    """
+    fill = sys.modules["numpy"].asarray(array.fill_value)
+    fill = fill[()] if array.dtype.kind in "SU" else fill.astype(array.dtype)
     return array.filled(), sys.modules["numpy.ma"].getmaskarray(array), fill
 
 

@@ -1,7 +1,7 @@
 """Pickles for the arrays and frames whose own would be copied in, so that they are read in place instead.
 
 NumPy's numbers, Arrow, and pandas columns made of either already hand their buffers to the pickler.
-One of SciPy's distributions is here too, since its own pickle is wrong.
+Masked text and one of SciPy's distributions are here too, since their own pickles are wrong.
 """
 
 import sys
@@ -20,6 +20,16 @@ def _reduce_array(array: Any) -> Reduced | None:
 
 def _view(array: Any, dtype: Any) -> Any:
     return array.view(dtype)
+
+
+def _reduce_masked(array: Any) -> Reduced | None:
+    """Once the default fill value `N/A` has been read, NumPy pickles it, and loading cuts it short."""
+    fill = array._fill_value
+    if array.dtype.kind not in "SU" or fill is None or fill.dtype.itemsize <= array.dtype.itemsize:
+        return None
+    (unread := array.view())._fill_value = None
+    reduced: Reduced = unread.__reduce__()
+    return reduced
 
 
 def _reduce_polars(value: Any) -> Reduced | None:
@@ -67,6 +77,7 @@ def _reduce_normal(distribution: Any) -> Any:
 
 REDUCERS: dict[tuple[str, str], Callable[[Any], Reduced | None]] = {
     ("numpy", "ndarray"): _reduce_array,
+    ("numpy.ma", "MaskedArray"): _reduce_masked,
     ("polars.dataframe.frame", "DataFrame"): _reduce_polars,
     ("polars.series.series", "Series"): _reduce_polars,
     ("scipy.stats._new_distributions", "Normal"): _reduce_normal,
