@@ -10,6 +10,7 @@ mod channel;
 mod client;
 mod completions;
 mod disruption;
+mod doubt;
 mod driver;
 mod errors;
 mod files;
@@ -51,6 +52,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<template::Template>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(files::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;
     module.add_function(wrap_pyfunction!(listing::list_files, module)?)?;

@@ -18,7 +18,7 @@ pub(super) enum Kind {
     Cached,
     /// Made here, or kept for a local owner. It may be the only one, so it is spilled instead.
     Primary,
-    /// It was primary, but its owner relies on another node's. It is spilled, and dropped only when the disk is full.
+    /// Its owner relies on another node's, but wants this one too, or did. It is spilled, and dropped only when the disk is full.
     Spare,
     /// Its owner is a driver that has been declared dead, and may return (`orphans.rs`).
     Orphan,
@@ -32,7 +32,7 @@ pub(super) struct Copy {
     pub extent: Extent,
     pub kind: Kind,
     pub job: JobId,
-    /// Whether a local owner keeps it because no task could make it again.
+    /// Whether a local owner keeps it because no task could be relied on to make it again.
     pub is_kept: bool,
     /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
     pub is_hot: bool,

@@ -275,6 +275,7 @@ impl Client {
             checksum: value.checksum,
             digest: value.digest,
             opaque_type: None,
+            doubt: None,
             inner: value.inner.clone(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::Fault;
+use tenure_sim::plan::{Fault, Pace};
 use tenure_sim::{Plan, replay};
 
 use crate::script::passes;
@@ -10,6 +10,12 @@ use crate::script::passes;
 #[test]
 fn the_first_seeds_keep_every_promise() {
     (0..200).for_each(|seed| drop(passes(&Plan::from_seed(seed))));
+}
+
+/// In the last two, a disk failed for a while under the only copy, and the download of a second copy broke.
+#[test]
+fn the_first_seeds_keep_every_promise_with_doubted_values() {
+    (0..200).chain([5071, 5689]).for_each(|seed| drop(passes(&Plan::with_doubts(seed))));
 }
 
 #[test]
@@ -28,6 +34,14 @@ fn seeds_that_once_failed_keep_every_promise() {
         200293224, 200294724,
     ] {
         passes(&Plan::from_seed(seed));
+    }
+}
+
+/// Few random plans get far before their first fault, and until then each task must run once.
+#[test]
+fn seeds_keep_every_promise_with_their_faults_left_out() {
+    for seed in 0..200 {
+        passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_doubts(seed) });
     }
 }
 
