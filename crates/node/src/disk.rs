@@ -3,12 +3,13 @@
 //! Its queues hold only what the core has asked for, and each operation stands for an extent of the store.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::mpsc;
 use std::task::{Context, Poll};
 use std::{io, thread};
 
-use tenure_core::{DiskError, DiskOp, Event, Extent};
-use tenure_store::Arena;
+use tenure_core::{CopyId, DiskError, DiskOp, Event, Extent};
+use tenure_store::{Arena, WriteBack};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// Spills that lie within this much of the file wait for the device together.
@@ -16,20 +17,33 @@ const BATCH_BYTES: u64 = 16 << 20;
 
 /// Once it is dropped, the thread ends with the operation that it is on.
 pub struct Disk {
-    ops: mpsc::Sender<DiskOp>,
+    orders: mpsc::Sender<Order>,
     done: UnboundedReceiver<Event>,
 }
 
+#[derive(Clone, Copy)]
+enum Order {
+    Op(DiskOp),
+    Read(CopyId, Extent),
+}
+
 impl Disk {
-    pub fn new(arena: Arena) -> io::Result<Self> {
-        let (ops, queued) = mpsc::channel();
+    pub fn new(arena: Arena, spill_path: &Path) -> io::Result<Self> {
+        let write_back = WriteBack::open(spill_path)?;
+        let (orders, queued) = mpsc::channel();
         let (finished, done) = unbounded_channel();
-        thread::Builder::new().name("tenure-disk".into()).spawn(move || work(&arena, &queued, &finished))?;
-        Ok(Self { ops, done })
+        thread::Builder::new()
+            .name("tenure-disk".into())
+            .spawn(move || work(&arena, write_back, &queued, &finished))?;
+        Ok(Self { orders, done })
     }
 
     pub fn start(&self, op: DiskOp) {
-        self.ops.send(op).expect("the disk's thread panicked");
+        self.orders.send(Order::Op(op)).expect("the disk's thread panicked");
+    }
+
+    pub fn start_read(&self, copy: CopyId, extent: Extent) {
+        self.orders.send(Order::Read(copy, extent)).expect("the disk's thread panicked");
     }
 
     pub fn gather(&mut self, cx: &mut Context, events: &mut Vec<Event>) {
@@ -39,37 +53,56 @@ impl Disk {
     }
 }
 
-fn work(arena: &Arena, queued: &mpsc::Receiver<DiskOp>, finished: &UnboundedSender<Event>) {
+pub fn read(arena: &Arena, copy: CopyId, extent: Extent) -> Event {
+    let mut bytes = vec![0; extent.len as usize];
+    let read = arena.read(extent, 0, &mut bytes);
+    Event::Read(copy, extent, read.ok().map(|()| bytes.into()))
+}
+
+fn work(
+    arena: &Arena,
+    mut write_back: WriteBack,
+    queued: &mpsc::Receiver<Order>,
+    finished: &UnboundedSender<Event>,
+) {
     let mut reporter =
         Reporter { arena, finished, free_at_start_bytes: arena.free_disk_bytes(), last_failure: None };
     let mut next = None;
-    while let Some(op) = next.take().or_else(|| queued.recv().ok()).filter(|_| !finished.is_closed()) {
-        let Some(mut span) = kept_spill(op) else {
+    while let Some(order) = next.take().or_else(|| queued.recv().ok()).filter(|_| !finished.is_closed()) {
+        let op = match order {
+            Order::Op(op) => op,
+            Order::Read(copy, extent) => {
+                let _ = finished.send(read(arena, copy, extent));
+                continue;
+            }
+        };
+        let Some((_, mut span)) = kept_spill(order) else {
             reporter.report(op, arena.perform(op).as_ref().copied());
             continue;
         };
         // Waiting for the device after each small value would be a hundred times slower.
         let mut batch = vec![(op, arena.perform(op))];
-        while let Ok(op) = queued.try_recv() {
-            let wider = kept_spill(op).map(|to| span.start.min(to.start)..span.end.max(to.end));
-            let Some(wider) = wider.filter(|it| it.end - it.start <= BATCH_BYTES) else {
-                next = Some(op);
+        while let Ok(order) = queued.try_recv() {
+            let wider =
+                kept_spill(order).map(|(op, to)| (op, span.start.min(to.start)..span.end.max(to.end)));
+            let Some((op, wider)) = wider.filter(|(_, it)| it.end - it.start <= BATCH_BYTES) else {
+                next = Some(order);
                 break;
             };
             span = wider;
             batch.push((op, arena.perform(op)));
         }
-        let written_back = arena.write_back(Extent { offset: span.start, len: span.end - span.start });
+        let written_back = write_back.wait(arena, Extent { offset: span.start, len: span.end - span.start });
         for (op, written) in batch {
             reporter.report(op, written.as_ref().and(written_back.as_ref()).copied());
         }
     }
 }
 
-/// Where it goes, if it is a spill that must reach the device.
-fn kept_spill(op: DiskOp) -> Option<Range<u64>> {
-    let DiskOp::Spill { to, is_kept: true, .. } = op else { return None };
-    Some(to.offset..to.offset + to.len)
+/// The operation and where it writes, if it is a spill that must reach the device.
+fn kept_spill(order: Order) -> Option<(DiskOp, Range<u64>)> {
+    let Order::Op(op @ DiskOp::Spill { to, is_kept: true, .. }) = order else { return None };
+    Some((op, to.offset..to.offset + to.len))
 }
 
 struct Reporter<'a> {

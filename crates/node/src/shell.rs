@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::alarm::Alarm;
-use crate::disk::Disk;
+use crate::disk::{self, Disk};
 use crate::folder::Folder;
 use crate::logs::LogKeeper;
 use crate::lull::LullWatch;
@@ -122,7 +122,7 @@ impl Shell {
                 Time::default(),
             ),
             born: Instant::now(),
-            disk: Disk::new(tether.arena.clone())?,
+            disk: Disk::new(tether.arena.clone(), &folder.spill_path())?,
             committer: Committer::new(tether.arena.clone()),
             logs: LogKeeper::start(folder.path())?,
             loopback: LoopbackWatch::new(network.address(), options.driver.is_some()),
@@ -326,11 +326,8 @@ impl Shell {
             Effect::Write(extent, bytes) => {
                 self.tether.arena.write(extent, &bytes).expect("a write to shared memory cannot fail");
             }
-            Effect::Read(copy, extent) => {
-                let mut bytes = vec![0; extent.len as usize];
-                let read = self.tether.arena.read(extent, 0, &mut bytes);
-                self.events.push(Event::Read(copy, extent, read.ok().map(|()| bytes.into())));
-            }
+            Effect::Read(copy, extent) if extent.is_on_disk() => self.disk.start_read(copy, extent),
+            Effect::Read(copy, extent) => self.events.push(disk::read(&self.tether.arena, copy, extent)),
             Effect::Commit(extent) => self.committer.start(extent),
             Effect::Trim(extent) => {
                 self.committer.cancel(extent);

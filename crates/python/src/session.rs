@@ -151,10 +151,9 @@ impl Session {
         let mut tries = 1;
         loop {
             let mut sink = StoreSink(self.arena.fill(extent));
-            // It may be the only copy, and the page cache would hide a write that the device fails.
-            let write_back = || if extent.is_on_disk() { self.arena.write_back(extent) } else { Ok(()) };
-            match py.detach(|| layout.write(digesting, &mut sink).and_then(|it| write_back().map(|()| it))) {
-                Ok(meaning) => return Ok((sink.0.finish(), meaning)),
+            let write = move || layout.write(digesting, &mut sink).map(|meaning| (sink.0.finish(), meaning));
+            match py.detach(|| self.arena.write_through(extent, write)) {
+                Ok(written) => return Ok(written),
                 Err(_) if DISK_REST * tries < limit => tries += 1,
                 Err(error) => {
                     let node = self.owner.node;

@@ -3,11 +3,10 @@
 
 use std::io;
 use std::num::NonZeroU64;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use memmap2::{Advice, MmapMut};
-use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatfs, fstatvfs};
+use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{Errno, retry_on_intr};
 use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -69,42 +68,19 @@ impl Arena {
         }
     }
 
-    /// Waits until the device has taken what was written to this part of the spill file. Nothing need outlast a loss
-    /// of power, so it does not wait for the file system's journal, as `fdatasync` would.
-    pub fn write_back(&self, extent: Extent) -> io::Result<()> {
-        // A thin volume says that it is full, but the file system had room, so the store has not filled it.
-        self.sync(extent).map_err(io::Error::other)
-    }
-
-    #[expect(unsafe_code)]
-    fn sync(&self, extent: Extent) -> io::Result<()> {
-        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
-        let (file, offset) = self.locate(extent);
-        // There the call succeeds and does nothing, since the pages belong to the file underneath.
-        if fstatfs(file).is_ok_and(|disk| disk.f_type == libc::OVERLAYFS_SUPER_MAGIC) {
-            return file.sync_data();
-        }
-        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the call takes no pointer, and the descriptor is open for as long as `self` lives.
-        if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, extent.len as i64, flags) } == 0 {
-            return Ok(());
-        }
-        let error = io::Error::last_os_error();
-        match error.raw_os_error() {
-            // Some sandboxes lack the call, and each has its own way to say so.
-            Some(libc::ENOSYS | libc::EPERM | libc::EACCES | libc::EINVAL | libc::EOPNOTSUPP) => {
-                file.sync_data()
-            }
-            _ => Err(error),
-        }
-    }
-
-    /// Blocks for as long as the disk takes. A spill of a kept copy needs [`write_back`](Self::write_back) too.
+    /// Blocks for as long as the disk takes. A spill of a kept copy needs a [`WriteBack`](crate::WriteBack) too.
     pub fn perform(&self, op: DiskOp) -> io::Result<()> {
         match op {
             DiskOp::Spill { from, to, .. } => self.write(to, self.view(from)),
             DiskOp::Reserve(extent) => self.reserve(extent),
             DiskOp::Verify(extent, expected) => self.scan(extent, expected, |_, _| Ok(())),
+            DiskOp::Flush(extent, expected) => {
+                // Another may have taken the device's error already, so only reading from the device can tell.
+                let blocks = blocks_around(extent);
+                self.sync(self.spill_file(), blocks)?;
+                self.forget_cached(blocks);
+                self.scan(extent, expected, |_, _| Ok(()))
+            }
             DiskOp::Restore { from, to, checksum } => self.scan(from, checksum, |at, bytes| {
                 self.write(Extent { offset: to.offset + at, len: to.len - at }, bytes)
             }),
@@ -170,14 +146,22 @@ impl Arena {
         }
         if Checksum(hasher.digest()) != expected {
             // The page cache would otherwise give the next check the same bad read.
-            let (file, offset) = self.locate(extent);
-            let start = offset - offset % BLOCK_BYTES;
-            let len = (offset + extent.len).next_multiple_of(BLOCK_BYTES) - start;
-            let _ = fadvise(file, start, NonZeroU64::new(len), rustix::fs::Advice::DontNeed);
+            self.forget_cached(blocks_around(extent));
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the bytes do not match their checksum"));
         }
         Ok(())
     }
+
+    fn forget_cached(&self, extent: Extent) {
+        let (file, offset) = self.locate(extent);
+        let _ = fadvise(file, offset, NonZeroU64::new(extent.len), rustix::fs::Advice::DontNeed);
+    }
+}
+
+/// The page cache drops only whole pages, which may be as large as a block.
+fn blocks_around(Extent { offset, len }: Extent) -> Extent {
+    let start = offset - offset % BLOCK_BYTES;
+    Extent { offset: start, len: (offset + len).next_multiple_of(BLOCK_BYTES) - start }
 }
 
 /// The start and length of each chunk, within the extent.

@@ -14,6 +14,7 @@ mod mapping;
 mod tier;
 mod turnstile;
 mod views;
+mod write_back;
 
 pub use arena::Arena;
 pub use committer::Committer;
@@ -23,6 +24,7 @@ pub use filler::Filler;
 pub use heap::trim_heap;
 pub use turnstile::Turnstile;
 pub use views::UserView;
+pub use write_back::WriteBack;
 
 use tenure_core::Checksum;
 

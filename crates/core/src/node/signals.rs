@@ -128,7 +128,7 @@ impl Node {
                 Ok(extent) => services.cx.effects.push(Effect::Read(copy, extent)),
                 Err(_) => self.on_pack_read(copy, None),
             },
-            Taker::Nobody => services.store.unpin_if_acquired(extent),
+            Taker::Borrower | Taker::Nobody => services.store.unpin_if_acquired(extent),
         }
     }
 

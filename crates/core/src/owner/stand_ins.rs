@@ -114,7 +114,7 @@ fn pay_for(books: &mut Books, location: &Location, charge: u64, services: &mut S
     if *spent < location.size {
         return Prospect::Keep;
     }
-    let extent = services.store.acquire(location, Taker::Nobody, &mut services.cx);
+    let extent = services.store.acquire(location, Taker::Borrower, &mut services.cx);
     let Some(extent) = extent else { return Prospect::Awaiting(location.clone()) };
     services.store.unpin(extent);
     Prospect::Recipe

@@ -138,6 +138,7 @@ impl Arrivals {
         match shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => self.deliver(copy, extent, shelf, cx),
             Lookup::Unverified => shelf.verify(copy, cx),
+            Lookup::Unflushed => shelf.flush(copy, cx),
             Lookup::Popular => room.apply(Applicant::new(arrival.size, Purpose::Restore(copy), cx.now)),
             Lookup::Absent => {
                 if arrival.sources.contains(&cx.me.node) {
@@ -301,7 +302,7 @@ impl Arrivals {
             cx.send(from, Message::Doubt(copy));
         }
         match result {
-            Ok(()) => self.on_arrived(copy, into, shelf, cx),
+            Ok(()) => self.on_arrived(copy, into, shelf, room, cx),
             Err(DownloadError::Corrupt) => self.start_over(copy, into, shelf, room, cx),
             Err(DownloadError::DiskFailed) => {
                 let arrival = self.arrival(copy);
@@ -344,12 +345,24 @@ impl Arrivals {
         }
     }
 
-    fn on_arrived(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
+    fn on_arrived(
+        &mut self,
+        copy: CopyId,
+        into: Extent,
+        shelf: &mut Shelf,
+        room: &mut Room,
+        cx: &mut Context,
+    ) {
         let owner = copy.result.owner.node;
         if shelf.copies.get(copy).is_none() && !cx.roster.is_dead(owner) {
             shelf.extents.pin(into);
             shelf.insert(copy, into, Kind::Cached, self.pending[&copy].job);
             cx.send(owner, Message::Copied(copy));
+        }
+        let is_to_be_kept = self.pending[&copy].takers.iter().any(|taker| taker.access() == Access::Keep);
+        if is_to_be_kept && shelf.copies.get(copy).is_some_and(|found| found.extent.is_on_disk()) {
+            // The bytes may be only in the page cache, so the copy is looked up like any other on the disk.
+            return self.start_over(copy, into, shelf, room, cx);
         }
         self.deliver(copy, into, shelf, cx);
     }

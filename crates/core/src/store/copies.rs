@@ -34,6 +34,8 @@ pub(super) struct Copy {
     pub job: JobId,
     /// Whether a local owner keeps it because no task could make it again.
     pub is_kept: bool,
+    /// Whether the device is known to have taken it. A kept copy is on the disk only once that is so.
+    pub is_flushed: bool,
     /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
     pub is_hot: bool,
     /// Whether it is queued for the disk.

@@ -86,6 +86,8 @@ pub(crate) enum Taker {
         task: TaskId,
         attempt: AttemptId,
     },
+    /// A local owner, which will keep it as a stand-in if it is at hand.
+    Borrower,
     /// A local owner, which will read the recipes in it.
     Unpacker(CopyId),
     /// It is only wanted at hand for later.
@@ -102,6 +104,7 @@ impl Taker {
             Self::Input { .. }
             | Self::Heir { .. }
             | Self::StandIn { .. }
+            | Self::Borrower
             | Self::Nobody
             | Self::Upload(_) => false,
         }
@@ -111,11 +114,8 @@ impl Taker {
         match self {
             Self::Upload(_) | Self::LongWait(_) => Access::Upload,
             Self::Read(_) | Self::Input { .. } => Access::View,
-            Self::Owner { .. }
-            | Self::Heir { .. }
-            | Self::StandIn { .. }
-            | Self::Unpacker(_)
-            | Self::Nobody => Access::Keep,
+            Self::Heir { .. } | Self::Unpacker(_) | Self::Nobody => Access::Check,
+            Self::Owner { .. } | Self::StandIn { .. } | Self::Borrower => Access::Keep,
         }
     }
 }
@@ -214,6 +214,8 @@ impl Store {
     /// Makes a copy of a filled extent, taking over the caller's pin. The caller tells the owner.
     pub fn insert(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.shelf.insert(copy, extent, Kind::Primary, job);
+        // A process that writes straight to the disk waits for the device.
+        self.shelf.copies.get_mut(copy).expect("it is here").is_flushed = extent.is_on_disk();
     }
 
     /// As [`insert`](Self::insert), for a local owner's value that no task could make again.
@@ -225,14 +227,17 @@ impl Store {
     /// Keeps the copy in this pinned extent for a local owner, which has no recipe for it.
     pub fn keep(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.make_primary(copy, extent, job);
-        self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
+        let found = self.shelf.copies.get_mut(copy).expect("it is here");
+        // The extent was flushed when it was acquired, perhaps under another name.
+        found.is_flushed |= found.extent == extent && extent.is_on_disk();
+        found.is_kept = true;
     }
 
     /// Makes sure that the copy in this pinned extent is not dropped for lack of room.
     fn make_primary(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         if self.shelf.copies.get(copy).is_none_or(|found| found.kind != Kind::Primary) {
             self.pin(extent);
-            self.insert(copy, extent, job);
+            self.shelf.insert(copy, extent, Kind::Primary, job);
         }
     }
 
@@ -306,7 +311,7 @@ impl Store {
     fn try_acquire(&mut self, copy: CopyId, access: Access, cx: &Context) -> Option<Extent> {
         match self.shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => Some(extent),
-            Lookup::Unverified | Lookup::Popular | Lookup::Absent => None,
+            Lookup::Unverified | Lookup::Unflushed | Lookup::Popular | Lookup::Absent => None,
         }
     }
 

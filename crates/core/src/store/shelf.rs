@@ -44,9 +44,10 @@ pub(super) struct Shelf {
 
 #[derive(Clone, Debug)]
 enum Job {
-    Spill { copy: CopyId, from: Extent, to: Extent, for_room: bool },
+    Spill { copy: CopyId, from: Extent, to: Extent, for_room: bool, is_kept: bool },
     Reserve(Extent, Applicant),
     Verify(CopyId, Extent),
+    Flush(CopyId, Extent),
     Restore { copy: CopyId, from: Extent, to: Extent },
 }
 
@@ -68,6 +69,8 @@ pub(super) enum Access {
     /// A local process reads it: from shared memory, or else by loading and checking it for itself.
     View,
     /// This node will rely on having it, so a damaged copy should be found while there may be another.
+    Check,
+    /// It will be the only lasting copy, so the device must have taken it too.
     Keep,
 }
 
@@ -75,6 +78,7 @@ pub(super) enum Lookup {
     /// It has been pinned.
     Here(Extent),
     Unverified,
+    Unflushed,
     /// It is on disk and has been read before, so it is worth a place in shared memory.
     Popular,
     Absent,
@@ -100,11 +104,21 @@ impl Shelf {
     /// The copy takes over the caller's pin.
     pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: JobId) {
         let (since, health) = (self.next_round, Health::Unchecked);
-        let copy =
-            Copy { extent, kind, job, is_kept: false, is_hot: false, is_spilling: false, since, health };
+        let copy = Copy {
+            extent,
+            kind,
+            job,
+            is_kept: false,
+            is_flushed: false,
+            is_hot: false,
+            is_spilling: false,
+            since,
+            health,
+        };
         if let Some(replaced) = self.copies.insert(id, copy) {
             let copy = self.copies.get_mut(id).expect("it has just been inserted");
             copy.is_kept = replaced.is_kept;
+            copy.is_flushed = replaced.is_flushed && replaced.extent == extent;
             copy.is_spilling = replaced.is_spilling && replaced.extent == extent;
             self.extents.unpin(replaced.extent);
         }
@@ -124,11 +138,12 @@ impl Shelf {
     pub fn look_up(&mut self, id: CopyId, access: Access, now: Time) -> Lookup {
         let Some(copy) = self.copies.get_mut(id) else { return Lookup::Absent };
         let is_on_disk = copy.extent.is_on_disk();
-        let restored = if is_on_disk && access != Access::Keep { self.restored.get(id) } else { None };
+        let restored = if is_on_disk && access < Access::Check { self.restored.get(id) } else { None };
         let extent = match (restored, access) {
             (Some(restored), _) => restored,
+            (_, Access::Keep) if is_on_disk && !copy.is_flushed => return Lookup::Unflushed,
             _ if copy.health.is_suspect() => return Lookup::Unverified,
-            (_, Access::Keep) if is_on_disk && !copy.health.was_verified_recently(now) => {
+            (_, Access::Check | Access::Keep) if is_on_disk && !copy.health.was_verified_recently(now) => {
                 return Lookup::Unverified;
             }
             (_, Access::View) if is_on_disk && copy.is_hot => return Lookup::Popular,
@@ -144,6 +159,13 @@ impl Shelf {
         self.extents.pin(copy.extent);
         self.jobs.push_back(Job::Verify(id, copy.extent));
         cx.effects.push(Effect::Disk(DiskOp::Verify(copy.extent, id.checksum)));
+    }
+
+    pub fn flush(&mut self, id: CopyId, cx: &mut Context) {
+        let extent = self.copies.get(id).expect("it has just been looked up").extent;
+        self.extents.pin(extent);
+        self.jobs.push_back(Job::Flush(id, extent));
+        cx.effects.push(Effect::Disk(DiskOp::Flush(extent, id.checksum)));
     }
 
     /// Copies from disk into an extent of shared memory, whose pin passes to the job.
@@ -198,7 +220,7 @@ impl Shelf {
         copy.is_spilling = true;
         self.extents.pin(from);
         self.spilling_bytes += from.len;
-        self.jobs.push_back(Job::Spill { copy: id, from, to, for_room });
+        self.jobs.push_back(Job::Spill { copy: id, from, to, for_room, is_kept });
         cx.effects.push(Effect::Disk(DiskOp::Spill { from, to, is_kept }));
     }
 
@@ -216,15 +238,22 @@ impl Shelf {
     pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) -> Finished {
         let ok = result.is_ok();
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
-            Job::Spill { copy, from, to, for_room } => {
+            Job::Spill { copy, from, to, for_room, is_kept } => {
                 self.spilling_bytes -= from.len;
                 match self.copies.get_mut(copy).filter(|copy| copy.extent == from) {
                     found if !ok => {
                         found.into_iter().for_each(|copy| copy.is_spilling = false);
                         self.extents.unpin_refused(to, cx);
                     }
+                    // Its owner has come to keep it meanwhile, and this write did not wait for the device.
+                    Some(found) if found.is_kept && !is_kept => {
+                        found.is_spilling = false;
+                        self.extents.unpin(to);
+                        self.spill(copy, for_room, cx);
+                    }
                     Some(&mut Copy { kind, job, .. }) => {
                         self.insert(copy, to, kind, job);
+                        self.copies.get_mut(copy).expect("it has just been inserted").is_flushed = is_kept;
                         self.spilled_bytes_total += if for_room { from.len } else { 0 };
                     }
                     None => self.extents.unpin(to),
@@ -245,6 +274,12 @@ impl Shelf {
                 Finished::Reserve(applicant, Some(extent))
             }
             Job::Verify(id, extent) => self.on_checked(id, extent, result, cx),
+            Job::Flush(id, extent) => {
+                if let Some(copy) = self.copies.get_mut(id).filter(|copy| copy.extent == extent) {
+                    copy.is_flushed |= ok;
+                }
+                self.on_checked(id, extent, result, cx)
+            }
             Job::Restore { copy, from, to } => {
                 if ok {
                     self.restored.insert(copy, to, cx.now);

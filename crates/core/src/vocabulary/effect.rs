@@ -178,6 +178,8 @@ pub enum DiskOp {
     Reserve(Extent),
     /// Read an extent of either tier. It fails if the bytes are missing or differ.
     Verify(Extent, Checksum),
+    /// The same for an extent of the spill file, but it waits for the device to take the bytes, and reads them from there.
+    Flush(Extent, Checksum),
     /// Copy from the spill file to shared memory. It fails if the bytes that it wrote there differ.
     Restore { from: Extent, to: Extent, checksum: Checksum },
     /// Give these blocks of the spill file back.

@@ -30,7 +30,11 @@ impl Disk {
     }
 
     pub fn start(&mut self, op: DiskOp, store: &mut Store, env: &mut Env) -> Checked {
-        if let DiskOp::Spill { from, .. } | DiskOp::Verify(from, _) | DiskOp::Restore { from, .. } = op {
+        if let DiskOp::Spill { from, .. }
+        | DiskOp::Verify(from, _)
+        | DiskOp::Flush(from, _)
+        | DiskOp::Restore { from, .. } = op
+        {
             store.lock(from)?;
         }
         if let DiskOp::Restore { to, .. } = op {
@@ -57,7 +61,7 @@ impl Disk {
         }
         let (to, bytes) = match op {
             DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
-            DiskOp::Verify(extent, checksum) => {
+            DiskOp::Verify(extent, checksum) | DiskOp::Flush(extent, checksum) => {
                 return Ok(Some(Event::DiskDone(self.check(extent, checksum, store, env, oracle)?)));
             }
             DiskOp::Restore { from, to, checksum } => {
