@@ -103,6 +103,10 @@ pub const UNWANTED_STALL_LASTS: Duration = millis(15_000);
 /// After a write has failed, the disk is taken to be full for this long. A failed read is tried again this often.
 pub const DISK_REST: Duration = millis(1_000);
 
+/// A disk is taken to hang once a single system call has waited this long for it. If the call then returns, the disk
+/// may only be slow, so it is given twice as long the next time.
+pub const DISK_PATIENCE: Duration = millis(8_000);
+
 /// A value with no recipe is lost once its disk has refused to read it for this long. A disk that refuses writes, and
 /// is not full of the store's own copies, is waited for as long.
 pub const DISK_OUTAGE_LIMIT: Duration = millis(300_000);

@@ -11,6 +11,7 @@
 mod alarm;
 mod calendar;
 mod disk;
+mod disk_watch;
 mod driver;
 mod error;
 mod folder;

@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 
 use crate::alarm::Alarm;
 use crate::disk::{self, Disk};
+use crate::disk_watch::DiskWatch;
 use crate::folder::Folder;
 use crate::logs::LogKeeper;
 use crate::lull::LullWatch;
@@ -59,6 +60,7 @@ pub struct Shell {
     network: Network,
     workers: Workers,
     disk: Disk,
+    disk_watch: DiskWatch,
     committer: Committer,
     logs: LogKeeper,
     alarm: Alarm,
@@ -123,6 +125,7 @@ impl Shell {
             ),
             born: Instant::now(),
             disk: Disk::new(tether.arena.clone(), &folder.spill_path())?,
+            disk_watch: DiskWatch::new(Instant::now()),
             committer: Committer::new(tether.arena.clone()),
             logs: LogKeeper::start(folder.path())?,
             loopback: LoopbackWatch::new(network.address(), options.driver.is_some()),
@@ -192,6 +195,7 @@ impl Shell {
             &mut self.events,
         );
         self.disk.gather(cx, &mut self.events);
+        self.events.extend(self.disk_watch.look(self.tether.arena.oldest_disk_call(), Instant::now()));
         self.tether.requests.take(&mut self.events);
         self.check_patience()
     }

@@ -16,6 +16,7 @@ mod fork;
 mod handle;
 mod holds;
 mod insight;
+mod loading;
 mod notices;
 mod offers;
 mod output;

@@ -1,6 +1,6 @@
 //! A process as the owner of results: it numbers them, and writes their values into the store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Write as _};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +18,7 @@ use tenure_store::{Arena, Filler, Loaded};
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
+use crate::loading::Loader;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
@@ -32,6 +33,7 @@ pub struct Session {
     pub templates: Arc<Registry>,
     pub sites: Sites,
     arena: Arena,
+    loader: Loader,
     next_seq: AtomicU64,
     /// The node has heard of every number before this one.
     known_seq: AtomicU64,
@@ -60,6 +62,7 @@ impl Session {
             job,
             templates,
             sites: Sites::default(),
+            loader: Loader::new(arena.clone()),
             arena,
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),
@@ -99,43 +102,37 @@ impl Session {
     /// Takes charge of the views' pins, and loads the values that are on disk. Gives `None` if any of those was
     /// unreadable. The node has then been told of each, and will check it before it gives it out again.
     pub fn sources(&self, py: Python<'_>, views: Vec<View>) -> PyResult<Option<Vec<Source>>> {
-        let (wanted, mut views) = (views.len(), views.into_iter());
-        let (mut sources, mut loaded) = (Vec::with_capacity(wanted), HashMap::new());
-        while let Some(view) = views.next() {
-            match view {
-                View::Inline(blob) => sources.push(Source::inline(blob)),
-                View::Mapped(extent) => sources.push(Source::pinned(extent, &self.arena, &self.channel)),
-                View::Spilled(spilled) => match self.load(py, spilled.0, spilled.1, &mut loaded) {
-                    Ok(source) => sources.extend(source),
-                    Err(error) => {
-                        self.channel.post(Request::Unpin(views.filter_map(|view| view.extent()).collect()));
-                        return Err(error);
-                    }
-                },
-            }
-        }
+        let (wanted, loaded) = (views.len(), self.load(py, &views));
+        let source = |view| match view {
+            View::Inline(blob) => Some(Source::inline(blob)),
+            View::Mapped(extent) => Some(Source::pinned(extent, &self.arena, &self.channel)),
+            View::Spilled(spilled) => loaded.as_ref().ok()?.get(&spilled.0).cloned().map(Source::loaded),
+        };
+        let mut sources = Vec::with_capacity(wanted);
+        sources.extend(views.into_iter().filter_map(source));
+        loaded?;
         Ok((sources.len() == wanted).then_some(sources))
     }
 
-    /// Ends the pin, since nothing refers to the disk afterwards. A value that is among the `earlier` ones shares their memory.
-    fn load(
-        &self,
-        py: Python<'_>,
-        copy: CopyId,
-        extent: Extent,
-        earlier: &mut HashMap<CopyId, Arc<Loaded>>,
-    ) -> PyResult<Option<Source>> {
-        let loaded = match earlier.get(&copy) {
-            Some(loaded) => Ok(Some(Arc::clone(loaded))),
-            None => py.detach(|| self.arena.load(extent, copy.checksum)).map(|loaded| loaded.map(Arc::new)),
-        };
-        if matches!(loaded, Ok(None)) {
-            self.channel.post(Request::Unreadable(copy));
+    /// Loads each value that is on disk once. Ends their pins, since nothing refers to the disk afterwards.
+    fn load(&self, py: Python<'_>, views: &[View]) -> io::Result<HashMap<CopyId, Arc<Loaded>>> {
+        let spilled = |view: &View| if let View::Spilled(spilled) = view { Some(**spilled) } else { None };
+        let (mut copies, mut seen): (Vec<_>, _) =
+            (views.iter().filter_map(spilled).collect(), HashSet::new());
+        if copies.is_empty() {
+            return Ok(HashMap::new());
         }
-        self.channel.post(Request::Unpin(vec![extent]));
-        let Some(loaded) = loaded? else { return Ok(None) };
-        earlier.insert(copy, Arc::clone(&loaded));
-        Ok(Some(Source::loaded(loaded)))
+        let pins = copies.iter().map(|&(_, extent)| extent).collect();
+        copies.retain(|&(copy, _)| seen.insert(copy));
+        let mut outcomes = Vec::with_capacity(copies.len());
+        for (&(copy, _), outcome) in copies.iter().zip(py.detach(|| self.loader.load(&copies))) {
+            match outcome.transpose() {
+                Some(loaded) => outcomes.push(loaded.map(|loaded| (copy, Arc::new(loaded)))),
+                None => self.channel.post(Request::Unreadable(copy)),
+            }
+        }
+        self.channel.post(Request::Unpin(pins));
+        outcomes.into_iter().collect()
     }
 
     /// Fills an extent, and gives the value's checksum and digest. A disk that refuses is given time to recover.

@@ -39,6 +39,8 @@ impl Coverage {
             Message::Spare(_) => "message: spare",
             Message::Park(_) => "message: park",
             Message::HeldForSilent(_) => "message: held for silent",
+            Message::Stuck(_) => "message: stuck",
+            Message::Unstuck(_) => "message: unstuck",
             Message::Doubt(_) => "message: doubt",
             Message::Crawling(_) => "message: crawling",
             Message::Divert { .. } => "message: divert",

@@ -59,6 +59,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .machines
             .running_in(slot)
             .map(|node| begin(Trouble::DiskFailing(node), "fault: failing disk", span, world)),
+        Fault::HangDisk(slot, span) => {
+            world.machines.running_in(slot).map(|node| hang_disk(node, span, world))
+        }
         Fault::DamageDisk(slot) => strike(slot, "fault: damaged disk", world)
             .map(|node| world.machines.get_mut(node).expect("it was struck").store.damage(&mut world.env)),
         Fault::Misread(slot) => strike(slot, "fault: misread", world)
@@ -109,6 +112,11 @@ fn begin(trouble: Trouble, name: &'static str, span: Duration, world: &mut World
     env.coverage.count(name);
     env.announce(Site::Head, format_args!("fault: {trouble:?} for {span:?}"));
     env.troubles.add(trouble, env.now(), span);
+}
+
+fn hang_disk(node: NodeId, span: Duration, world: &mut World) {
+    begin(Trouble::DiskFailing(node), "fault: hung disk", span, world);
+    world.machines.get_mut(node).expect("it is running").disk.hang(span, &mut world.env);
 }
 
 fn reject(node: NodeId, span: Duration, world: &mut World) {

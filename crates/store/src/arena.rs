@@ -14,8 +14,12 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use tenure_core::{DISK_BASE, Extent};
 
 use crate::Filler;
+use crate::calls::Calls;
 use crate::tier::{Tier, Writable, punch_hole};
 use crate::views::{Backing, Views};
+
+/// No write or wait for the disk is for more than this, so that one that takes long says that the disk has stopped.
+pub(crate) const CALL_BYTES: u64 = 8 << 20;
 
 /// One process's mappings of a store. Clones share them, and they last until the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -28,6 +32,7 @@ struct Tiers {
     views: Views,
     backing: Arc<Backing>,
     disk: File,
+    calls: Calls,
 }
 
 impl Arena {
@@ -44,7 +49,8 @@ impl Arena {
         let disk = spill.into();
         let writable_memory = Writable::map(&memory)?;
         let backing = Backing::new(Arc::clone(&memory.file));
-        Ok(Self(Arc::new(Tiers { memory, writable_memory, views: Views::default(), backing, disk })))
+        let (views, calls) = Default::default();
+        Ok(Self(Arc::new(Tiers { memory, writable_memory, views, backing, disk, calls })))
     }
 
     pub(crate) fn views(&self) -> &Views {
@@ -70,7 +76,7 @@ impl Arena {
     pub fn read(&self, extent: Extent, at: u64, into: &mut [u8]) -> io::Result<()> {
         assert!(at + into.len() as u64 <= extent.len, "a read runs past the end of {extent:?}");
         let (file, offset) = self.locate(extent);
-        file.read_exact_at(into, offset + at)
+        self.call(extent, || file.read_exact_at(into, offset + at))
     }
 
     /// Starts to fill an extent that is the caller's to write.
@@ -83,7 +89,8 @@ impl Arena {
         assert!(bytes.len() as u64 <= extent.len, "a write runs past the end of {extent:?}");
         let (file, offset) = self.locate(extent);
         if extent.is_on_disk() {
-            return file.write_all_at(bytes, offset);
+            let mut pieces = bytes.chunks(CALL_BYTES as usize).zip((offset..).step_by(CALL_BYTES as usize));
+            return pieces.try_for_each(|(piece, at)| self.call(extent, || file.write_all_at(piece, at)));
         }
         self.0.writable_memory.copy_in(offset, bytes);
         Ok(())
@@ -102,7 +109,7 @@ impl Arena {
     /// Gives an unused extent's pages or blocks back to the system.
     pub fn trim(&self, extent: Extent) -> io::Result<()> {
         let (file, offset) = self.locate(extent);
-        match punch_hole(file, offset, extent.len) {
+        match self.call(extent, || punch_hole(file, offset, extent.len)) {
             // Such a file system keeps the blocks, and later extents use them again.
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
             outcome => outcome,
@@ -123,6 +130,16 @@ impl Arena {
             offset = offset.max(next.offset + next.len);
         }
         Ok(())
+    }
+
+    /// The number of the system call that has waited longest for the disk, among this process's that still do.
+    pub fn oldest_disk_call(&self) -> Option<u64> {
+        self.0.calls.oldest()
+    }
+
+    /// Makes a system call on the file behind this extent.
+    pub(crate) fn call<T>(&self, extent: Extent, call: impl FnOnce() -> T) -> T {
+        if extent.is_on_disk() { self.0.calls.track(call) } else { call() }
     }
 
     /// The file behind the extent's tier, and its offset there.

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatvfs};
@@ -89,42 +89,55 @@ impl Arena {
     }
 
     /// Copies a pinned extent into private memory, and checks the copy. Gives `None` if the disk fails, or returns
-    /// other bytes. An error is this process's own lack of memory.
-    pub fn load(&self, extent: Extent, expected: Checksum) -> io::Result<Option<Loaded>> {
+    /// other bytes. An error is this process's own lack of memory. `goes_on` is asked before each read.
+    pub fn load(
+        &self,
+        extent: Extent,
+        expected: Checksum,
+        goes_on: impl Fn() -> bool,
+    ) -> io::Result<Option<Loaded>> {
         let len = extent.len as usize;
         if extent.len < BLOCK_BYTES {
             let mut storage = Vec::<u8>::new();
             storage.try_reserve_exact(len + ALIGNMENT_BYTES as usize)?;
             let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
             storage.resize(start + len, 0);
-            let is_intact = self.read_checked(extent, expected, &mut storage[start..]);
+            let is_intact = self.read_checked(extent, expected, &mut storage[start..], goes_on);
             return Ok(is_intact.then_some(Loaded(Memory::Heap { storage, start })));
         }
         let mut mapping = MmapMut::map_anon(len)?;
         // Without huge pages it only takes longer.
         let _ = mapping.advise(Advice::HugePage);
-        if !self.read_checked(extent, expected, &mut mapping) {
+        if !self.read_checked(extent, expected, &mut mapping, goes_on) {
             return Ok(None);
         }
         Ok(Some(Loaded(Memory::Mapped(mapping))))
     }
 
     /// Returns whether `into` now has the expected bytes.
-    fn read_checked(&self, extent: Extent, expected: Checksum, into: &mut [u8]) -> bool {
+    fn read_checked(
+        &self,
+        extent: Extent,
+        expected: Checksum,
+        into: &mut [u8],
+        goes_on: impl Fn() -> bool,
+    ) -> bool {
         let mut hasher = Xxh3Default::new();
-        let read = chunks(extent).try_for_each(|(at, len)| {
+        let is_read = chunks(extent).all(|(at, len)| {
             let chunk = &mut into[at as usize..][..len];
-            self.read(extent, at, chunk).map(|()| hasher.update(chunk))
+            goes_on() && self.read(extent, at, chunk).map(|()| hasher.update(chunk)).is_ok()
         });
-        read.is_ok() && Checksum(hasher.digest()) == expected
+        is_read && Checksum(hasher.digest()) == expected
     }
 
     fn reserve(&self, extent: Extent) -> io::Result<()> {
         let (file, offset) = self.locate(extent);
-        match retry_on_intr(|| fallocate(file, FallocateFlags::empty(), offset, extent.len)) {
+        let allocate = || fallocate(file, FallocateFlags::empty(), offset, extent.len);
+        match self.call(extent, || retry_on_intr(allocate)) {
             Err(Errno::OPNOTSUPP | Errno::NOSYS) => {
                 let zeros = vec![0; CHUNK_BYTES as usize];
-                chunks(extent).try_for_each(|(at, len)| file.write_all_at(&zeros[..len], offset + at))
+                let rest = |at| Extent { offset: extent.offset + at, len: extent.len - at };
+                chunks(extent).try_for_each(|(at, len)| self.write(rest(at), &zeros[..len]))
             }
             outcome => Ok(outcome?),
         }
@@ -154,7 +167,9 @@ impl Arena {
 
     fn forget_cached(&self, extent: Extent) {
         let (file, offset) = self.locate(extent);
-        let _ = fadvise(file, offset, NonZeroU64::new(extent.len), rustix::fs::Advice::DontNeed);
+        let _ = self.call(extent, || {
+            fadvise(file, offset, NonZeroU64::new(extent.len), rustix::fs::Advice::DontNeed)
+        });
     }
 }
 

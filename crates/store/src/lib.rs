@@ -5,6 +5,7 @@
 //! **no byte has a reader until its one writer is done with it, or is reused while its extent is pinned.**
 
 mod arena;
+mod calls;
 mod committer;
 mod descriptors;
 mod disk;

@@ -12,6 +12,7 @@ use rustix::fs::fstatfs;
 use tenure_core::{Checksum, DiskOp, Extent};
 
 use crate::Arena;
+use crate::arena::CALL_BYTES;
 
 /// The spill file, opened for one writer.
 #[derive(Debug)]
@@ -52,7 +53,8 @@ impl Arena {
     pub(crate) fn sync(&self, file: &File, extent: Extent) -> io::Result<()> {
         let (_, offset) = self.locate(extent);
         // A thin volume says that it is full, but the file system had room, so the store has not filled it.
-        sync_range(file, offset, extent.len).map_err(io::Error::other)
+        let sync = |at| self.call(extent, || sync_range(file, offset + at, CALL_BYTES.min(extent.len - at)));
+        (0..extent.len).step_by(CALL_BYTES as usize).try_for_each(sync).map_err(io::Error::other)
     }
 }
 

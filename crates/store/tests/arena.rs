@@ -31,7 +31,7 @@ fn what_is_filled_in_pieces_is_seen_through_another_mapping() {
         let mut filler = arena.fill(extent);
         value().chunks(300_001).for_each(|piece| filler.append(piece).unwrap());
         assert_eq!(filler.finish(), checksum(&value()));
-        assert!(other.load(extent, checksum(&value())).unwrap().unwrap().bytes() == value());
+        assert!(other.load(extent, checksum(&value()), || true).unwrap().unwrap().bytes() == value());
     }
 }
 
@@ -66,14 +66,14 @@ fn damage_reaches_neither_a_loaded_value_nor_a_new_reader() {
     let (arena, spill, _dir) = store();
     let checksum = checksum(&value());
     arena.write(ON_DISK, &value()).unwrap();
-    let loaded = arena.load(ON_DISK, checksum).unwrap().unwrap();
+    let loaded = arena.load(ON_DISK, checksum, || true).unwrap().unwrap();
     let file = File::options().write(true).open(spill).unwrap();
     let damages: [&dyn Fn(); 2] =
         [&|| file.write_all_at(&[255], 500_000).unwrap(), &|| file.set_len(0).unwrap()];
     for damage in damages {
         damage();
         assert!(loaded.bytes() == value());
-        assert!(arena.load(ON_DISK, checksum).unwrap().is_none());
+        assert!(arena.load(ON_DISK, checksum, || true).unwrap().is_none());
         let restore = arena.perform(DiskOp::Restore { from: ON_DISK, to: IN_MEMORY, checksum });
         assert_eq!(classify(&restore.unwrap_err()), DiskError::Mismatch);
     }

@@ -139,6 +139,11 @@ impl Node {
             // Copies
             Message::Copied(copy) => self.on_copied(from, copy),
             Message::Dropped(copy) => self.on_dropped(from, copy),
+            Message::Stuck(copy) | Message::Unstuck(copy) => {
+                if let Some(owner) = self.owners.get_mut(copy.result.owner) {
+                    owner.set_stuck(from, copy, matches!(message, Message::Stuck(_)), services);
+                }
+            }
             Message::Free(copy) => self.on_free(from, copy),
             Message::Claim(copies) => services.store.on_claimed(copies, &mut services.cx),
             Message::Park(copies) => services.store.park_unused(copies, &mut services.cx),

@@ -194,6 +194,11 @@ impl Node {
                 self.on_pack_read(copy, bytes);
             }
             Event::DiskDone(result) => store.on_disk_done(result, cx),
+            Event::DiskHung => {
+                store.on_disk_hung(cx);
+                self.runner.on_disk_hung(&mut self.services);
+            }
+            Event::DiskRecovered => store.on_disk_recovered(cx),
         }
         self.route_signals();
     }

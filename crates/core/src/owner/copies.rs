@@ -105,6 +105,26 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
     }
 }
 
+/// A copy on a disk that hangs is like one on a suspect. It stays listed, and the value is rebuilt if it is wanted and
+/// has no other. If it cannot be rebuilt, its readers wait.
+pub(super) fn set_stuck(
+    books: &mut Books,
+    node: NodeId,
+    copy: CopyId,
+    is_stuck: bool,
+    services: &mut Services,
+) {
+    let Some(stored) = books.results.stored_as(copy).filter(|stored| stored.copies.contains(&node)) else {
+        return;
+    };
+    stored.set_stuck(node, is_stuck);
+    books.waiters.wake(copy.result.seq);
+    if is_stuck {
+        // It can spill nothing either, so the rebuild should run elsewhere.
+        services.placement.policy.shun(node, services.cx.now);
+    }
+}
+
 pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {
     let firsts: Vec<_> = books.results.stored_on(node).filter(|&seq| is_first(books, seq, node)).collect();
     for seq in books.results.remove_node(node).iter() {
@@ -122,10 +142,14 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
 
 /// The owner has outlived a verdict, and other nodes have kept what they could of its copies. It goes on listing them
 /// all, so that nothing is rebuilt until a node says that its copy is gone.
-pub(super) fn claim_all(Books { results, .. }: &Books, cx: &mut Context) {
-    for node in results.nodes_with_copies().filter(|&node| node != results.owner.node) {
+pub(super) fn claim_all(Books { results, .. }: &mut Books, cx: &mut Context) {
+    for node in results.nodes_with_copies().filter(|&node| node != results.owner.node).collect::<Vec<_>>() {
         let copy = |seq| Some(results.copy(seq, results.get(seq)?.stored()?.checksum));
         let copies: Vec<_> = results.stored_on(node).filter_map(copy).collect();
+        // Word that a disk is back may have been lost. A node whose disk still hangs will say so again.
+        for &copy in &copies {
+            results.stored_as(copy).expect("it is listed").set_stuck(node, false);
+        }
         copies.chunks(CLAIM_BATCH).for_each(|batch| cx.send(node, Message::Claim(batch.to_vec())));
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct Stored {
     pub size: u64,
     /// Never empty.
     pub copies: SmallVec<[NodeId; 2]>,
+    /// Those of them that are on disks that hang. It is boxed because there is hardly ever one.
+    stuck: Option<Box<SmallVec<[NodeId; 2]>>>,
     /// A rebuild has not matched, so if these copies are on suspects, wait to see what becomes of them.
     pub is_irreplaceable: bool,
     /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
@@ -99,11 +101,23 @@ impl Stored {
             checksum,
             size,
             copies: smallvec![node],
+            stuck: None,
             is_irreplaceable: false,
             is_hedged: false,
             is_replicated: false,
             is_spared: false,
         }
+    }
+
+    /// Whether a reader can be sent to the copy on this node.
+    pub fn is_readable_on(&self, node: NodeId, cx: &Context) -> bool {
+        !cx.suspicion.is_suspect(node) && self.stuck.as_ref().is_none_or(|stuck| !stuck.contains(&node))
+    }
+
+    pub fn set_stuck(&mut self, node: NodeId, is_stuck: bool) {
+        let others = self.stuck.iter().flat_map(|stuck| stuck.iter()).copied().filter(|&each| each != node);
+        let stuck: SmallVec<_> = others.chain(is_stuck.then_some(node)).collect();
+        self.stuck = (!stuck.is_empty()).then(|| Box::new(stuck));
     }
 
     /// A value that no task makes.
@@ -159,7 +173,7 @@ impl Entry {
             && match &self.value {
                 Value::Absent => false,
                 Value::Inline(_) | Value::Failed(_) => true,
-                Value::Stored(stored) => stored.copies.iter().any(|&node| !cx.suspicion.is_suspect(node)),
+                Value::Stored(stored) => stored.copies.iter().any(|&node| stored.is_readable_on(node, cx)),
             }
     }
 

@@ -49,7 +49,7 @@ pub(super) fn on_crawling(books: &mut Books, reader: NodeId, crawl: Crawl, servi
         placement.policy.shun(source, cx.now);
     }
     let is_fit =
-        |node| node != source && !placement.policy.is_shunned(node) && !cx.suspicion.is_suspect(node);
+        |node| node != source && !placement.policy.is_shunned(node) && stored.is_readable_on(node, cx);
     let others = stored.copies.iter().copied().filter(|&node| is_fit(node));
     if let Some(to) = others.min_by_key(|&node| node != reader) {
         cx.send(reader, Message::Divert { copy, to });
@@ -136,7 +136,7 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
         Value::Stored(stored) => stored
             .copies
             .iter()
-            .any(|&node| !placement.policy.is_shunned(node) && !cx.suspicion.is_suspect(node)),
+            .any(|&node| !placement.policy.is_shunned(node) && stored.is_readable_on(node, cx)),
         Value::Inline(_) => true,
         Value::Absent | Value::Failed(_) => false,
     };

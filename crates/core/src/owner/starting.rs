@@ -55,7 +55,7 @@ pub(super) fn demand_in_turn(books: &mut Books, seq: Seq, services: &mut Service
     if entry.is_available(&services.cx) {
         return;
     }
-    // Any copies that it still has are on suspects, which may yet speak.
+    // Any copies that it still has are on suspects or hung disks, which may yet come back.
     let is_stranded = entry.stored().is_some();
     let is_irreplaceable = entry.stored().is_some_and(|stored| stored.is_irreplaceable);
     if let Some(stored) = entry.stored() {

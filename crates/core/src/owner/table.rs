@@ -448,6 +448,10 @@ impl Owner {
         copies::on_copied(&mut self.books, node, copy, cx);
     }
 
+    pub fn set_stuck(&mut self, node: NodeId, copy: CopyId, is_stuck: bool, services: &mut Services) {
+        copies::set_stuck(&mut self.books, node, copy, is_stuck, services);
+    }
+
     pub fn on_crawling(&mut self, reader: NodeId, crawl: Crawl, services: &mut Services) {
         hedging::on_crawling(&mut self.books, reader, crawl, services);
     }
@@ -482,8 +486,8 @@ impl Owner {
         copies::on_node_lost(&mut self.books, node, services);
     }
 
-    pub fn claim_copies(&self, cx: &mut Context) {
-        copies::claim_all(&self.books, cx);
+    pub fn claim_copies(&mut self, cx: &mut Context) {
+        copies::claim_all(&mut self.books, cx);
     }
 
     pub(super) fn prolong_cover(&mut self, task: TaskSeq, services: &mut Services) {

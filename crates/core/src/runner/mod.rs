@@ -59,7 +59,7 @@ use lending::HeldAnswer;
 use pool::Pool;
 use service::Service;
 pub(crate) use slot::SlotId;
-use slot::Stage;
+use slot::{Slot, Stage};
 use slots::Slots;
 pub(crate) use worker::Doom;
 use worker::State;
@@ -242,6 +242,16 @@ impl Runner {
         services: &mut Services,
     ) {
         self.slots.on_input(id, index, extent, services);
+    }
+
+    /// Hands back the attempts that have an input on the disk. A worker that has one already gives up by itself.
+    pub fn on_disk_hung(&mut self, services: &mut Services) {
+        for id in self.slots.find(|_, slot| slot.awaits_disk()) {
+            // It may have ended with its leader.
+            if self.slots.get(id).is_some_and(Slot::awaits_disk) {
+                self.slots.end(id, Outcome::InputMissing, services);
+            }
+        }
     }
 
     pub fn on_listed(&mut self, id: SlotId, services: &mut Services) {

@@ -124,6 +124,14 @@ impl Slot {
         matches!(self.stage, Stage::Listing(_))
     }
 
+    /// Whether it has an input on the disk, and no worker yet.
+    pub fn awaits_disk(&self) -> bool {
+        matches!(
+            self.stage,
+            Stage::Fetching { .. } | Stage::AwaitingLeave | Stage::AwaitingLease | Stage::Queued
+        ) && self.views.iter().any(|view| matches!(view, Some(View::Spilled(_))))
+    }
+
     /// A follower is run by its leader's worker, on its leader's resources.
     pub fn check_follower(&self, template: &Template) -> Result<(), Violation> {
         require(self.follower.is_none(), "a second follower of one attempt")?;

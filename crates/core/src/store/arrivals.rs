@@ -36,6 +36,8 @@ const REPORTS_AT_ONCE: usize = 64;
 pub(super) struct Arrivals {
     pending: Map<CopyId, Arrival>,
     downloads: Map<TransferId, Running>,
+    /// The downloads that were left to a disk that hangs. Each has a pin on its extent, which it may yet write to.
+    abandoned: Map<TransferId, Extent>,
     /// Of small copies only, since others may be waiting for a large one to be forwarded.
     turns: Sources,
     /// Of finished sources only, since one that forwards is no faster than its own source.
@@ -125,8 +127,11 @@ impl Arrivals {
     pub fn verify(&mut self, copy: CopyId, shelf: &mut Shelf, cx: &mut Context) {
         let Some(found) = shelf.copies.get_mut(copy) else { return };
         found.health.suspect(cx.now);
-        if let Entry::Vacant(vacant) = self.pending.entry(copy) {
-            vacant.insert(Arrival::new(found.extent.len, found.job));
+        let arrival = Arrival::new(found.extent.len, found.job);
+        if shelf.is_disk_hung {
+            shelf.report_stuck(copy, cx);
+        } else if let Entry::Vacant(vacant) = self.pending.entry(copy) {
+            vacant.insert(arrival);
             shelf.verify(copy, cx);
         }
     }
@@ -140,20 +145,48 @@ impl Arrivals {
             Lookup::Unverified => shelf.verify(copy, cx),
             Lookup::Unflushed => shelf.flush(copy, cx),
             Lookup::Popular => room.apply(Applicant::new(arrival.size, Purpose::Restore(copy), cx.now)),
+            Lookup::Stuck => {
+                shelf.report_stuck(copy, cx);
+                // Two nodes whose disks hang would otherwise wait for each other.
+                let is_upload = |taker: &Taker| matches!(taker, Taker::Upload(_));
+                self.disappointed.extend(arrival.takers.iter().copied().filter(is_upload));
+                arrival.takers.retain(|taker| !is_upload(taker));
+                self.apply_to_download(copy, room, cx);
+            }
             Lookup::Absent => {
                 if arrival.sources.contains(&cx.me.node) {
                     // The owner believes that it is here.
                     shelf.drop_and_report(copy, cx);
-                    arrival.sources.retain(|source| *source != cx.me.node);
                 }
-                if arrival.sources.is_empty() {
-                    return self.disappoint(copy);
-                }
-                let since = arrival.refused.unwrap_or(cx.now);
-                let prefers_disk = arrival.takers.iter().all(|taker| matches!(taker, Taker::LongWait(_)));
-                let applicant = Applicant::new(arrival.size, Purpose::Download(copy), since);
-                room.apply(Applicant { prefers_disk, ..applicant });
+                self.apply_to_download(copy, room, cx);
             }
+        }
+    }
+
+    fn apply_to_download(&mut self, copy: CopyId, room: &mut Room, cx: &Context) {
+        let arrival = self.arrival(copy);
+        arrival.sources.retain(|source| *source != cx.me.node);
+        if arrival.sources.is_empty() {
+            return self.disappoint(copy);
+        }
+        let since = arrival.refused.unwrap_or(cx.now);
+        let prefers_disk = arrival.takers.iter().all(|taker| matches!(taker, Taker::LongWait(_)));
+        let applicant = Applicant::new(arrival.size, Purpose::Download(copy), since);
+        room.apply(Applicant { prefers_disk, ..applicant });
+    }
+
+    /// Ends the downloads to a disk that hangs as if it had refused them.
+    pub fn leave_hung_disk(&mut self, shelf: &mut Shelf, room: &mut Room, cx: &mut Context) {
+        if !shelf.is_disk_hung {
+            return;
+        }
+        let into = |(&transfer, running): (_, &Running)| Some((transfer, self.pending[&running.copy].into?));
+        let to_disk = self.downloads.iter().filter_map(into).filter(|(_, into)| into.is_on_disk());
+        for (transfer, into) in to_disk.collect::<Vec<_>>() {
+            shelf.extents.pin(into);
+            cx.effects.push(Effect::Abort(transfer));
+            self.on_downloaded(transfer, Err(DownloadError::DiskFailed), shelf, room, cx);
+            self.abandoned.insert(transfer, into);
         }
     }
 
@@ -179,10 +212,11 @@ impl Arrivals {
         room: &mut Room,
         cx: &mut Context,
     ) {
-        match (shelf.copies.get_mut(copy).filter(|found| found.extent.is_on_disk()), into) {
+        let can_restore = !shelf.is_disk_hung;
+        match (shelf.copies.get_mut(copy).filter(|found| found.extent.is_on_disk() && can_restore), into) {
             (Some(&mut Copy { extent, .. }), Some(into)) => return shelf.restore(copy, extent, into, cx),
             (Some(found), None) => found.is_hot = false,
-            // It was freed or made again while it waited.
+            // It was freed or made again while it waited, or the disk has hung.
             (None, into) => into.into_iter().for_each(|into| shelf.extents.unpin(into)),
         }
         self.advance(copy, shelf, room, cx);
@@ -248,6 +282,9 @@ impl Arrivals {
     }
 
     pub fn on_progressed(&mut self, transfer: TransferId, filled: u64, now: Time) {
+        if self.abandoned.contains_key(&transfer) {
+            return;
+        }
         let running = self.downloads.get_mut(&transfer).expect("only a running download progresses");
         running.progressed = now;
         let arrival = self.pending.get_mut(&running.copy).expect("an arrival outlasts its download");
@@ -275,6 +312,9 @@ impl Arrivals {
         room: &mut Room,
         cx: &mut Context,
     ) {
+        if let Some(into) = self.abandoned.remove(&transfer) {
+            return shelf.extents.unpin(into);
+        }
         let Running { copy, from, began, .. } =
             self.downloads.remove(&transfer).expect("a download ends once");
         let arrival = self.arrival(copy);
@@ -314,7 +354,7 @@ impl Arrivals {
                 self.advance(copy, shelf, room, cx);
             }
             // It has been rebuilt here meanwhile.
-            Err(_) if shelf.copies.get(copy).is_some() => self.start_over(copy, into, shelf, room, cx),
+            Err(_) if shelf.has_readable(copy) => self.start_over(copy, into, shelf, room, cx),
             // The break is this driver's own, and giving up on the source could run a finished task again.
             Err(DownloadError::Broken) if hops == 0 && cx.suspicion.excuses(from, cx.now) => {
                 self.interrupted.push((copy, from))
@@ -354,9 +394,13 @@ impl Arrivals {
         cx: &mut Context,
     ) {
         let owner = copy.result.owner.node;
-        if shelf.copies.get(copy).is_none() && !cx.roster.is_dead(owner) {
+        if (shelf.copies.get(copy).is_none() || (shelf.is_stuck(copy) && !into.is_on_disk()))
+            && !cx.roster.is_dead(owner)
+        {
+            // It takes the place of a copy that is stuck.
+            let kind = shelf.copies.get(copy).map_or(Kind::Cached, |stuck| stuck.kind);
             shelf.extents.pin(into);
-            shelf.insert(copy, into, Kind::Cached, self.pending[&copy].job);
+            shelf.insert(copy, into, kind, self.pending[&copy].job);
             cx.send(owner, Message::Copied(copy));
         }
         let is_to_be_kept = self.pending[&copy].takers.iter().any(|taker| taker.access() == Access::Keep);
@@ -410,7 +454,7 @@ impl Arrivals {
             }
             let is_stalled = *hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + u32::from(*hops));
             // If it has been rebuilt here meanwhile, its source may be among those who wait for it.
-            if is_stalled || shelf.copies.get(running.copy).is_some() {
+            if is_stalled || shelf.has_readable(running.copy) {
                 cx.effects.push(Effect::Abort(transfer));
             }
         }
@@ -479,7 +523,7 @@ impl Arrivals {
     }
 
     pub fn sizes(&self) -> Sizes {
-        vec![("arrivals", self.pending.len()), ("downloads", self.downloads.len())]
+        vec![("arrivals", self.pending.len()), ("downloads", self.downloads.len() + self.abandoned.len())]
     }
 
     /// Ends the caller's pin, having given each taker one.

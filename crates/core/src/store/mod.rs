@@ -311,7 +311,7 @@ impl Store {
     fn try_acquire(&mut self, copy: CopyId, access: Access, cx: &Context) -> Option<Extent> {
         match self.shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => Some(extent),
-            Lookup::Unverified | Lookup::Unflushed | Lookup::Popular | Lookup::Absent => None,
+            Lookup::Unverified | Lookup::Unflushed | Lookup::Popular | Lookup::Stuck | Lookup::Absent => None,
         }
     }
 
@@ -454,6 +454,11 @@ impl Store {
 
     fn serve(&mut self, forward: Forward, cx: &mut Context) {
         let Forward { transfer, wanted: Wanted { copy, .. }, .. } = forward;
+        if self.shelf.is_stuck(copy) && self.shelf.restored.get(copy).is_none() {
+            // This node may be fetching it too, perhaps from the one that asks.
+            self.shelf.report_stuck(copy, cx);
+            return self.upload(transfer, None, cx);
+        }
         if let Some((size, job)) = self.shelf.copies.get(copy).map(|copy| (copy.extent.len, copy.job)) {
             let here = Location { copy, size, job, sources: Default::default(), hops: 0 };
             if let Some(extent) = self.acquire(&here, Taker::Upload(transfer), cx) {
@@ -513,12 +518,22 @@ impl Store {
 
     pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) {
         match self.shelf.on_disk_done(result, cx) {
-            Finished::Spill => {}
+            Finished::Unawaited => {}
             Finished::Reserve(applicant, Some(extent)) => self.decide(applicant.purpose, Ok(extent), cx),
             Finished::Reserve(applicant, None) => self.room.take_back(applicant),
             Finished::Read(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
             Finished::Unreadable(copy) => self.arrivals.retry_later(copy, cx.now),
         }
+    }
+
+    pub fn on_disk_hung(&mut self, cx: &mut Context) {
+        let (applicants, copies) = self.shelf.on_disk_hung(cx.now);
+        applicants.into_iter().rev().for_each(|applicant| self.room.take_back(applicant));
+        copies.into_iter().for_each(|copy| self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx));
+    }
+
+    pub fn on_disk_recovered(&mut self, cx: &mut Context) {
+        self.shelf.on_disk_recovered(cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -552,6 +567,8 @@ impl Store {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.shelf.refuse_while_hung(cx.now);
+        self.arrivals.leave_hung_disk(&mut self.shelf, &mut self.room, cx);
         self.shelf.copies.enqueue_released(&mut self.shelf.extents);
         self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
@@ -618,7 +635,7 @@ impl Store {
 
     /// Whether producers should wait for the disk to catch up.
     pub fn is_congested(&self) -> bool {
-        self.shelf.spilling_bytes > 0 && self.room.is_overdrawn(&self.shelf)
+        self.shelf.is_spilling() && self.room.is_overdrawn(&self.shelf)
     }
 
     pub fn needs_ticks(&self) -> bool {

@@ -243,10 +243,10 @@ impl Room {
             let Some(victim) = [Kind::Spare, Kind::Primary].into_iter().find_map(next) else { break };
             shelf.spill(victim, true, cx);
         }
-        if shelf.spilling_bytes > 0 {
+        if shelf.is_spilling() {
             self.last_spill = Some(cx.now);
         }
-        shelf.spilling_bytes > 0
+        shelf.is_spilling()
     }
 
     fn margin(&self) -> u64 {

@@ -1,8 +1,11 @@
 //! The copies and the extents that they are in, and the disk work that moves or checks them.
 //!
 //! Every copy that appears or disappears without its owner's asking is reported to that owner.
+//!
+//! **Nobody waits here for a disk that hangs, and no copy is given up for it.** The disk counts as refusing writes. The
+//! copies on it are *stuck*: one that is wanted is reported to its owner, who may have another or can make one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::copies::{Copies, Copy, Kind};
 use super::extents::Extents;
@@ -30,6 +33,11 @@ pub(super) struct Shelf {
     pub restored: Restored,
     /// One for each `DiskDone` to come. Each has a pin on the extents that it names.
     jobs: VecDeque<Job>,
+    /// This many of the first jobs were running when the disk hung, so nobody waits for them any more.
+    abandoned_jobs: usize,
+    pub is_disk_hung: bool,
+    /// The copies whose owners have been told that they are stuck.
+    reported_stuck: BTreeSet<CopyId>,
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
@@ -53,7 +61,8 @@ enum Job {
 
 /// What the end of a disk job means for the rest of the store.
 pub(super) enum Finished {
-    Spill,
+    /// A spill, or a job that nobody waits for any more.
+    Unawaited,
     Reserve(Applicant, Option<Extent>),
     /// A check or a restore, after which those who wait for the copy can go on.
     Read(CopyId),
@@ -81,6 +90,7 @@ pub(super) enum Lookup {
     Unflushed,
     /// It is on disk and has been read before, so it is worth a place in shared memory.
     Popular,
+    Stuck,
     Absent,
 }
 
@@ -91,6 +101,9 @@ impl Shelf {
             extents: Extents::new(),
             restored: Restored::default(),
             jobs: VecDeque::new(),
+            abandoned_jobs: 0,
+            is_disk_hung: false,
+            reported_stuck: BTreeSet::new(),
             spilling_bytes: 0,
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
@@ -136,11 +149,13 @@ impl Shelf {
     }
 
     pub fn look_up(&mut self, id: CopyId, access: Access, now: Time) -> Lookup {
+        let is_stuck = self.is_stuck(id);
         let Some(copy) = self.copies.get_mut(id) else { return Lookup::Absent };
         let is_on_disk = copy.extent.is_on_disk();
         let restored = if is_on_disk && access < Access::Check { self.restored.get(id) } else { None };
         let extent = match (restored, access) {
             (Some(restored), _) => restored,
+            _ if is_stuck => return Lookup::Stuck,
             (_, Access::Keep) if is_on_disk && !copy.is_flushed => return Lookup::Unflushed,
             _ if copy.health.is_suspect() => return Lookup::Unverified,
             (_, Access::Check | Access::Keep) if is_on_disk && !copy.health.was_verified_recently(now) => {
@@ -152,6 +167,57 @@ impl Shelf {
         copy.is_hot |= !is_on_disk || access == Access::View;
         self.extents.pin(extent);
         Lookup::Here(extent)
+    }
+
+    /// Whether the copy is here, and reading it would wait for a disk that hangs. Any check would.
+    pub fn is_stuck(&self, id: CopyId) -> bool {
+        let needs_disk = |copy: &Copy| copy.extent.is_on_disk() || copy.health.is_suspect();
+        self.is_disk_hung && self.copies.get(id).is_some_and(needs_disk)
+    }
+
+    pub fn has_readable(&self, id: CopyId) -> bool {
+        self.copies.get(id).is_some() && !self.is_stuck(id)
+    }
+
+    pub fn report_stuck(&mut self, id: CopyId, cx: &mut Context) {
+        self.reported_stuck.insert(id);
+        cx.send(id.result.owner.node, Message::Stuck(id));
+    }
+
+    /// Gives back what was waiting for the disk: the applicants for room there, and the copies that it was to read.
+    pub fn on_disk_hung(&mut self, now: Time) -> (Vec<Applicant>, Vec<CopyId>) {
+        self.is_disk_hung = true;
+        self.refuse_while_hung(now);
+        let (mut applicants, mut copies) = (Vec::new(), Vec::new());
+        for job in self.jobs.range(self.abandoned_jobs..) {
+            match job {
+                Job::Spill { .. } => {}
+                Job::Reserve(_, applicant) => applicants.push(applicant.clone()),
+                Job::Verify(copy, _) | Job::Flush(copy, _) | Job::Restore { copy, .. } => copies.push(*copy),
+            }
+        }
+        self.abandoned_jobs = self.jobs.len();
+        (applicants, copies)
+    }
+
+    /// Call it on every tick.
+    pub fn refuse_while_hung(&mut self, now: Time) {
+        if self.is_disk_hung {
+            (self.disk_rests_until, self.is_disk_at_fault) = (now + DISK_REST, true);
+        }
+    }
+
+    pub fn on_disk_recovered(&mut self, cx: &mut Context) {
+        self.is_disk_hung = false;
+        let reported = std::mem::take(&mut self.reported_stuck);
+        for id in reported.into_iter().filter(|&id| self.copies.get(id).is_some()) {
+            cx.send(id.result.owner.node, Message::Unstuck(id));
+        }
+    }
+
+    /// Whether spills are running that will make room.
+    pub fn is_spilling(&self) -> bool {
+        self.spilling_bytes > 0 && !self.is_disk_hung
     }
 
     pub fn verify(&mut self, id: CopyId, cx: &mut Context) {
@@ -176,7 +242,7 @@ impl Shelf {
     }
 
     pub fn is_disk_full(&self, now: Time) -> bool {
-        now < self.disk_rests_until
+        self.is_disk_hung || now < self.disk_rests_until
     }
 
     /// Ask only while the disk counts as full.
@@ -187,6 +253,9 @@ impl Shelf {
     /// Drops the disk's cached copies that nothing is reading, for an applicant of this size. If that or anything else
     /// has freed blocks since the disk last refused, it may be tried again at once. Returns whether it may.
     pub fn free_disk(&mut self, size: u64, cx: &mut Context) -> bool {
+        if self.is_disk_hung {
+            return false;
+        }
         let (mut count, before) = (0, self.extents.disk_bytes());
         while (count < EVICTED_AT_ONCE || before - self.extents.disk_bytes() < size)
             && let Some(victim) = self.copies.next_victim_on_disk(&mut self.extents)
@@ -236,6 +305,18 @@ impl Shelf {
     }
 
     pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) -> Finished {
+        let finished = self.finish_job(result, cx);
+        if self.abandoned_jobs == 0 {
+            return finished;
+        }
+        self.abandoned_jobs -= 1;
+        if let Finished::Reserve(_, Some(extent)) = finished {
+            self.extents.unpin(extent);
+        }
+        Finished::Unawaited
+    }
+
+    fn finish_job(&mut self, result: Result<(), DiskError>, cx: &mut Context) -> Finished {
         let ok = result.is_ok();
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
             Job::Spill { copy, from, to, for_room, is_kept } => {
@@ -262,7 +343,7 @@ impl Shelf {
                 if let Err(error) = result {
                     self.on_disk_full(Some(copy), error, cx);
                 }
-                Finished::Spill
+                Finished::Unawaited
             }
             Job::Reserve(extent, applicant) => {
                 if let Err(error) = result {
@@ -281,7 +362,8 @@ impl Shelf {
                 self.on_checked(id, extent, result, cx)
             }
             Job::Restore { copy, from, to } => {
-                if ok {
+                // A restore that was abandoned may have got there first.
+                if ok && self.restored.get(copy).is_none() {
                     self.restored.insert(copy, to, cx.now);
                 } else {
                     self.extents.unpin(to);

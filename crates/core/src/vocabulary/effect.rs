@@ -63,6 +63,10 @@ pub enum Event {
     Read(CopyId, Extent, Option<Blob>),
     /// Ends every `Disk` effect but `Trim`. They end in the order that they were asked for.
     DiskDone(Result<(), DiskError>),
+    /// The disk has left a system call unanswered for too long. Any work on it may never end.
+    DiskHung,
+    /// That call has returned.
+    DiskRecovered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -116,6 +116,10 @@ pub enum Message {
     // An owner and a store
     Copied(CopyId),
     Dropped(CopyId),
+    /// Somebody wants this copy, and it is on a disk that hangs. The sender keeps it.
+    Stuck(CopyId),
+    /// That disk is back.
+    Unstuck(CopyId),
     Free(CopyId),
     /// From a driver that has outlived a verdict: it still lists these copies. Each that is gone is answered by `Dropped`.
     Claim(Vec<CopyId>),

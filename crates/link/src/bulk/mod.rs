@@ -13,7 +13,7 @@ use std::{array, io};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tenure_core::{CopyId, Download, Extent, Incarnation, Peer, TransferId, Upstream};
+use tenure_core::{CopyId, Download, Extent, Incarnation, TransferId, Upstream};
 use tenure_store::Arena;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -61,12 +61,15 @@ struct Road {
     wide: [mpsc::UnboundedSender<Piece>; WIDE_LANES],
 }
 
+type LaneTasks = Vec<JoinHandle<()>>;
+
 /// Every download of one node. The core bounds how many there are.
 pub(crate) struct Downloads {
     runtime: Handle,
     router: Arc<Router>,
     arena: Arena,
-    roads: FxHashMap<Incarnation, (Arc<Road>, Vec<JoinHandle<()>>)>,
+    /// By source, and by whether they lead to the disk. A lane that waits for that must not hold up downloads to memory.
+    roads: FxHashMap<(Incarnation, bool), (Arc<Road>, LaneTasks)>,
     /// Dropping one of these aborts its download.
     running: FxHashMap<TransferId, oneshot::Sender<()>>,
 }
@@ -78,7 +81,7 @@ impl Downloads {
 
     pub(crate) fn start(&mut self, download: Download) {
         let fetch =
-            Fetch::new(download, self.road_to(download.from), self.arena.clone(), self.router.post.clone());
+            Fetch::new(download, self.road_for(download), self.arena.clone(), self.router.post.clone());
         let (abort, aborted) = oneshot::channel();
         self.running.insert(download.transfer, abort);
         self.runtime.spawn(fetch.run(aborted));
@@ -91,13 +94,13 @@ impl Downloads {
 
     /// Downloads from these sources end as broken.
     pub(crate) fn forget(&mut self, is_dead: impl Fn(Incarnation) -> bool) {
-        for (_, (_, lanes)) in self.roads.extract_if(|&source, _| is_dead(source)) {
+        for (_, (_, lanes)) in self.roads.extract_if(|&(source, _), _| is_dead(source)) {
             lanes.iter().for_each(JoinHandle::abort);
         }
     }
 
-    fn road_to(&mut self, source: Peer) -> Arc<Road> {
-        let (road, _) = self.roads.entry(source.incarnation).or_insert_with(|| {
+    fn road_for(&mut self, Download { from: source, into, .. }: Download) -> Arc<Road> {
+        let (road, _) = self.roads.entry((source.incarnation, into.is_on_disk())).or_insert_with(|| {
             let mut tasks = Vec::new();
             let mut lane = || {
                 let (sender, queue) = mpsc::unbounded_channel();

@@ -146,6 +146,8 @@ pub enum Fault {
     DamageDisk(Slot),
     /// Every read and write of the disk fails for this long.
     FailDisk(Slot, Duration),
+    /// For this long the disk's thread finishes nothing, and all who read or write the disk for themselves give up.
+    HangDisk(Slot, Duration),
     /// The next read of the disk returns wrong bytes, though the right ones are there.
     Misread(Slot),
     /// A shortage that passes, in which any worker may seem the largest.
@@ -217,6 +219,7 @@ impl Fault {
             | Self::FillDisk(_, span)
             | Self::FreezeWorker(_, span)
             | Self::FailDisk(_, span)
+            | Self::HangDisk(_, span)
             | Self::Sicken { span, .. }
             | Self::Slow { span, .. } => span,
             Self::CrashWorker(_)

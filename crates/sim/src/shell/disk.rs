@@ -1,7 +1,9 @@
-//! A node's disk, which does one thing at a time and in order, and may be slow, full, failing or rotten.
+//! A node's disk, which does one thing at a time and in order, and may be slow, full, failing, hung or rotten.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use tenure_core::timing::DISK_PATIENCE;
 use tenure_core::{Checksum, DiskError, DiskOp, Event, Extent, NodeId, Time};
 
 use super::store::{Bytes, Store};
@@ -17,11 +19,29 @@ pub struct Disk {
     pub capacity: u64,
     queue: VecDeque<DiskOp>,
     finished_at: Time,
+    hung_until: Time,
 }
 
 impl Disk {
     pub fn new(node: NodeId, capacity: u64) -> Self {
-        Self { node, capacity, queue: VecDeque::new(), finished_at: Time::default() }
+        Self {
+            node,
+            capacity,
+            queue: VecDeque::new(),
+            finished_at: Time::default(),
+            hung_until: Time::default(),
+        }
+    }
+
+    pub fn hang(&mut self, span: Duration, env: &mut Env) {
+        if self.hung_until > env.now() {
+            return;
+        }
+        self.hung_until = env.now() + span;
+        if span > DISK_PATIENCE {
+            env.agenda.after(DISK_PATIENCE, Action::Tell(self.node, Event::DiskHung));
+            env.agenda.after(span, Action::Tell(self.node, Event::DiskRecovered));
+        }
     }
 
     /// The last time that it had work to do.
@@ -54,6 +74,10 @@ impl Disk {
         env: &mut Env,
         oracle: &mut Oracle,
     ) -> Checked<Option<Event>> {
+        if env.now() < self.hung_until {
+            env.agenda.at(self.hung_until, Action::Disk(self.node));
+            return Ok(None);
+        }
         let op = self.queue.pop_front().expect("the disk was busy");
         self.finished_at = env.now();
         if !self.queue.is_empty() {

@@ -178,3 +178,27 @@ fn the_copy_that_a_repair_waits_for_is_not_evicted() {
         .at(2.0, Fault::FillDisk(0, Duration::from_secs(350)))
         .check(|report| saw(report, "error: corrupt", ..1));
 }
+
+fn hang(slot: usize, seconds: u64) -> Fault {
+    Fault::HangDisk(slot, Duration::from_secs(seconds))
+}
+
+/// A disk that only refuses is given up on after five minutes.
+#[test]
+fn a_put_outlasts_a_hang_of_its_disk() {
+    for read in [vec![get(0)], vec![submit(leaf(1), &[0], &[]), get(4)]] {
+        with_spilled_put(read).at(1.5, hang(0, 400)).check(|report| saw(report, "error", ..1));
+    }
+}
+
+/// The value has been read and released by the time that the disk is back.
+#[test]
+fn a_result_on_a_hung_disk_is_rebuilt() {
+    let made = (0..4).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    let steps = made.chain([sleep(4.0), release(3), release(2), get(0)]).chain((0..2).map(release));
+    with_small_store(1, steps.collect()).at(3.0, hang(1, 100)).check(|report| {
+        saw(report, "message: stuck", 1..);
+        saw(report, "message: unstuck", ..1);
+        saw(report, "error", ..1);
+    });
+}

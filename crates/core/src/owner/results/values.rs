@@ -79,7 +79,7 @@ impl Results {
         let is_popular = stored.copies.len() > 2 || !stored.is_replicated;
         let (last, first) =
             stored.copies.split_at(if is_popular { self.rotation % stored.copies.len() } else { 0 });
-        let alive = first.iter().chain(last).copied().filter(|&node| !cx.suspicion.is_suspect(node));
+        let alive = first.iter().chain(last).copied().filter(|&node| stored.is_readable_on(node, cx));
         let sources: SmallVec<_> = alive.take(SOURCES).collect();
         // If the reader finds a source silent, this node must come to suspect it too.
         sources.iter().for_each(|&source| cx.expect(source));
@@ -107,6 +107,7 @@ impl Results {
     pub fn add_copy(&mut self, copy: CopyId, node: NodeId, cx: &mut Context) {
         let seq = copy.result.seq;
         let Some(stored) = self.stored_as(copy) else { return cx.send(node, Message::Free(copy)) };
+        stored.set_stuck(node, false);
         if !stored.copies.contains(&node) {
             stored.copies.push(node);
             self.copies.insert(node, seq);
@@ -160,6 +161,7 @@ impl Results {
         let entry = self.entry(seq);
         let stored = entry.stored_mut().expect("a listed copy is of a stored value");
         stored.copies.retain(|each| *each != node);
+        stored.set_stuck(node, false);
         if stored.copies.is_empty() {
             entry.value = Value::Absent;
         }
