@@ -128,7 +128,7 @@ impl Session {
         for (&(copy, _), outcome) in copies.iter().zip(py.detach(|| self.loader.load(&copies))) {
             match outcome.transpose() {
                 Some(loaded) => outcomes.push(loaded.map(|loaded| (copy, Arc::new(loaded)))),
-                None => self.channel.post(Request::Unreadable(copy)),
+                None => _ = self.channel.post(Request::Unreadable(copy)),
             }
         }
         self.channel.post(Request::Unpin(pins));
