@@ -16,8 +16,8 @@ A spill counted as done when `write` returned, and its shared memory was used ag
 A spill of a value with no recipe is done only when `sync_file_range` has succeeded (`crates/node/src/disk.rs`). If that fails, the value stays in memory, and the disk counts as
 at fault, as in [K41](K41-put-on-a-read-only-disk.md). Spills that are queued together share one wait. A process that writes a value straight to the disk waits in the same way.
 
-The bytes are not read back. A device that says that it has them and has not is K40. So, by reading, is a failed write of a copy that its owner decides to keep only when it is already
-on the disk or on its way there, or one whose error another process's wait has taken first.
+The bytes are not read back. A device that says that it has them and has not is K40. A failed write of a copy that its owner decides to keep only when it is already
+on the disk or on its way there, or one whose error another process's wait has taken first, is [R16](R16-writes-that-share-an-error.md).
 
 ## Tests
 

@@ -702,7 +702,7 @@ mod tests {
     use super::*;
     use crate::fixtures::at_ms;
     use crate::timing::{SUSPECT_AFTER, TICK};
-    use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
+    use crate::{Checksum, DiskOp, Incarnation, Member, Peer, Seq, Time};
 
     #[test]
     fn a_download_that_has_just_begun_is_not_reported_though_its_source_crawls() {
@@ -793,6 +793,32 @@ mod tests {
         store.validate();
         assert!(store.shelf.copies.get(copy).is_some_and(|it| it.is_kept && it.extent == restored));
         assert_eq!(store.shelf.extents.pins(restored), 1);
+    }
+
+    /// The device may have failed a write that nobody waited for.
+    #[test]
+    fn a_copy_that_was_spilled_before_it_is_kept_must_reach_the_device() {
+        let me = Incarnation::unassigned(NodeId(1));
+        let result = OwnerId { node: me.node, process: ProcessId::DRIVER }.result(Seq(0));
+        let (copy, size, job) = (CopyId { result, checksum: Checksum(0) }, 4096, JobId::of_driver(me.node));
+        let location = Location { copy, size, job, sources: smallvec![me.node], hops: 0 };
+        let taker = Taker::Owner { copy, keeping: Keeping::Cut { size } };
+        for has_spill_ended in [true, false] {
+            let (mut store, cx) = (Store::new(1 << 20), &mut Context::new(me, Time::default()));
+            let extent = store.write(vec![0; size as usize].into(), cx).unwrap();
+            store.insert(copy, extent, job);
+            store.park(copy, cx);
+            if has_spill_ended {
+                store.on_disk_done(Ok(()), cx);
+                assert_eq!(store.acquire(&location, taker, cx), None);
+                assert!(matches!(cx.effects.last(), Some(Effect::Disk(DiskOp::Flush(..)))));
+            } else {
+                store.keep(copy, extent, job);
+                store.on_disk_done(Ok(()), cx);
+                assert!(matches!(cx.effects.last(), Some(Effect::Disk(DiskOp::Spill { is_kept: true, .. }))));
+                assert_eq!(store.shelf.copies.get(copy).unwrap().extent, extent);
+            }
+        }
     }
 
     /// Two nodes that each did so would wait for each other for ever.

@@ -1,0 +1,35 @@
+# R72: results on a hung disk could not be read, though they had recipes
+
+A hang. No value was wrong. Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+One node's disk hung, beside sound and idle nodes. A task whose input was on that disk never finished, and nor did a `get` of it.
+Backup attempts had hidden part of that, until they became opt-in.
+
+## Cause
+
+Nothing timed the disk. A worker read its input with no limit, a download from that disk broke and began again for ever, and a
+restore waited on the disk's thread. The rules for stalled tasks and slow sources each had a reason not to act.
+
+## Fix
+
+The node that has the disk says that it hangs, and nobody else has to infer it: see [the protocol](../../docs/protocol.md#a-disk-that-hangs).
+No copy is dropped for it, since a rebuild may turn out to differ. Besides:
+
+- Packed recipes were read on the node's own loop, where a hang would have stopped its heartbeats. The disk's thread reads them now.
+- Downloads to the disk have connections of their own, so one that hangs in a write holds up none to memory.
+
+## Tests
+
+`tests/bugs/test_hung_disk.py`, and those on hung and slow disks in `tests/bugs/test_own_disk.py`. The simulator has `Fault::HangDisk`, in `cases/disks.rs`.
+
+## Cost
+
+Two new messages. A read of spilled values starts one thread. An owner's entry for a result is 8 bytes larger. While a disk counts as hung, even
+values that are in its page cache are not read from it.
+
+## What it does not cover
+
+A process that is in the middle of writing a value straight to the disk when that hangs waits for it, since the write may yet land. Its task is then left to
+the rules for [tasks that hang](../../docs/guide.md#slow-and-stuck-tasks).
