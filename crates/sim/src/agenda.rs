@@ -21,6 +21,8 @@ pub enum Action {
     /// The events that a shell has for its core as soon as it has started an effect.
     Answers(NodeId),
     Disk(NodeId),
+    /// The shell looks at whether its disk hangs.
+    WatchDisk(NodeId),
     ReadMemory(NodeId),
     Stop(NodeId),
 
@@ -61,7 +63,7 @@ impl Action {
         let at = |node: NodeId| Some((Site::Node(node), Site::Node(node)));
         match *self {
             Self::Poll(node) | Self::Tell(node, _) | Self::Answers(node) | Self::Disk(node) => at(node),
-            Self::ReadMemory(node) | Self::Stop(node) | Self::Dial(node) => at(node),
+            Self::WatchDisk(node) | Self::ReadMemory(node) | Self::Stop(node) | Self::Dial(node) => at(node),
             Self::ToNode(process) => at(process.node),
             Self::ToProcess(process) | Self::Wake(process, _) if crate::is_driver(process) => {
                 at(process.node)

@@ -117,7 +117,8 @@ fn begin(trouble: Trouble, name: &'static str, span: Duration, world: &mut World
 fn hang_disk(node: NodeId, span: Duration, world: &mut World) {
     begin(Trouble::DiskFailing(node), "fault: hung disk", span, world);
     // The node takes it to refuse writes.
-    world.oracle.history.with_full_disks.insert(node, world.env.now() + span);
+    let end = world.env.troubles.end_of(|trouble| trouble == Trouble::DiskFailing(node));
+    world.oracle.history.with_full_disks.insert(node, end);
     world.machines.get_mut(node).expect("it is running").disk.hang(span, &mut world.env);
 }
 

@@ -104,6 +104,7 @@ impl<'plan> World<'plan> {
             Action::Tell(node, event) => self.tell(node, Some(event)),
             Action::Answers(node) => machines.get_mut(node).into_iter().for_each(|it| it.report_answers(env)),
             Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,
+            Action::WatchDisk(node) => machines.get_mut(node).into_iter().for_each(|it| it.watch_disk(env)),
             Action::ReadMemory(node) => self.watch_memory(node)?,
             Action::Stop(node) => self.leave(node)?,
 

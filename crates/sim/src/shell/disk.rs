@@ -19,7 +19,9 @@ pub struct Disk {
     pub capacity: u64,
     queue: VecDeque<DiskOp>,
     finished_at: Time,
+    hung_since: Time,
     hung_until: Time,
+    is_known_hung: bool,
 }
 
 impl Disk {
@@ -29,19 +31,27 @@ impl Disk {
             capacity,
             queue: VecDeque::new(),
             finished_at: Time::default(),
+            hung_since: Time::default(),
             hung_until: Time::default(),
+            is_known_hung: false,
         }
     }
 
     pub fn hang(&mut self, span: Duration, env: &mut Env) {
-        if self.hung_until > env.now() {
-            return;
+        if self.hung_until <= env.now() {
+            self.hung_since = env.now();
         }
-        self.hung_until = env.now() + span;
-        if span > DISK_PATIENCE {
-            env.agenda.after(DISK_PATIENCE, Action::Tell(self.node, Event::DiskHung));
-            env.agenda.after(span, Action::Tell(self.node, Event::DiskRecovered));
+        self.hung_until = self.hung_until.max(env.now() + span);
+        for after in [DISK_PATIENCE, span] {
+            env.agenda.after(after, Action::WatchDisk(self.node));
         }
+    }
+
+    /// What has changed since the core was last told.
+    pub fn watch(&mut self, now: Time) -> Option<Event> {
+        let is_hung = (self.hung_since + DISK_PATIENCE..self.hung_until).contains(&now);
+        let is_news = std::mem::replace(&mut self.is_known_hung, is_hung) != is_hung;
+        is_news.then_some(if is_hung { Event::DiskHung } else { Event::DiskRecovered })
     }
 
     /// The last time that it had work to do.

@@ -267,6 +267,12 @@ impl Machine {
         Ok(())
     }
 
+    pub fn watch_disk(&mut self, env: &mut Env) {
+        if let Some(event) = self.disk.watch(env.now()) {
+            self.tell(event, env);
+        }
+    }
+
     pub fn is_frozen(&self, process: ProcessId, now: Time) -> bool {
         self.processes.get(&process).is_some_and(|it| it.frozen_until > now)
     }
