@@ -18,6 +18,8 @@ The node that has the disk says that it hangs, and nobody else has to infer it: 
 No copy is dropped for it, since a rebuild may turn out to differ. Besides:
 
 - Packed recipes were read on the node's own loop, where a hang would have stopped its heartbeats. The disk's thread reads them now.
+- A process that writes a value straight to the disk gives up after as long as it would wait for a disk that refuses: 30 s in a worker, whose task
+  then runs elsewhere, and 5 minutes in a driver. Its extent is given back only when the write has ended.
 - Downloads to the disk have connections of their own, so one that hangs in a write holds up none to memory.
 
 ## Tests
@@ -26,10 +28,5 @@ No copy is dropped for it, since a rebuild may turn out to differ. Besides:
 
 ## Cost
 
-Two new messages. A read of spilled values starts one thread. An owner's entry for a result is 8 bytes larger. While a disk counts as hung, even
+Two new messages. A read of spilled values starts one thread, and so does a write straight to the disk, which also copies its bytes once more. An owner's entry for a result is 8 bytes larger. While a disk counts as hung, even
 values that are in its page cache are not read from it.
-
-## What it does not cover
-
-A process that is in the middle of writing a value straight to the disk when that hangs waits for it, since the write may yet land. Its task is then left to
-the rules for [tasks that hang](../../docs/guide.md#slow-and-stuck-tasks).

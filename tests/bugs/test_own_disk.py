@@ -227,6 +227,27 @@ def test_a_node_that_hangs_as_it_downloads_to_its_disk_hands_the_task_back(site)
     assert (site.root / "struck").exists()
 
 
+def test_a_task_that_hangs_as_it_writes_its_result_to_the_disk_finishes_elsewhere(site):
+    """Views fill its node's store, so the result goes straight to the disk. Its function has never returned before."""
+    prefix = ["env", f"LD_PRELOAD={build(site, SICK_DISK)}"]
+    site.cluster.add_node(cpus=1, store_bytes=20 * MIB, prefix=prefix)
+    site.cluster.wait_for_nodes()
+    driver = site.start(f"""
+        import numpy as np
+        @tenure.remote(max_retries=0)
+        def make(*views):
+            open("{site.root}/hang-writes", "w").close()
+            return bytes([7]) * 8_000_000
+        ref = make.remote(*[tenure.put(np.zeros(4_900_000, np.uint8)) for _ in range(4)])
+        report(outcome(lambda: tenure.get(ref, timeout=70) == bytes([7]) * 8_000_000))
+        os.remove("{site.root}/hang-writes")
+        report(run(lambda: bytes(8_000_000), resources={{"n0": 1}}) == bytes(8_000_000))
+        """)
+    assert site.watch((site.root / "struck").exists, 30), driver.output()
+    site.cluster.add_node(cpus=1, store_bytes=256 * MIB)
+    assert [driver.read(), driver.read()] == [True, True], driver.output()
+
+
 def test_puts_on_a_drivers_hung_disk_are_read_elsewhere_or_waited_for(site, monkeypatch):
     """The node has read the first, and so has a copy of it."""
     site.add_nodes()

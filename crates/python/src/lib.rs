@@ -31,6 +31,7 @@ mod text;
 mod unread;
 mod value;
 mod worker;
+mod writing;
 
 use std::ffi::OsString;
 

@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use pyo3::prelude::*;
-use tenure_codec::{Digesting, Layout, Sink};
+use tenure_codec::{Digesting, Layout};
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
     Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, ProcessId, Reply, Request,
     ResultId, Sealed, Seq, StoreFull, View,
 };
-use tenure_store::{Arena, Filler, Loaded};
+use tenure_store::{Arena, Loaded};
 
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
@@ -22,6 +22,7 @@ use crate::loading::Loader;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
+use crate::writing;
 
 /// A driver says that it waits for its disk when it comes to this try at writing a value.
 const WARN_AT_TRY: u32 = 4;
@@ -141,17 +142,16 @@ impl Session {
         py: Python<'_>,
         layout: &Layout<'_>,
         extent: Extent,
+        room: &mut Option<Room>,
         digesting: Digesting,
     ) -> PyResult<(Checksum, Option<Digest>)> {
         let is_driver = self.owner.process == ProcessId::DRIVER;
         let limit = if is_driver { DISK_OUTAGE_LIMIT } else { WORKER_DISK_OUTAGE_LIMIT };
         let mut tries = 1;
         loop {
-            let mut sink = StoreSink(self.arena.fill(extent));
-            let write = move || layout.write(digesting, &mut sink).map(|meaning| (sink.0.finish(), meaning));
-            match py.detach(|| self.arena.write_through(extent, write)) {
+            match py.detach(|| writing::write(&self.arena, (layout, digesting), extent, room, limit)) {
                 Ok(written) => return Ok(written),
-                Err(_) if DISK_REST * tries < limit => tries += 1,
+                Err(_) if room.is_some() && DISK_REST * tries < limit => tries += 1,
                 Err(error) => {
                     let node = self.owner.node;
                     let error = ObjectStoreFullError::new_err(format!(
@@ -211,9 +211,9 @@ impl Session {
                 Ok(extent) => extent,
                 Err(full) => return Ok(Err(full)),
             };
-            let room = Room { channel: Arc::clone(&self.channel), extent: Some(extent) };
-            let (checksum, meaning) = self.write(py, &layout, extent, digesting)?;
-            (Payload::Written(extent), checksum, meaning, Some(room))
+            let mut room = Some(Room { channel: Arc::clone(&self.channel), extent: Some(extent) });
+            let (checksum, meaning) = self.write(py, &layout, extent, &mut room, digesting)?;
+            (Payload::Written(extent), checksum, meaning, room)
         };
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();
@@ -227,16 +227,6 @@ impl Session {
             Reply::Created { extent: Some(extent), .. } => Ok(extent),
             reply => unreachable!("{reply:?} answers a Create that did not expire"),
         }
-    }
-}
-
-struct StoreSink(Filler);
-
-impl Sink for StoreSink {
-    type Error = io::Error;
-
-    fn append(&mut self, bytes: &[u8], inspect: impl FnMut(&[u8])) -> io::Result<()> {
-        self.0.append_and_inspect(bytes, inspect)
     }
 }
 

@@ -92,8 +92,8 @@ async fn copies_of_every_size_arrive_whole_in_either_tier() {
             let stored = store(&source, offset, len);
             let into = download(&sink, offset + len, source.peer, stored);
             assert_eq!(serve(&mut source, &mut sink, 1, |_| Some(stored.extent)).await, [Ok(())]);
-            let [received, sent] =
-                [into, stored.extent].map(|it| ARENA.load(it, stored.copy.checksum).unwrap().unwrap());
+            let [received, sent] = [into, stored.extent]
+                .map(|it| ARENA.load(it, stored.copy.checksum, || true).unwrap().unwrap());
             assert!(received.bytes() == sent.bytes());
         }
     }
