@@ -17,6 +17,7 @@ restore waited on the disk's thread. The rules for stalled tasks and slow source
 The node that has the disk says that it hangs, and nobody else has to infer it: see [the protocol](../../docs/protocol.md#a-disk-that-hangs).
 No copy is dropped for it, since a rebuild may turn out to differ. Besides:
 
+- A hang does not use up the 5 minutes for which a value with no recipe outlasts errors, since hangs often end with one.
 - Packed recipes were read on the node's own loop, where a hang would have stopped its heartbeats. The disk's thread reads them now.
 - A process that writes a value straight to the disk gives up after as long as it would wait for a disk that refuses: 30 s in a worker, whose task
   then runs elsewhere, and 5 minutes in a driver. Its extent is given back only when the write has ended.

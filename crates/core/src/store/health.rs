@@ -49,6 +49,13 @@ impl Health {
         }
     }
 
+    /// A hang often ends with an error, and must not have used up the time for which errors are waited out.
+    pub fn excuse_until(&mut self, then: Time) {
+        if let Self::Suspect { since, .. } = self {
+            *since = then.max(*since);
+        }
+    }
+
     pub fn on_failed_check(&mut self, error: DiskError, is_kept: bool, now: Time) -> Remedy {
         self.suspect(now);
         let Self::Suspect { since, failed_checks } = self else { unreachable!("it has just been suspected") };

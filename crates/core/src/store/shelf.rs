@@ -36,6 +36,7 @@ pub(super) struct Shelf {
     /// This many of the first jobs were running when the disk hung, so nobody waits for them any more.
     abandoned_jobs: usize,
     pub is_disk_hung: bool,
+    last_hung: Time,
     /// The copies whose owners have been told that they are stuck.
     reported_stuck: BTreeSet<CopyId>,
     pub spilling_bytes: u64,
@@ -103,6 +104,7 @@ impl Shelf {
             jobs: VecDeque::new(),
             abandoned_jobs: 0,
             is_disk_hung: false,
+            last_hung: Time::default(),
             reported_stuck: BTreeSet::new(),
             spilling_bytes: 0,
             spilled_bytes_total: 0,
@@ -204,6 +206,7 @@ impl Shelf {
     pub fn refuse_while_hung(&mut self, now: Time) {
         if self.is_disk_hung {
             (self.disk_rests_until, self.is_disk_at_fault) = (now + DISK_REST, true);
+            self.last_hung = now;
         }
     }
 
@@ -403,6 +406,7 @@ impl Shelf {
             self.insert(id, restored, kind, job);
             return Finished::Read(id);
         }
+        copy.health.excuse_until(self.last_hung);
         match result.map_err(|error| copy.health.on_failed_check(error, copy.is_kept, cx.now)) {
             Ok(()) => copy.health = Health::Verified(cx.now),
             Err(Remedy::CheckNow) => {}

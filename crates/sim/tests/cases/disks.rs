@@ -202,3 +202,9 @@ fn a_result_on_a_hung_disk_is_rebuilt() {
         saw(report, "error", ..1);
     });
 }
+
+#[test]
+fn a_put_outlasts_a_long_hang_that_ends_with_errors() {
+    let script = with_spilled_put([get(0)]).at(1.5, hang(0, 400));
+    script.at(400.0, Fault::FailDisk(0, Duration::from_secs(10))).check(|report| saw(report, "error", ..1));
+}
