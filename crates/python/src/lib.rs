@@ -19,6 +19,7 @@ mod handle;
 mod holds;
 mod insight;
 mod listing;
+mod loading;
 mod notices;
 mod offers;
 mod output;
@@ -33,6 +34,7 @@ mod text;
 mod unread;
 mod value;
 mod worker;
+mod writing;
 
 use std::ffi::OsString;
 

@@ -1,26 +1,28 @@
 //! A process as the owner of results: it numbers them, and writes their values into the store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Write as _};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use pyo3::prelude::*;
-use tenure_codec::{Digesting, Layout, Sink};
+use tenure_codec::{Digesting, Layout};
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
     Checksum, CopyId, Digest, Extent, INLINE_BYTES, Job, OwnerId, Payload, ProcessId, Reply, Request,
     ResultId, Sealed, Seq, StoreFull, View,
 };
-use tenure_store::{Arena, Filler, Loaded};
+use tenure_store::{Arena, Loaded};
 
 use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
+use crate::loading::Loader;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
+use crate::writing;
 
 /// A driver says that it waits for its disk when it comes to this try at writing a value.
 const WARN_AT_TRY: u32 = 4;
@@ -32,6 +34,7 @@ pub struct Session {
     pub templates: Arc<Registry>,
     pub sites: Sites,
     arena: Arena,
+    loader: Loader,
     next_seq: AtomicU64,
     /// The node has heard of every number before this one.
     known_seq: AtomicU64,
@@ -60,6 +63,7 @@ impl Session {
             job,
             templates,
             sites: Sites::default(),
+            loader: Loader::new(arena.clone()),
             arena,
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),
@@ -99,43 +103,37 @@ impl Session {
     /// Takes charge of the views' pins, and loads the values that are on disk. Gives `None` if any of those was
     /// unreadable. The node has then been told of each, and will check it before it gives it out again.
     pub fn sources(&self, py: Python<'_>, views: Vec<View>) -> PyResult<Option<Vec<Source>>> {
-        let (wanted, mut views) = (views.len(), views.into_iter());
-        let (mut sources, mut loaded) = (Vec::with_capacity(wanted), HashMap::new());
-        while let Some(view) = views.next() {
-            match view {
-                View::Inline(blob) => sources.push(Source::inline(blob)),
-                View::Mapped(extent) => sources.push(Source::pinned(extent, &self.arena, &self.channel)),
-                View::Spilled(spilled) => match self.load(py, spilled.0, spilled.1, &mut loaded) {
-                    Ok(source) => sources.extend(source),
-                    Err(error) => {
-                        self.channel.post(Request::Unpin(views.filter_map(|view| view.extent()).collect()));
-                        return Err(error);
-                    }
-                },
-            }
-        }
+        let (wanted, loaded) = (views.len(), self.load(py, &views));
+        let source = |view| match view {
+            View::Inline(blob) => Some(Source::inline(blob)),
+            View::Mapped(extent) => Some(Source::pinned(extent, &self.arena, &self.channel)),
+            View::Spilled(spilled) => loaded.as_ref().ok()?.get(&spilled.0).cloned().map(Source::loaded),
+        };
+        let mut sources = Vec::with_capacity(wanted);
+        sources.extend(views.into_iter().filter_map(source));
+        loaded?;
         Ok((sources.len() == wanted).then_some(sources))
     }
 
-    /// Ends the pin, since nothing refers to the disk afterwards. A value that is among the `earlier` ones shares their memory.
-    fn load(
-        &self,
-        py: Python<'_>,
-        copy: CopyId,
-        extent: Extent,
-        earlier: &mut HashMap<CopyId, Arc<Loaded>>,
-    ) -> PyResult<Option<Source>> {
-        let loaded = match earlier.get(&copy) {
-            Some(loaded) => Ok(Some(Arc::clone(loaded))),
-            None => py.detach(|| self.arena.load(extent, copy.checksum)).map(|loaded| loaded.map(Arc::new)),
-        };
-        if matches!(loaded, Ok(None)) {
-            self.channel.post(Request::Unreadable(copy));
+    /// Loads each value that is on disk once. Ends their pins, since nothing refers to the disk afterwards.
+    fn load(&self, py: Python<'_>, views: &[View]) -> io::Result<HashMap<CopyId, Arc<Loaded>>> {
+        let spilled = |view: &View| if let View::Spilled(spilled) = view { Some(**spilled) } else { None };
+        let (mut copies, mut seen): (Vec<_>, _) =
+            (views.iter().filter_map(spilled).collect(), HashSet::new());
+        if copies.is_empty() {
+            return Ok(HashMap::new());
         }
-        self.channel.post(Request::Unpin(vec![extent]));
-        let Some(loaded) = loaded? else { return Ok(None) };
-        earlier.insert(copy, Arc::clone(&loaded));
-        Ok(Some(Source::loaded(loaded)))
+        let pins = copies.iter().map(|&(_, extent)| extent).collect();
+        copies.retain(|&(copy, _)| seen.insert(copy));
+        let mut outcomes = Vec::with_capacity(copies.len());
+        for (&(copy, _), outcome) in copies.iter().zip(py.detach(|| self.loader.load(&copies))) {
+            match outcome.transpose() {
+                Some(loaded) => outcomes.push(loaded.map(|loaded| (copy, Arc::new(loaded)))),
+                None => _ = self.channel.post(Request::Unreadable(copy)),
+            }
+        }
+        self.channel.post(Request::Unpin(pins));
+        outcomes.into_iter().collect()
     }
 
     /// Fills an extent, and gives the value's checksum and digest. A disk that refuses is given time to recover.
@@ -144,18 +142,16 @@ impl Session {
         py: Python<'_>,
         layout: &Layout<'_>,
         extent: Extent,
+        room: &mut Option<Room>,
         digesting: Digesting,
     ) -> PyResult<(Checksum, Option<Digest>)> {
         let is_driver = self.owner.process == ProcessId::DRIVER;
         let limit = if is_driver { DISK_OUTAGE_LIMIT } else { WORKER_DISK_OUTAGE_LIMIT };
         let mut tries = 1;
         loop {
-            let mut sink = StoreSink(self.arena.fill(extent));
-            // It may be the only copy, and the page cache would hide a write that the device fails.
-            let write_back = || if extent.is_on_disk() { self.arena.write_back(extent) } else { Ok(()) };
-            match py.detach(|| layout.write(digesting, &mut sink).and_then(|it| write_back().map(|()| it))) {
-                Ok(meaning) => return Ok((sink.0.finish(), meaning)),
-                Err(_) if DISK_REST * tries < limit => tries += 1,
+            match py.detach(|| writing::write(&self.arena, (layout, digesting), extent, room, limit)) {
+                Ok(written) => return Ok(written),
+                Err(_) if room.is_some() && DISK_REST * tries < limit => tries += 1,
                 Err(error) => {
                     let node = self.owner.node;
                     let error = ObjectStoreFullError::new_err(format!(
@@ -215,9 +211,9 @@ impl Session {
                 Ok(extent) => extent,
                 Err(full) => return Ok(Err(full)),
             };
-            let room = Room { channel: Arc::clone(&self.channel), extent: Some(extent) };
-            let (checksum, meaning) = self.write(py, &layout, extent, digesting)?;
-            (Payload::Written(extent), checksum, meaning, Some(room))
+            let mut room = Some(Room { channel: Arc::clone(&self.channel), extent: Some(extent) });
+            let (checksum, meaning) = self.write(py, &layout, extent, &mut room, digesting)?;
+            (Payload::Written(extent), checksum, meaning, room)
         };
         drop(layout);
         let inner: Vec<ResultId> = value.live_handles().collect();
@@ -232,16 +228,6 @@ impl Session {
             Reply::Created { extent: Some(extent), .. } => Ok(extent),
             reply => unreachable!("{reply:?} answers a Create that did not expire"),
         }
-    }
-}
-
-struct StoreSink(Filler);
-
-impl Sink for StoreSink {
-    type Error = io::Error;
-
-    fn append(&mut self, bytes: &[u8], inspect: impl FnMut(&[u8])) -> io::Result<()> {
-        self.0.append_and_inspect(bytes, inspect)
     }
 }
 

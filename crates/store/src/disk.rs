@@ -3,11 +3,10 @@
 
 use std::io;
 use std::num::NonZeroU64;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 
 use memmap2::{Advice, MmapMut};
-use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatfs, fstatvfs};
+use rustix::fs::{FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{Errno, retry_on_intr};
 use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -69,42 +68,19 @@ impl Arena {
         }
     }
 
-    /// Waits until the device has taken what was written to this part of the spill file. Nothing need outlast a loss
-    /// of power, so it does not wait for the file system's journal, as `fdatasync` would.
-    pub fn write_back(&self, extent: Extent) -> io::Result<()> {
-        // A thin volume says that it is full, but the file system had room, so the store has not filled it.
-        self.sync(extent).map_err(io::Error::other)
-    }
-
-    #[expect(unsafe_code)]
-    fn sync(&self, extent: Extent) -> io::Result<()> {
-        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
-        let (file, offset) = self.locate(extent);
-        // There the call succeeds and does nothing, since the pages belong to the file underneath.
-        if fstatfs(file).is_ok_and(|disk| disk.f_type == libc::OVERLAYFS_SUPER_MAGIC) {
-            return file.sync_data();
-        }
-        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the call takes no pointer, and the descriptor is open for as long as `self` lives.
-        if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, extent.len as i64, flags) } == 0 {
-            return Ok(());
-        }
-        let error = io::Error::last_os_error();
-        match error.raw_os_error() {
-            // Some sandboxes lack the call, and each has its own way to say so.
-            Some(libc::ENOSYS | libc::EPERM | libc::EACCES | libc::EINVAL | libc::EOPNOTSUPP) => {
-                file.sync_data()
-            }
-            _ => Err(error),
-        }
-    }
-
-    /// Blocks for as long as the disk takes. A spill of a kept copy needs [`write_back`](Self::write_back) too.
+    /// Blocks for as long as the disk takes. A spill of a kept copy needs a [`WriteBack`](crate::WriteBack) too.
     pub fn perform(&self, op: DiskOp) -> io::Result<()> {
         match op {
             DiskOp::Spill { from, to, .. } => self.write(to, self.view(from)),
             DiskOp::Reserve(extent) => self.reserve(extent),
             DiskOp::Verify(extent, expected) => self.scan(extent, expected, |_, _| Ok(())),
+            DiskOp::Flush(extent, expected) => {
+                // Another may have taken the device's error already, so only reading from the device can tell.
+                let blocks = blocks_around(extent);
+                self.sync(self.spill_file(), blocks)?;
+                self.forget_cached(blocks);
+                self.scan(extent, expected, |_, _| Ok(()))
+            }
             DiskOp::Restore { from, to, checksum } => self.scan(from, checksum, |at, bytes| {
                 self.write(Extent { offset: to.offset + at, len: to.len - at }, bytes)
             }),
@@ -113,42 +89,55 @@ impl Arena {
     }
 
     /// Copies a pinned extent into private memory, and checks the copy. Gives `None` if the disk fails, or returns
-    /// other bytes. An error is this process's own lack of memory.
-    pub fn load(&self, extent: Extent, expected: Checksum) -> io::Result<Option<Loaded>> {
+    /// other bytes. An error is this process's own lack of memory. `goes_on` is asked before each read.
+    pub fn load(
+        &self,
+        extent: Extent,
+        expected: Checksum,
+        goes_on: impl Fn() -> bool,
+    ) -> io::Result<Option<Loaded>> {
         let len = extent.len as usize;
         if extent.len < BLOCK_BYTES {
             let mut storage = Vec::<u8>::new();
             storage.try_reserve_exact(len + ALIGNMENT_BYTES as usize)?;
             let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
             storage.resize(start + len, 0);
-            let is_intact = self.read_checked(extent, expected, &mut storage[start..]);
+            let is_intact = self.read_checked(extent, expected, &mut storage[start..], goes_on);
             return Ok(is_intact.then_some(Loaded(Memory::Heap { storage, start })));
         }
         let mut mapping = MmapMut::map_anon(len)?;
         // Without huge pages it only takes longer.
         let _ = mapping.advise(Advice::HugePage);
-        if !self.read_checked(extent, expected, &mut mapping) {
+        if !self.read_checked(extent, expected, &mut mapping, goes_on) {
             return Ok(None);
         }
         Ok(Some(Loaded(Memory::Mapped(mapping))))
     }
 
     /// Returns whether `into` now has the expected bytes.
-    fn read_checked(&self, extent: Extent, expected: Checksum, into: &mut [u8]) -> bool {
+    fn read_checked(
+        &self,
+        extent: Extent,
+        expected: Checksum,
+        into: &mut [u8],
+        goes_on: impl Fn() -> bool,
+    ) -> bool {
         let mut hasher = Xxh3Default::new();
-        let read = chunks(extent).try_for_each(|(at, len)| {
+        let is_read = chunks(extent).all(|(at, len)| {
             let chunk = &mut into[at as usize..][..len];
-            self.read(extent, at, chunk).map(|()| hasher.update(chunk))
+            goes_on() && self.read(extent, at, chunk).map(|()| hasher.update(chunk)).is_ok()
         });
-        read.is_ok() && Checksum(hasher.digest()) == expected
+        is_read && Checksum(hasher.digest()) == expected
     }
 
     fn reserve(&self, extent: Extent) -> io::Result<()> {
         let (file, offset) = self.locate(extent);
-        match retry_on_intr(|| fallocate(file, FallocateFlags::empty(), offset, extent.len)) {
+        let allocate = || fallocate(file, FallocateFlags::empty(), offset, extent.len);
+        match self.call(extent, || retry_on_intr(allocate)) {
             Err(Errno::OPNOTSUPP | Errno::NOSYS) => {
                 let zeros = vec![0; CHUNK_BYTES as usize];
-                chunks(extent).try_for_each(|(at, len)| file.write_all_at(&zeros[..len], offset + at))
+                let rest = |at| Extent { offset: extent.offset + at, len: extent.len - at };
+                chunks(extent).try_for_each(|(at, len)| self.write(rest(at), &zeros[..len]))
             }
             outcome => Ok(outcome?),
         }
@@ -170,14 +159,24 @@ impl Arena {
         }
         if Checksum(hasher.digest()) != expected {
             // The page cache would otherwise give the next check the same bad read.
-            let (file, offset) = self.locate(extent);
-            let start = offset - offset % BLOCK_BYTES;
-            let len = (offset + extent.len).next_multiple_of(BLOCK_BYTES) - start;
-            let _ = fadvise(file, start, NonZeroU64::new(len), rustix::fs::Advice::DontNeed);
+            self.forget_cached(blocks_around(extent));
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the bytes do not match their checksum"));
         }
         Ok(())
     }
+
+    fn forget_cached(&self, extent: Extent) {
+        let (file, offset) = self.locate(extent);
+        let _ = self.call(extent, || {
+            fadvise(file, offset, NonZeroU64::new(extent.len), rustix::fs::Advice::DontNeed)
+        });
+    }
+}
+
+/// The page cache drops only whole pages, which may be as large as a block.
+fn blocks_around(Extent { offset, len }: Extent) -> Extent {
+    let start = offset - offset % BLOCK_BYTES;
+    Extent { offset: start, len: (offset + len).next_multiple_of(BLOCK_BYTES) - start }
 }
 
 /// The start and length of each chunk, within the extent.

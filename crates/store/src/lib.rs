@@ -5,6 +5,7 @@
 //! **no byte has a reader until its one writer is done with it, or is reused while its extent is pinned.**
 
 mod arena;
+mod calls;
 mod committer;
 mod descriptors;
 mod disk;
@@ -15,6 +16,7 @@ mod tier;
 mod trusted;
 mod turnstile;
 mod views;
+mod write_back;
 
 pub use arena::Arena;
 pub use committer::Committer;
@@ -25,6 +27,7 @@ pub use heap::trim_heap;
 pub use trusted::{Team, Trusted};
 pub use turnstile::Turnstile;
 pub use views::UserView;
+pub use write_back::WriteBack;
 
 use tenure_core::Checksum;
 

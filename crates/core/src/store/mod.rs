@@ -90,6 +90,8 @@ pub(crate) enum Taker {
         task: TaskId,
         attempt: AttemptId,
     },
+    /// A local owner, which will keep it as a stand-in if it is at hand.
+    Borrower,
     /// A local owner, which will read the recipes in it.
     Unpacker(CopyId),
     /// It is only wanted at hand for later.
@@ -108,6 +110,7 @@ impl Taker {
             Self::Input { .. }
             | Self::Heir { .. }
             | Self::StandIn { .. }
+            | Self::Borrower
             | Self::Nobody
             | Self::Upload(_) => false,
         }
@@ -117,11 +120,8 @@ impl Taker {
         match self {
             Self::Upload(_) | Self::LongWait(_) => Access::Upload,
             Self::Read(_) | Self::Input { .. } => Access::View,
-            Self::Owner { .. }
-            | Self::Heir { .. }
-            | Self::StandIn { .. }
-            | Self::Unpacker(_)
-            | Self::Nobody => Access::Keep,
+            Self::Heir { .. } | Self::Unpacker(_) | Self::Nobody => Access::Check,
+            Self::Owner { .. } | Self::StandIn { .. } | Self::Borrower => Access::Keep,
         }
     }
 }
@@ -222,6 +222,8 @@ impl Store {
     /// Makes a copy of a filled extent, taking over the caller's pin. The caller tells the owner.
     pub fn insert(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.shelf.insert(copy, extent, Kind::Primary, job);
+        // A process that writes straight to the disk waits for the device.
+        self.shelf.copies.get_mut(copy).expect("it is here").is_flushed = extent.is_on_disk();
     }
 
     /// As [`insert`](Self::insert), for a local owner's value that no task could make again.
@@ -233,7 +235,10 @@ impl Store {
     /// Keeps the copy in this pinned extent for a local owner, which has no recipe for it.
     pub fn keep(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         self.make_primary(copy, extent, job);
-        self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
+        let found = self.shelf.copies.get_mut(copy).expect("it is here");
+        // The extent was flushed when it was acquired, perhaps under another name.
+        found.is_flushed |= found.extent == extent && extent.is_on_disk();
+        found.is_kept = true;
     }
 
     /// The same, for a copy that is here.
@@ -260,7 +265,7 @@ impl Store {
     fn make_primary(&mut self, copy: CopyId, extent: Extent, job: JobId) {
         if self.shelf.copies.get(copy).is_none_or(|found| found.kind != Kind::Primary) {
             self.pin(extent);
-            self.insert(copy, extent, job);
+            self.shelf.insert(copy, extent, Kind::Primary, job);
         }
     }
 
@@ -334,7 +339,7 @@ impl Store {
     fn try_acquire(&mut self, copy: CopyId, access: Access, cx: &Context) -> Option<Extent> {
         match self.shelf.look_up(copy, access, cx.now) {
             Lookup::Here(extent) => Some(extent),
-            Lookup::Unverified | Lookup::Popular | Lookup::Absent => None,
+            Lookup::Unverified | Lookup::Unflushed | Lookup::Popular | Lookup::Stuck | Lookup::Absent => None,
         }
     }
 
@@ -477,6 +482,11 @@ impl Store {
 
     fn serve(&mut self, forward: Forward, cx: &mut Context) {
         let Forward { transfer, wanted: Wanted { copy, .. }, .. } = forward;
+        if self.shelf.is_stuck(copy) && self.shelf.restored.get(copy).is_none() {
+            // This node may be fetching it too, perhaps from the one that asks.
+            self.shelf.report_stuck(copy, cx);
+            return self.upload(transfer, None, cx);
+        }
         if let Some((size, job)) = self.shelf.copies.get(copy).map(|copy| (copy.extent.len, copy.job)) {
             let here = Location { copy, size, job, sources: Default::default(), hops: 0 };
             if let Some(extent) = self.acquire(&here, Taker::Upload(transfer), cx) {
@@ -536,12 +546,22 @@ impl Store {
 
     pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) {
         match self.shelf.on_disk_done(result, cx) {
-            Finished::Spill => {}
+            Finished::Unawaited => {}
             Finished::Reserve(applicant, Some(extent)) => self.decide(applicant.purpose, Ok(extent), cx),
             Finished::Reserve(applicant, None) => self.room.take_back(applicant),
             Finished::Read(copy) => self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx),
             Finished::Unreadable(copy) => self.arrivals.retry_later(copy, cx.now),
         }
+    }
+
+    pub fn on_disk_hung(&mut self, cx: &mut Context) {
+        let (applicants, copies) = self.shelf.on_disk_hung(cx.now);
+        applicants.into_iter().rev().for_each(|applicant| self.room.take_back(applicant));
+        copies.into_iter().for_each(|copy| self.arrivals.advance(copy, &mut self.shelf, &mut self.room, cx));
+    }
+
+    pub fn on_disk_recovered(&mut self, cx: &mut Context) {
+        self.shelf.on_disk_recovered(cx);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -575,6 +595,8 @@ impl Store {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.shelf.refuse_while_hung(cx.now);
+        self.arrivals.leave_hung_disk(&mut self.shelf, &mut self.room, cx);
         self.shelf.copies.enqueue_released(&mut self.shelf.extents);
         self.archive.tick(self.room.budget, &mut self.shelf, cx);
         self.orphans.tick(&mut self.shelf, cx);
@@ -651,7 +673,7 @@ impl Store {
 
     /// Whether producers should wait for the disk to catch up.
     pub fn is_congested(&self) -> bool {
-        self.shelf.spilling_bytes > 0 && self.room.is_overdrawn(&self.shelf)
+        self.shelf.is_spilling() && self.room.is_overdrawn(&self.shelf)
     }
 
     pub fn needs_ticks(&self) -> bool {
@@ -718,7 +740,7 @@ mod tests {
     use super::*;
     use crate::fixtures::at_ms;
     use crate::timing::{SUSPECT_AFTER, TICK};
-    use crate::{Checksum, Incarnation, Member, Peer, Seq, Time};
+    use crate::{Checksum, DiskOp, Incarnation, Member, Peer, Seq, Time};
 
     #[test]
     fn a_download_that_has_just_begun_is_not_reported_though_its_source_crawls() {
@@ -809,6 +831,32 @@ mod tests {
         store.validate();
         assert!(store.shelf.copies.get(copy).is_some_and(|it| it.is_kept && it.extent == restored));
         assert_eq!(store.shelf.extents.pins(restored), 1);
+    }
+
+    /// The device may have failed a write that nobody waited for.
+    #[test]
+    fn a_copy_that_was_spilled_before_it_is_kept_must_reach_the_device() {
+        let me = Incarnation::unassigned(NodeId(1));
+        let result = OwnerId { node: me.node, process: ProcessId::DRIVER }.result(Seq(0));
+        let (copy, size, job) = (CopyId { result, checksum: Checksum(0) }, 4096, JobId::of_driver(me.node));
+        let location = Location { copy, size, job, sources: smallvec![me.node], hops: 0 };
+        let taker = Taker::Owner { copy, keeping: Keeping::Cut { size } };
+        for has_spill_ended in [true, false] {
+            let (mut store, cx) = (Store::new(1 << 20), &mut Context::new(me, Time::default()));
+            let extent = store.write(vec![0; size as usize].into(), cx).unwrap();
+            store.insert(copy, extent, job);
+            store.park(copy, cx);
+            if has_spill_ended {
+                store.on_disk_done(Ok(()), cx);
+                assert_eq!(store.acquire(&location, taker, cx), None);
+                assert!(matches!(cx.effects.last(), Some(Effect::Disk(DiskOp::Flush(..)))));
+            } else {
+                store.keep(copy, extent, job);
+                store.on_disk_done(Ok(()), cx);
+                assert!(matches!(cx.effects.last(), Some(Effect::Disk(DiskOp::Spill { is_kept: true, .. }))));
+                assert_eq!(store.shelf.copies.get(copy).unwrap().extent, extent);
+            }
+        }
     }
 
     /// Two nodes that each did so would wait for each other for ever.

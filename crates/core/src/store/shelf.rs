@@ -1,8 +1,11 @@
 //! The copies and the extents that they are in, and the disk work that moves or checks them.
 //!
 //! Every copy that appears or disappears without its owner's asking is reported to that owner.
+//!
+//! **Nobody waits here for a disk that hangs, and no copy is given up for it.** The disk counts as refusing writes. The
+//! copies on it are *stuck*: one that is wanted is reported to its owner, who may have another or can make one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::copies::{Copies, Copy, Kind};
@@ -31,6 +34,12 @@ pub(super) struct Shelf {
     pub restored: Restored,
     /// One for each `DiskDone` to come. Each has a pin on the extents that it names.
     jobs: VecDeque<Job>,
+    /// This many of the first jobs were running when the disk hung, so nobody waits for them any more.
+    abandoned_jobs: usize,
+    pub is_disk_hung: bool,
+    last_hung: Time,
+    /// The copies whose owners have been told that they are stuck.
+    reported_stuck: BTreeSet<CopyId>,
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
@@ -45,15 +54,17 @@ pub(super) struct Shelf {
 
 #[derive(Clone, Debug)]
 enum Job {
-    Spill { copy: CopyId, from: Extent, to: Extent, for_room: bool },
+    Spill { copy: CopyId, from: Extent, to: Extent, for_room: bool, is_kept: bool },
     Reserve(Extent, Applicant),
     Verify(CopyId, Extent),
+    Flush(CopyId, Extent),
     Restore { copy: CopyId, from: Extent, to: Extent },
 }
 
 /// What the end of a disk job means for the rest of the store.
 pub(super) enum Finished {
-    Spill,
+    /// A spill, or a job that nobody waits for any more.
+    Unawaited,
     Reserve(Applicant, Option<Extent>),
     /// A check or a restore, after which those who wait for the copy can go on.
     Read(CopyId),
@@ -69,6 +80,8 @@ pub(super) enum Access {
     /// A local process reads it: from shared memory, or else by loading and checking it for itself.
     View,
     /// This node will rely on having it, so a damaged copy should be found while there may be another.
+    Check,
+    /// It will be the only lasting copy, so the device must have taken it too.
     Keep,
 }
 
@@ -76,8 +89,10 @@ pub(super) enum Lookup {
     /// It has been pinned.
     Here(Extent),
     Unverified,
+    Unflushed,
     /// It is on disk and has been read before, so it is worth a place in shared memory.
     Popular,
+    Stuck,
     Absent,
 }
 
@@ -88,6 +103,10 @@ impl Shelf {
             extents: Extents::new(),
             restored: Restored::default(),
             jobs: VecDeque::new(),
+            abandoned_jobs: 0,
+            is_disk_hung: false,
+            last_hung: Time::default(),
+            reported_stuck: BTreeSet::new(),
             spilling_bytes: 0,
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
@@ -101,11 +120,21 @@ impl Shelf {
     /// The copy takes over the caller's pin.
     pub fn insert(&mut self, id: CopyId, extent: Extent, kind: Kind, job: JobId) {
         let (since, health) = (self.next_round, Health::Unchecked);
-        let copy =
-            Copy { extent, kind, job, is_kept: false, is_hot: false, is_spilling: false, since, health };
+        let copy = Copy {
+            extent,
+            kind,
+            job,
+            is_kept: false,
+            is_flushed: false,
+            is_hot: false,
+            is_spilling: false,
+            since,
+            health,
+        };
         if let Some(replaced) = self.copies.insert(id, copy) {
             let copy = self.copies.get_mut(id).expect("it has just been inserted");
             copy.is_kept = replaced.is_kept;
+            copy.is_flushed = replaced.is_flushed && replaced.extent == extent;
             copy.is_spilling = replaced.is_spilling && replaced.extent == extent;
             self.extents.unpin(replaced.extent);
         }
@@ -123,13 +152,16 @@ impl Shelf {
     }
 
     pub fn look_up(&mut self, id: CopyId, access: Access, now: Time) -> Lookup {
+        let is_stuck = self.is_stuck(id);
         let Some(copy) = self.copies.get_mut(id) else { return Lookup::Absent };
         let is_on_disk = copy.extent.is_on_disk();
-        let restored = if is_on_disk && access != Access::Keep { self.restored.get(id) } else { None };
+        let restored = if is_on_disk && access < Access::Check { self.restored.get(id) } else { None };
         let extent = match (restored, access) {
             (Some(restored), _) => restored,
+            _ if is_stuck => return Lookup::Stuck,
+            (_, Access::Keep) if is_on_disk && !copy.is_flushed => return Lookup::Unflushed,
             _ if copy.health.is_suspect() => return Lookup::Unverified,
-            (_, Access::Keep) if is_on_disk && !copy.health.was_verified_recently(now) => {
+            (_, Access::Check | Access::Keep) if is_on_disk && !copy.health.was_verified_recently(now) => {
                 return Lookup::Unverified;
             }
             (_, Access::View) if is_on_disk && copy.is_hot => return Lookup::Popular,
@@ -140,11 +172,70 @@ impl Shelf {
         Lookup::Here(extent)
     }
 
+    /// Whether the copy is here, and reading it would wait for a disk that hangs. Any check would.
+    pub fn is_stuck(&self, id: CopyId) -> bool {
+        let needs_disk = |copy: &Copy| copy.extent.is_on_disk() || copy.health.is_suspect();
+        self.is_disk_hung && self.copies.get(id).is_some_and(needs_disk)
+    }
+
+    pub fn has_readable(&self, id: CopyId) -> bool {
+        self.copies.get(id).is_some() && !self.is_stuck(id)
+    }
+
+    pub fn report_stuck(&mut self, id: CopyId, cx: &mut Context) {
+        self.reported_stuck.insert(id);
+        cx.send(id.result.owner.node, Message::Stuck(id));
+    }
+
+    /// Gives back what was waiting for the disk: the applicants for room there, and the copies that it was to read.
+    pub fn on_disk_hung(&mut self, now: Time) -> (Vec<Applicant>, Vec<CopyId>) {
+        self.is_disk_hung = true;
+        self.refuse_while_hung(now);
+        let (mut applicants, mut copies) = (Vec::new(), Vec::new());
+        for job in self.jobs.range(self.abandoned_jobs..) {
+            match job {
+                Job::Spill { .. } => {}
+                Job::Reserve(_, applicant) => applicants.push(applicant.clone()),
+                Job::Verify(copy, _) | Job::Flush(copy, _) | Job::Restore { copy, .. } => copies.push(*copy),
+            }
+        }
+        self.abandoned_jobs = self.jobs.len();
+        (applicants, copies)
+    }
+
+    /// Call it on every tick.
+    pub fn refuse_while_hung(&mut self, now: Time) {
+        if self.is_disk_hung {
+            (self.disk_rests_until, self.is_disk_at_fault) = (now + DISK_REST, true);
+            self.last_hung = now;
+        }
+    }
+
+    pub fn on_disk_recovered(&mut self, cx: &mut Context) {
+        self.is_disk_hung = false;
+        let reported = std::mem::take(&mut self.reported_stuck);
+        for id in reported.into_iter().filter(|&id| self.copies.get(id).is_some()) {
+            cx.send(id.result.owner.node, Message::Unstuck(id));
+        }
+    }
+
+    /// Whether spills are running that will make room.
+    pub fn is_spilling(&self) -> bool {
+        self.spilling_bytes > 0 && !self.is_disk_hung
+    }
+
     pub fn verify(&mut self, id: CopyId, cx: &mut Context) {
         let Some(copy) = self.copies.get(id) else { return };
         self.extents.pin(copy.extent);
         self.jobs.push_back(Job::Verify(id, copy.extent));
         cx.effects.push(Effect::Disk(DiskOp::Verify(copy.extent, id.checksum)));
+    }
+
+    pub fn flush(&mut self, id: CopyId, cx: &mut Context) {
+        let extent = self.copies.get(id).expect("it has just been looked up").extent;
+        self.extents.pin(extent);
+        self.jobs.push_back(Job::Flush(id, extent));
+        cx.effects.push(Effect::Disk(DiskOp::Flush(extent, id.checksum)));
     }
 
     /// Copies from disk into an extent of shared memory, whose pin passes to the job.
@@ -155,7 +246,7 @@ impl Shelf {
     }
 
     pub fn is_disk_full(&self, now: Time) -> bool {
-        now < self.disk_rests_until
+        self.is_disk_hung || now < self.disk_rests_until
     }
 
     pub fn has_refused_within(&self, span: Duration, now: Time) -> bool {
@@ -170,6 +261,9 @@ impl Shelf {
     /// Drops the disk's cached copies that nothing is reading, for an applicant of this size. If that or anything else
     /// has freed blocks since the disk last refused, it may be tried again at once. Returns whether it may.
     pub fn free_disk(&mut self, size: u64, cx: &mut Context) -> bool {
+        if self.is_disk_hung {
+            return false;
+        }
         let (mut count, before) = (0, self.extents.disk_bytes());
         while (count < EVICTED_AT_ONCE || before - self.extents.disk_bytes() < size)
             && let Some(victim) = self.copies.next_victim_on_disk(&mut self.extents)
@@ -203,7 +297,7 @@ impl Shelf {
         copy.is_spilling = true;
         self.extents.pin(from);
         self.spilling_bytes += from.len;
-        self.jobs.push_back(Job::Spill { copy: id, from, to, for_room });
+        self.jobs.push_back(Job::Spill { copy: id, from, to, for_room, is_kept });
         cx.effects.push(Effect::Disk(DiskOp::Spill { from, to, is_kept }));
     }
 
@@ -219,17 +313,36 @@ impl Shelf {
     }
 
     pub fn on_disk_done(&mut self, result: Result<(), DiskError>, cx: &mut Context) -> Finished {
+        let finished = self.finish_job(result, cx);
+        if self.abandoned_jobs == 0 {
+            return finished;
+        }
+        self.abandoned_jobs -= 1;
+        if let Finished::Reserve(_, Some(extent)) = finished {
+            self.extents.unpin(extent);
+        }
+        Finished::Unawaited
+    }
+
+    fn finish_job(&mut self, result: Result<(), DiskError>, cx: &mut Context) -> Finished {
         let ok = result.is_ok();
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
-            Job::Spill { copy, from, to, for_room } => {
+            Job::Spill { copy, from, to, for_room, is_kept } => {
                 self.spilling_bytes -= from.len;
                 match self.copies.get_mut(copy).filter(|copy| copy.extent == from) {
                     found if !ok => {
                         found.into_iter().for_each(|copy| copy.is_spilling = false);
                         self.extents.unpin_refused(to, cx);
                     }
+                    // Its owner has come to keep it meanwhile, and this write did not wait for the device.
+                    Some(found) if found.is_kept && !is_kept => {
+                        found.is_spilling = false;
+                        self.extents.unpin(to);
+                        self.spill(copy, for_room, cx);
+                    }
                     Some(&mut Copy { kind, job, .. }) => {
                         self.insert(copy, to, kind, job);
+                        self.copies.get_mut(copy).expect("it has just been inserted").is_flushed = is_kept;
                         self.spilled_bytes_total += if for_room { from.len } else { 0 };
                     }
                     None => self.extents.unpin(to),
@@ -238,7 +351,7 @@ impl Shelf {
                 if let Err(error) = result {
                     self.on_disk_full(Some(copy), error, cx);
                 }
-                Finished::Spill
+                Finished::Unawaited
             }
             Job::Reserve(extent, applicant) => {
                 if let Err(error) = result {
@@ -250,8 +363,15 @@ impl Shelf {
                 Finished::Reserve(applicant, Some(extent))
             }
             Job::Verify(id, extent) => self.on_checked(id, extent, result, cx),
+            Job::Flush(id, extent) => {
+                if let Some(copy) = self.copies.get_mut(id).filter(|copy| copy.extent == extent) {
+                    copy.is_flushed |= ok;
+                }
+                self.on_checked(id, extent, result, cx)
+            }
             Job::Restore { copy, from, to } => {
-                if ok {
+                // A restore that was abandoned may have got there first.
+                if ok && self.restored.get(copy).is_none() {
                     self.restored.insert(copy, to, cx.now);
                 } else {
                     self.extents.unpin(to);
@@ -291,6 +411,7 @@ impl Shelf {
             self.insert(id, restored, kind, job);
             return Finished::Read(id);
         }
+        copy.health.excuse_until(self.last_hung);
         match result.map_err(|error| copy.health.on_failed_check(error, copy.is_kept, cx.now)) {
             Ok(()) => copy.health = Health::Verified(cx.now),
             Err(Remedy::CheckNow) => {}

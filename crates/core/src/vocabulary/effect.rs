@@ -63,6 +63,10 @@ pub enum Event {
     Read(CopyId, Extent, Option<Blob>),
     /// Ends every `Disk` effect but `Trim`. They end in the order that they were asked for.
     DiskDone(Result<(), DiskError>),
+    /// The disk has left a system call unanswered for too long. Any work on it may never end.
+    DiskHung,
+    /// That call has returned.
+    DiskRecovered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -178,6 +182,8 @@ pub enum DiskOp {
     Reserve(Extent),
     /// Read an extent of either tier. It fails if the bytes are missing or differ.
     Verify(Extent, Checksum),
+    /// The same for an extent of the spill file, but it waits for the device to take the bytes, and reads them from there.
+    Flush(Extent, Checksum),
     /// Copy from the spill file to shared memory. It fails if the bytes that it wrote there differ.
     Restore { from: Extent, to: Extent, checksum: Checksum },
     /// Give these blocks of the spill file back.

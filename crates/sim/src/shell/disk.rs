@@ -1,7 +1,9 @@
-//! A node's disk, which does one thing at a time and in order, and may be slow, full, failing or rotten.
+//! A node's disk, which does one thing at a time and in order, and may be slow, full, failing, hung or rotten.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use tenure_core::timing::DISK_PATIENCE;
 use tenure_core::{Checksum, DiskError, DiskOp, Event, Extent, NodeId, Time};
 
 use super::store::{Bytes, Store};
@@ -17,11 +19,39 @@ pub struct Disk {
     pub capacity: u64,
     queue: VecDeque<DiskOp>,
     finished_at: Time,
+    hung_since: Time,
+    hung_until: Time,
+    is_known_hung: bool,
 }
 
 impl Disk {
     pub fn new(node: NodeId, capacity: u64) -> Self {
-        Self { node, capacity, queue: VecDeque::new(), finished_at: Time::default() }
+        Self {
+            node,
+            capacity,
+            queue: VecDeque::new(),
+            finished_at: Time::default(),
+            hung_since: Time::default(),
+            hung_until: Time::default(),
+            is_known_hung: false,
+        }
+    }
+
+    pub fn hang(&mut self, span: Duration, env: &mut Env) {
+        if self.hung_until <= env.now() {
+            self.hung_since = env.now();
+        }
+        self.hung_until = self.hung_until.max(env.now() + span);
+        for after in [DISK_PATIENCE, span] {
+            env.agenda.after(after, Action::WatchDisk(self.node));
+        }
+    }
+
+    /// What has changed since the core was last told.
+    pub fn watch(&mut self, now: Time) -> Option<Event> {
+        let is_hung = (self.hung_since + DISK_PATIENCE..self.hung_until).contains(&now);
+        let is_news = std::mem::replace(&mut self.is_known_hung, is_hung) != is_hung;
+        is_news.then_some(if is_hung { Event::DiskHung } else { Event::DiskRecovered })
     }
 
     /// The last time that it had work to do.
@@ -30,7 +60,11 @@ impl Disk {
     }
 
     pub fn start(&mut self, op: DiskOp, store: &mut Store, env: &mut Env) -> Checked {
-        if let DiskOp::Spill { from, .. } | DiskOp::Verify(from, _) | DiskOp::Restore { from, .. } = op {
+        if let DiskOp::Spill { from, .. }
+        | DiskOp::Verify(from, _)
+        | DiskOp::Flush(from, _)
+        | DiskOp::Restore { from, .. } = op
+        {
             store.lock(from)?;
         }
         if let DiskOp::Restore { to, .. } = op {
@@ -50,6 +84,10 @@ impl Disk {
         env: &mut Env,
         oracle: &mut Oracle,
     ) -> Checked<Option<Event>> {
+        if env.now() < self.hung_until {
+            env.agenda.at(self.hung_until, Action::Disk(self.node));
+            return Ok(None);
+        }
         let op = self.queue.pop_front().expect("the disk was busy");
         self.finished_at = env.now();
         if !self.queue.is_empty() {
@@ -57,7 +95,7 @@ impl Disk {
         }
         let (to, bytes) = match op {
             DiskOp::Trim(extent) => return store.trim(extent).map(|()| None),
-            DiskOp::Verify(extent, checksum) => {
+            DiskOp::Verify(extent, checksum) | DiskOp::Flush(extent, checksum) => {
                 return Ok(Some(Event::DiskDone(self.check(extent, checksum, store, env, oracle)?)));
             }
             DiskOp::Restore { from, to, checksum } => {

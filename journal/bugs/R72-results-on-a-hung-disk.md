@@ -1,0 +1,33 @@
+# R72: results on a hung disk could not be read, though they had recipes
+
+A hang. No value was wrong. Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+One node's disk hung, beside sound and idle nodes. A task whose input was on that disk never finished, and nor did a `get` of it.
+Backup attempts had hidden part of that, until they became opt-in.
+
+## Cause
+
+Nothing timed the disk. A worker read its input with no limit, a download from that disk broke and began again for ever, and a
+restore waited on the disk's thread. The rules for stalled tasks and slow sources each had a reason not to act.
+
+## Fix
+
+The node that has the disk says that it hangs, and nobody else has to infer it: see [the protocol](../../docs/protocol.md#a-disk-that-hangs).
+No copy is dropped for it, since a rebuild may turn out to differ. Besides:
+
+- A hang does not use up the 5 minutes for which a value with no recipe outlasts errors, since hangs often end with one.
+- Packed recipes were read on the node's own loop, where a hang would have stopped its heartbeats. The disk's thread reads them now.
+- A process that writes a value straight to the disk gives up after as long as it would wait for a disk that refuses: 30 s in a worker, whose task
+  then runs elsewhere, and 5 minutes in a driver. Its extent is given back only when the write has ended.
+- Downloads to the disk have connections of their own, so one that hangs in a write holds up none to memory.
+
+## Tests
+
+`tests/bugs/test_hung_disk.py`, and those on hung and slow disks in `tests/bugs/test_own_disk.py`. The simulator has `Fault::HangDisk`, in `cases/disks.rs`.
+
+## Cost
+
+Two new messages. A read of spilled values starts one thread, and so does a write straight to the disk, which also copies its bytes once more. An owner's entry for a result is 8 bytes larger. While a disk counts as hung, even
+values that are in its page cache are not read from it.
