@@ -129,9 +129,10 @@ fn lock_given(folder: &Trusted) -> io::Result<File> {
 }
 
 /// It is the same for each node that has this folder, so the next removes what a killed one has left in memory.
+/// It begins with the name of the folder on disk, by which workers tell that a result has a path of this node's.
 fn memory_prefix(path: &Path, disk: &Trusted) -> String {
     let place = [path.as_os_str().as_bytes(), &disk.status().dev().to_le_bytes()].concat();
-    format!("tenure-code-{:016x}-", checksum(&place).0)
+    format!("{CODE_FOLDER}-{:016x}-", checksum(&place).0)
 }
 
 fn remove_code_in_memory(path: &Path, disk: &Trusted) {
