@@ -71,5 +71,6 @@ A first version failed 4 of 16,000 seeds, half of which had doubts:
 | 2628 | Four nodes in a row crashed just as an innocent task started. | That is [L8](bugs/L8-innocent-tasks.md), and it still fails with `--doubts`. |
 | 13697 | A ready task waited 6.5 s beside a node on which workers had lately failed to start. No output was doubted. | Open, and not traced further. |
 
-After those fixes, the first 4,000 plain seeds pass. Of the first 8,000 with `--doubts`, 2628 and two more fail. In 4556, a result that is not doubted waits 70 s for its task's
+After those fixes, the first 12,000 plain seeds pass. In 10003, `RunsOnce` had at first missed a backup attempt that stayed on its owner's node.
+Of the first 8,000 with `--doubts`, 2628 and two more fail. In 4556, a result that is not doubted waits 70 s for its task's
 other attempts, on silent nodes that have had no verdict ([S32](bugs/S32-result-waits-for-an-idle-attempt.md)). In 6001, a driver that joins while the head is swamped sends its first task nowhere for 10 s.
