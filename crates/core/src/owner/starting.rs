@@ -391,8 +391,8 @@ fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Servi
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
         && !repeats::is_too_late(books, seq)
-        // A rebuild on another kind of platform may well differ, and a follower would act on that value.
-        && ahead.made_on.is_none_or(|kind| services.placement.policy.platforms().of(node) == Some(kind))
+        // A rebuild may differ and be refused, and a follower would have acted on that value by then.
+        && ahead.run.as_ref().is_some_and(|run| !run.is_rebuild)
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         // Nor are they while another attempt is out, so a follower's outcome would be given up.
         && (ahead.is_racing() || ahead.run.as_ref().is_some_and(|run| run.attempts.len() == 1))

@@ -340,7 +340,10 @@ impl Slots {
         self.unsettled.hold(id, inner, services);
         let is_gated = services.borrows.wait(Gate::Outcome(id), &slot.covered, &mut services.cx);
         // Its worker may have begun the follower by now, so this must refuse no more than `Ending::followable` does.
-        let followable = outputs.filter(|_| !has_handles_inside);
+        // A follower of a cancelled task is cancelled too, and must not act on what that made of its interrupt.
+        let is_cancelled =
+            matches!(slot.halt, Some(Halt::Cancelled(_) | Halt::OwnerGone | Halt::SubmitterGone));
+        let followable = outputs.filter(|_| !has_handles_inside && !is_cancelled);
         let follower = self.lead(id, &slot, followable, services);
         // If only the follower reads the outputs, nobody is waiting to hear of them.
         let is_unawaited = follower
