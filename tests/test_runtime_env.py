@@ -10,7 +10,9 @@ from pathlib import Path
 import pytest
 
 import tenure
-from support.tasks import get
+from support.processes import is_running
+from support.tasks import digest, get, lend, noise
+from support.trace import eventually
 from tenure.exceptions import TaskCancelledError
 
 
@@ -108,8 +110,9 @@ def test_a_worker_that_restarted_for_its_variables_is_like_any_other(trace):
             trace.stop_at("gate")
         except KeyboardInterrupt:
             trace.note("interrupted")
+            raise
 
-    first = get(double.remote(large))
+    first, (_, lent) = get([double.remote(large), lend.remote(1)])
     waiting = tidy.remote()
     worker = trace.wait_for("gate").pid
     assert first == (worker, bytes(2 << 20))
@@ -118,6 +121,8 @@ def test_a_worker_that_restarted_for_its_variables_is_like_any_other(trace):
         get(waiting)
     assert trace.wait_for("interrupted").pid == worker
     assert get(double.remote(large))[1] == bytes(2 << 20)
+    eventually(lambda: not is_running(worker), "the worker to retire")
+    assert digest(get(lent)) == digest(noise(1))  # It would be lost if the worker had died of its interrupt.
 
 
 @pytest.mark.parametrize(

@@ -35,9 +35,12 @@ pub fn framed(header: &impl Serialize, payload: &[u8]) -> Vec<u8> {
     bytes
 }
 
+/// That of the head whose roster is fuzzed.
+pub const FINGERPRINT: u64 = 4;
+
 /// A line of the roster file, with the checksum that it needs.
 pub fn roster_record(line: &[u8]) -> Vec<u8> {
-    framed(&xxh3_64_with_seed(line, 4), line)
+    framed(&xxh3_64_with_seed(line, FINGERPRINT), line)
 }
 
 /// Reads a worker's channel as it comes in two pieces, and then reads back what that gave.

@@ -55,9 +55,9 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
     });
     let line = encode(&RosterRecord::Line(member()));
     assert_eq!(
-        tenure_head::decode_records(&roster_record(&line)).0.len(),
+        tenure_head::decode_records(&roster_record(&line), crate::FINGERPRINT).0.len(),
         1,
-        "the roster's FORMAT has changed"
+        "the roster's format has changed"
     );
     let heartbeat = ToHead::Heartbeat {
         span: tenure_core::timing::HEARTBEAT,

@@ -20,7 +20,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _canonical, _circles, _classes, _mappings, _native, _trust, _wrappers
 from tenure._native import ObjectRef
-from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value
+from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value, is_pipe
 
 T = TypeVar("T")
 
@@ -161,7 +161,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_type_variable
     if cls in (functools.cached_property, _wrappers.Cached, NewType):
         return _ResultPickler.reduce_as_usual
-    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES:
+    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or is_pipe(cls):
         return _ResultPickler.reduce_as_usual
     if name in ("dataclasses._MISSING_TYPE", "scipy.Normal"):
         return _ResultPickler.reduce_as_usual

@@ -93,9 +93,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             )  # A copy would pass for a field's default.
         if issubclass(type(obj), BaseException):
             return _reduce_exception(obj)
-        if (pipes := sys.modules.get("multiprocessing.connection")) and issubclass(
-            type(obj), getattr(pipes, "Connection", ())
-        ):
+        if is_pipe(type(obj)):
             # Its pickle is a descriptor's bare number, which in another process is some other file.
             raise TypeError("cannot pickle an end of a multiprocessing pipe")
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
@@ -122,6 +120,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduce is not None and (reduced := reduce(obj)) is not None:
             return reduced
         return super().reducer_override(obj)
+
+
+def is_pipe(cls: type) -> bool:
+    return issubclass(cls, getattr(sys.modules.get("multiprocessing.connection"), "Connection", ()))
 
 
 def _is_librarys_own_kind_of_module(value: Any) -> bool:

@@ -42,6 +42,9 @@ INTERRUPT = signal.SIGSTKFLT
 SURVIVED_SIGNALS = (signal.SIGINT, signal.SIGTERM, INTERRUPT)
 """A terminal or a shutdown signals every process. That is for the node, which stops its workers in order."""
 
+_WORKING_THREADS = {"tenure-executor", "tenure-futures"}
+"""Those of the runtime's threads that exist only while a task's calls or futures are pending."""
+
 _IMPORT_POLL_S = 0.01
 _SHUTDOWN_SPREAD_S = 1
 """A shutdown may signal a worker before its node, which blames the task for a death until it drains."""
@@ -81,7 +84,7 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
         files = setup.apply(worker.client, own_modules)
         _changes.start_afresh()
         _prepare(worker, setup)
-        worker.serve(_has_user_threads, files)
+        worker.serve(_has_work, _pool.has_this_worker, files)
         _pool.finish()
         code = 0
     except SystemExit as request:
@@ -257,9 +260,28 @@ def _interrupt_soon(thread: int) -> None:
     signal.pthread_kill(thread, INTERRUPT)
 
 
-def _has_user_threads() -> bool:
-    """A worker with any is not retired, unless it is a pool's own. That waits for them as it exits."""
-    return not _pool.has_this_worker() and any(
-        thread is not threading.main_thread() and not thread.name.startswith("tenure-")
-        for thread in threading.enumerate()
-    )
+def _has_work(is_disrupted: bool) -> bool:
+    """A worker with threads is not retired, unless it is a pool's own. That waits for them as it exits.
+
+    A disrupted one is retired at once and whatever it owns, so its tasks' futures and processes keep it too.
+    """
+    if _pool.has_this_worker():
+        return False
+    names = [it.name for it in threading.enumerate() if it is not threading.main_thread()]
+    if not all(name.startswith("tenure-") for name in names):
+        return True
+    return is_disrupted and (not _WORKING_THREADS.isdisjoint(names) or _has_live_children())
+
+
+def _has_live_children() -> bool:
+    """It reaps none, since a task may yet ask how one has ended."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, ValueError), open(f"/proc/{process}/stat", "rb") as status:
+            state, parent, *_ = status.read().rpartition(b")")[2].split()
+            if int(parent) == os.getpid() and state != b"Z":
+                return True
+    return False

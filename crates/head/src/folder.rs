@@ -27,6 +27,7 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct RosterFile {
     folder: Trusted,
+    fingerprint: u64,
     file: File,
     /// The end of the last good record. The next is written here, over any torn one.
     len: u64,
@@ -35,19 +36,22 @@ pub(crate) struct RosterFile {
 
 impl RosterFile {
     /// Takes the folder, and returns what is saved in it.
-    pub(crate) fn open(folder: &Path) -> io::Result<(Self, Vec<RosterRecord>)> {
+    pub(crate) fn open(folder: &Path, fingerprint: u64) -> io::Result<(Self, Vec<RosterRecord>)> {
         let folder = Trusted::make_folder(folder)?;
         let _lock = lock(folder.private_file(LOCK)?)?;
         let mut file = folder.private_file(ROSTER)?;
         File::open(folder.by_descriptor())?.sync_all()?;
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        let (records, len) = decode_records(&bytes);
+        let (records, len) = decode_records(&bytes, fingerprint);
         if len < bytes.len() {
-            warn!("the roster's last {} bytes are damaged; the nodes will supply them", bytes.len() - len);
+            let unread = bytes.len() - len;
+            warn!(
+                "the roster's last {unread} bytes are damaged, or of another secret or version; the nodes will supply them"
+            );
         }
         file.set_len(len as u64)?;
-        Ok((Self { folder, file, len: len as u64, _lock }, records))
+        Ok((Self { folder, fingerprint, file, len: len as u64, _lock }, records))
     }
 
     fn extend(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -71,11 +75,11 @@ impl RosterFile {
 
 impl Term for RosterFile {
     fn append(&mut self, records: &[RosterRecord]) -> Result<(), Deposed> {
-        self.extend(&encode_records(records)).or_else(carry_on)
+        self.extend(&encode_records(records, self.fingerprint)).or_else(carry_on)
     }
 
     fn replace(&mut self, records: &[RosterRecord]) -> Result<(), Deposed> {
-        self.rewrite(&encode_records(records)).or_else(carry_on)
+        self.rewrite(&encode_records(records, self.fingerprint)).or_else(carry_on)
     }
 }
 
@@ -103,27 +107,27 @@ mod tests {
     #[test]
     fn a_restart_finds_the_last_replacement_and_what_followed_it() {
         let folder = tempfile::tempdir().unwrap();
-        let (mut file, _) = RosterFile::open(folder.path()).unwrap();
+        let (mut file, _) = RosterFile::open(folder.path(), 1).unwrap();
         file.append(&[line(1, None), line(2, None)]).unwrap();
         file.replace(&[line(2, None)]).unwrap();
         file.append(&[line(3, None)]).unwrap();
         drop(file);
-        assert_eq!(RosterFile::open(folder.path()).unwrap().1, [line(2, None), line(3, None)]);
+        assert_eq!(RosterFile::open(folder.path(), 1).unwrap().1, [line(2, None), line(3, None)]);
     }
 
     #[test]
     fn lines_saved_after_a_torn_tail_are_read() {
         let folder = tempfile::tempdir().unwrap();
-        let bytes = encode_records(&[line(1, None), line(2, None)]);
+        let bytes = encode_records(&[line(1, None), line(2, None)], 1);
         fs::write(folder.path().join(ROSTER), &bytes[..bytes.len() - 1]).unwrap();
-        RosterFile::open(folder.path()).unwrap().0.append(&[line(3, None)]).unwrap();
-        assert_eq!(RosterFile::open(folder.path()).unwrap().1, [line(1, None), line(3, None)]);
+        RosterFile::open(folder.path(), 1).unwrap().0.append(&[line(3, None)]).unwrap();
+        assert_eq!(RosterFile::open(folder.path(), 1).unwrap().1, [line(1, None), line(3, None)]);
     }
 
     #[test]
     fn two_heads_cannot_share_a_folder() {
         let folder = tempfile::tempdir().unwrap();
-        let _first = RosterFile::open(folder.path()).unwrap();
-        assert_eq!(RosterFile::open(folder.path()).err().unwrap().kind(), io::ErrorKind::ResourceBusy);
+        let _first = RosterFile::open(folder.path(), 1).unwrap();
+        assert_eq!(RosterFile::open(folder.path(), 1).err().unwrap().kind(), io::ErrorKind::ResourceBusy);
     }
 }

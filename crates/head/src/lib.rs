@@ -80,7 +80,7 @@ impl HeadServer {
             Listener::bind(host, port)?
         };
         let address = listener.address();
-        let office = Office::open(keeping, port, address)?;
+        let office = Office::open(keeping, port, address, credentials.fingerprint())?;
         let lobby = Arc::new(Lobby::new(callers.handle().clone()));
         let (calls, tunnels) = (lobby.clone(), lobby.clone());
         let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });

@@ -23,13 +23,18 @@ pub(crate) enum Office {
 
 impl Office {
     /// `port` is the one that was asked for, and `address` what it came to.
-    pub(crate) fn open(keeping: Keeping, port: u16, address: SocketAddr) -> Result<Self, StartError> {
+    pub(crate) fn open(
+        keeping: Keeping,
+        port: u16,
+        address: SocketAddr,
+        fingerprint: u64,
+    ) -> Result<Self, StartError> {
         let (term, saved): (Box<dyn Term>, _) = match keeping {
             Keeping::Etcd(options) => {
-                return Ok(Self::Shared(Box::new(Contender::connect(&options, address)?)));
+                return Ok(Self::Shared(Box::new(Contender::connect(&options, address, fingerprint)?)));
             }
             Keeping::Nowhere => (Box::new(Unsaved), Vec::new()),
-            Keeping::Folder(path) => match RosterFile::open(&path) {
+            Keeping::Folder(path) => match RosterFile::open(&path, fingerprint) {
                 Ok((file, saved)) => (Box::new(file), saved),
                 Err(error) => return Err(StartError::Folder { path, error }),
             },

@@ -126,7 +126,6 @@ impl Shell {
                 self.probing.remove(&node);
                 match absence {
                     Some(Absence::Refused) => self.core.handle(self.now(), HeadEvent::Refused(node)),
-                    Some(Absence::Mismatched) => self.core.handle(self.now(), HeadEvent::Mismatched(node)),
                     Some(Absence::Certain) => self.core.handle(self.now(), HeadEvent::Gone(node)),
                     None => {}
                 }

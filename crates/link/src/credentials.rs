@@ -133,6 +133,12 @@ impl Credentials {
         &self.secret
     }
 
+    /// It is equal for two processes only if they could talk to each other. The secret cannot be worked out from it.
+    pub fn fingerprint(&self) -> u64 {
+        let key = self.secret.derive(&format!("fingerprint of {}", self.versions));
+        u64::from_le_bytes(*key.first_chunk().expect("a key is longer"))
+    }
+
     pub fn viewing_key(&self) -> &ViewingKey {
         &self.viewing_key
     }

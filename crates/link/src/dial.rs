@@ -163,8 +163,6 @@ where
 pub enum Absence {
     /// Its port refuses on another machine, where a firewall could be the cause.
     Refused,
-    /// What answers has another secret or version. That may be the node itself, if the prober's own is the wrong one.
-    Mismatched,
     /// Its port refuses on this machine, or has passed to another process.
     Certain,
 }
@@ -177,9 +175,6 @@ pub async fn probe(peer: Peer, credentials: &Credentials) -> Option<Absence> {
             // A dying process resets the calls that it had not yet taken, and refuses the next.
             Err(DialError::Broke(_)) => sleep(PROBE_PAUSE).await,
             Err(DialError::Refused) if !is_this_machine(peer.address.ip()) => return Some(Absence::Refused),
-            Err(DialError::WrongSecret | DialError::OtherVersions { .. }) => {
-                return Some(Absence::Mismatched);
-            }
             Err(error) => return error.shows_absence().then_some(Absence::Certain),
         }
     }

@@ -21,9 +21,9 @@ pub fn note(disruption: Disruption) {
     WORST.fetch_max(disruption as u8, Ordering::Relaxed);
 }
 
-/// A worker cannot exit while it has threads, and every task of a job may meet the same final error. So after one of
-/// those a worker serves on until its threads have ended, or a node would need a process for each task.
-pub fn forbids_tasks(has_threads: impl FnOnce() -> PyResult<bool>) -> PyResult<bool> {
+/// After a final error, a worker serves on if it `is_needed`: it is a pool's own, whose state its calls rely on, or it
+/// cannot exit yet. Every task of a job may meet the same such error, and a node would need a process for each.
+pub fn forbids_tasks(is_needed: impl FnOnce() -> PyResult<bool>) -> PyResult<bool> {
     let worst = WORST.load(Ordering::Relaxed);
-    Ok(worst == Disruption::Passing as u8 || (worst == Disruption::Final as u8 && !has_threads()?))
+    Ok(worst == Disruption::Passing as u8 || (worst == Disruption::Final as u8 && !is_needed()?))
 }

@@ -238,11 +238,6 @@ impl Attendance {
         }
     }
 
-    /// Whether it has called this head, and so has the same secret and version.
-    pub fn has_called(&self, node: NodeId) -> bool {
-        self.lives.get(&node).is_some_and(|life| !matches!(life.contact, Contact::Awaited(_)))
-    }
-
     pub fn was_closed_by_kernel(&self, node: NodeId) -> bool {
         self.lives.get(&node).is_some_and(|life| life.contact == Contact::ClosedByKernel)
     }

@@ -59,8 +59,6 @@ pub enum HeadEvent {
     ClosedByKernel(ConnectionId),
     /// A `Probe` was refused on another machine, which a firewall may also do.
     Refused(Incarnation),
-    /// A `Probe` was answered with another secret or version.
-    Mismatched(Incarnation),
     /// A `Probe` was refused on the head's own machine, or answered by some other process.
     Gone(Incarnation),
 }
@@ -163,11 +161,9 @@ impl Head {
             HeadEvent::Closed(connection) => self.on_closed(connection, Contact::Lost),
             HeadEvent::ClosedByKernel(connection) => self.on_closed(connection, Contact::ClosedByKernel),
             HeadEvent::Refused(incarnation) if self.may_be_firewalled(incarnation.node) => {}
-            // This head may be the one that was started wrongly, and its verdicts would be saved for the right one.
-            HeadEvent::Mismatched(incarnation) if !self.attendance.has_called(incarnation.node) => {}
-            HeadEvent::Refused(incarnation)
-            | HeadEvent::Mismatched(incarnation)
-            | HeadEvent::Gone(incarnation) => self.condemn(incarnation, Verdict::Gone),
+            HeadEvent::Refused(incarnation) | HeadEvent::Gone(incarnation) => {
+                self.condemn(incarnation, Verdict::Gone)
+            }
         }
     }
 

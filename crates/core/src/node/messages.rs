@@ -69,6 +69,7 @@ impl Node {
             Message::Named(result) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     owner.on_named(result.seq);
+                    self.runner.on_named(result.owner.process);
                 }
             }
             Message::Retain { result, driver } => {

@@ -204,7 +204,7 @@ impl Runner {
     }
 
     /// Retires the idle workers that will get no more tasks, whatever they own or hold. One that has declined a task may
-    /// have the only handle behind a name that it has given out, and then goes only once it holds nothing.
+    /// have the only handle behind a name, and then goes only once it holds nothing.
     pub fn retire_dismissed(&mut self, cx: &mut Context) {
         let dismissed = self.pool.iter().filter(|worker| match worker.state {
             State::Idle => worker.is_dismissed,

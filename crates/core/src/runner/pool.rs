@@ -270,7 +270,9 @@ impl Pool {
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
         let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);
-        let may_go = |it: &&Worker| !is_kept(it) && (!it.is_stateful() || self.is_crowded());
+        // Workers that have declined may stay for as long as their job, and must not cost every pool its state meanwhile.
+        let is_full = self.is_crowded() && self.iter().filter(|it| !it.has_declined).count() >= self.crowd();
+        let may_go = |it: &&Worker| !is_kept(it) && (!it.is_stateful() || is_full);
         let mut stale: Vec<_> = long(State::Idle).filter(may_go).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);

@@ -35,7 +35,7 @@ pub(super) struct Worker {
     pub is_dismissed: bool,
     /// It takes no more tasks. See [`Request::Decline`](crate::Request::Decline).
     pub has_declined: bool,
-    /// It has pickled a handle outside the runtime.
+    /// It has pickled a handle outside the runtime, or some process has pickled one that it owns.
     pub has_named: bool,
     pub state: State,
     /// When it entered that state, or began its running task.

@@ -49,8 +49,12 @@ struct Clock(Instant);
 
 impl Contender {
     /// Fails unless etcd answers within a few seconds.
-    pub(crate) fn connect(options: &EtcdOptions, address: SocketAddr) -> Result<Self, EtcdError> {
-        let (mut keys, clock) = (Keys::new(options, address)?, Clock(Instant::now()));
+    pub(crate) fn connect(
+        options: &EtcdOptions,
+        address: SocketAddr,
+        fingerprint: u64,
+    ) -> Result<Self, EtcdError> {
+        let (mut keys, clock) = (Keys::new(options, address, fingerprint)?, Clock(Instant::now()));
         while let Err(error) = keys.ask(Transaction::LOOK, Transaction::LOOK.patience()) {
             if clock.0.elapsed() > START_PATIENCE {
                 return Err(error);

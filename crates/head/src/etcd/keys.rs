@@ -22,14 +22,20 @@ pub(super) struct Keys {
     client: Client,
     prefix: String,
     address: SocketAddr,
+    fingerprint: u64,
 }
 
 impl Keys {
-    pub(super) fn new(options: &EtcdOptions, address: SocketAddr) -> Result<Self, EtcdError> {
+    pub(super) fn new(
+        options: &EtcdOptions,
+        address: SocketAddr,
+        fingerprint: u64,
+    ) -> Result<Self, EtcdError> {
         Ok(Self {
             client: Client::new(options)?,
             prefix: options.prefix.trim_end_matches('/').into(),
             address,
+            fingerprint,
         })
     }
 
@@ -42,7 +48,11 @@ impl Keys {
         };
         let mut last_read = || Some(Revision(read.pop()?.first()?.written_at));
         let sight = Sight { challenge: last_read(), term: last_read() };
-        let roster = read.iter().flatten().flat_map(|batch| decode_records(&batch.value).0).collect();
+        let roster = read
+            .iter()
+            .flatten()
+            .flat_map(|batch| decode_records(&batch.value, self.fingerprint).0)
+            .collect();
         Ok(Answer::Done { sight, roster })
     }
 
@@ -76,7 +86,9 @@ impl Keys {
                 Put(self.key("leader"), self.leader(name)),
                 Delete(self.key("challenge")),
             ],
-            Change::Append(batch, records) => vec![Put(self.batch(batch), encode_records(&records))],
+            Change::Append(batch, records) => {
+                vec![Put(self.batch(batch), encode_records(&records, self.fingerprint))]
+            }
             Change::Prune(batch) => vec![DeleteRange(self.key("roster/"), self.batch(batch))],
         }
     }

@@ -65,7 +65,8 @@ impl Worker {
     fn serve(
         &self,
         py: Python<'_>,
-        has_user_threads: &Bound<'_, PyAny>,
+        has_work: &Bound<'_, PyAny>,
+        is_a_pools: &Bound<'_, PyAny>,
         files: &FolderWatch,
     ) -> PyResult<()> {
         let session = &self.client.get().session;
@@ -74,12 +75,15 @@ impl Worker {
         let mut performer = Performer::new(self.client.get(), files, pipes);
         let mut functions = Functions::default();
         let mut collect_at = None;
-        let has_threads = || has_user_threads.call0()?.is_truthy();
+        let mut has_declined = false;
+        let has_work = |is_disrupted: bool| has_work.call1((is_disrupted,))?.is_truthy();
+        let is_needed = || Ok(is_a_pools.call0()?.is_truthy()? || has_work(true)?);
         imports::report(py, channel.clone())?;
         loop {
             let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
-                Some(Reply::Run(_)) if disruption::forbids_tasks(has_threads)? => {
+                Some(Reply::Run(_)) if has_declined || disruption::forbids_tasks(is_needed)? => {
+                    has_declined = true;
                     channel.post(Request::Decline);
                 }
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
@@ -93,7 +97,7 @@ impl Worker {
                 Some(Reply::UndefineAll) => functions.undefine_all(),
                 Some(Reply::Retire) => {
                     // In this order, or a thread could submit and end between the two.
-                    let is_busy = has_threads()?;
+                    let is_busy = has_work(has_declined)?;
                     let numbered_before = mem::replace(&mut numbered, session.number(0));
                     if !is_busy && numbered == numbered_before {
                         return Ok(());
