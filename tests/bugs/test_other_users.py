@@ -153,3 +153,17 @@ def test_a_link_to_a_folder_above_a_job_sends_nothing(tmp_path, target, sent):
     link(job / "root", target)
     listed = [os.path.relpath(it, job) for it in _native.list_files(str(job), [])]
     assert sorted(listed) == ["main.py", *sent]
+
+
+@pytest.mark.parametrize("memory", ["size=3m", pytest.param("size=64m", id="control")])
+def test_files_of_jobs_that_have_ended_make_way_in_a_full_nodes_memory(site, memory):
+    add_full_node(site, memory)
+    answers = []
+    for number in range(3):
+        site.write("home/job/model.py", f"def rate(): return {number}\n" + "#" * (1 << 20))
+        driver = site.start("import model; report([run(os.getpid), run(model.rate, timeout=80)])")
+        worker, answer = driver.read()
+        answers.append(answer)
+        driver.finish()
+        assert site.watch(lambda worker=worker: not os.path.exists(f"/proc/{worker}"), 30)
+    assert answers == [0, 1, 2], driver.output()[-500:]
