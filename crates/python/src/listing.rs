@@ -34,7 +34,7 @@ pub fn list_files(py: Python<'_>, root: PathBuf, excludes: Vec<String>) -> PyRes
 struct Listing {
     excluded: Gitignore,
     is_in_repository: bool,
-    /// The device and inode of each folder that the walk is in, since a link may lead back to one.
+    /// The device and inode of each folder that the walk is in or below, since a link may lead back to one.
     entered: Vec<(u64, u64)>,
     paths: Vec<OsString>,
     refusals: Vec<io::Error>,
@@ -49,6 +49,7 @@ fn list(root: &Path, excludes: &[String]) -> Result<Listing, ignore::Error> {
     let mut listing = Listing { excluded, is_in_repository: false, entered: Vec::new(), paths, refusals };
     if let (Ok(real), Ok(status)) = (root.canonicalize(), root.metadata()) {
         let above = listing.rules_above(&real, Team { user: Some(status.uid()), group: Some(status.gid()) });
+        listing.entered.extend(real.ancestors().flat_map(Path::metadata).map(|it| (it.dev(), it.ino())));
         listing.walk(root, &real, &status, &above.iter().collect::<Vec<_>>());
     }
     Ok(listing)
