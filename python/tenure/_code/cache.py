@@ -11,7 +11,7 @@ import fcntl
 import os
 import re
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tenure._code import folders
 from tenure._native import make_private_folder, open_trusted_folder
@@ -53,7 +53,11 @@ class Slot:
         self.path = _slot_path(root, name, size_bytes)
         """For tasks."""
         self._lock = self._occupy()
-        self.by_descriptor = folders.by_descriptor(self._lock)
+        self._status = os.fstat(self._lock)
+
+    @property
+    def by_descriptor(self) -> str:
+        return folders.by_descriptor(self._lock)
 
     def _occupy(self) -> int:
         """Makes the slot if need be, and returns a lock that keeps it from eviction."""
@@ -75,11 +79,26 @@ class Slot:
             return os.path.samestat(os.fstat(lock), os.stat(slot))
         return False
 
+    def _is_this(self, look: Callable[[], os.stat_result]) -> bool:
+        with contextlib.suppress(OSError):
+            return os.path.samestat(found := look(), self._status) and found.st_uid == self._status.st_uid
+        return False
+
+    def may_have_gone(self) -> bool:
+        """It needs no descriptor, since a task may have used them all up, and its child may have closed them.
+
+        A process that has become another user can neither see the slot nor make it.
+        """
+        return os.geteuid() == self._status.st_uid and not self._is_this(lambda: os.lstat(self.path))
+
     def keep_in_place(self) -> None:
         """Makes the slot again if it has gone. Raises `PermissionError` if another user has its path now."""
-        if not self._leads_to(self._lock):
+        if not self._is_this(lambda: os.fstat(self._lock)):  # A forked child has closed it.
+            self._lock = self._occupy()
+        elif not self._leads_to(self._lock):
             os.dup2(lock := self._occupy(), self._lock, inheritable=False)
             os.close(lock)
+        self._status = os.fstat(self._lock)
 
     @contextlib.contextmanager
     def filling(self) -> Iterator[None]:
@@ -94,7 +113,9 @@ class Slot:
 
     def make_room(self) -> None:
         with folders.held(open_trusted_folder(self.root)) as root:
-            evict(root, _DISK_LIMIT_BYTES if self.root == on_disk() else _MEMORY_LIMIT_BYTES)
+            room = os.statvfs(root)
+            memory_limit_bytes = min(_MEMORY_LIMIT_BYTES, room.f_bavail * room.f_frsize)
+            evict(root, _DISK_LIMIT_BYTES if self.root == on_disk() else memory_limit_bytes)
 
     def read(self, name: str) -> bytes:
         """The file's content, unchecked, or nothing if it cannot be read."""

@@ -96,7 +96,8 @@ class Guard:
         """Comes before code is loaded by its path, which may be another user's if a cleaner has just been."""
         try:
             for copy in copies:
-                _with_retries(copy.slot.keep_in_place)
+                if copy.slot.may_have_gone():
+                    _with_retries(copy.slot.keep_in_place)
         except OSError as error:
             raise self._give_up(error) from None
 
@@ -150,7 +151,9 @@ class Guard:
 
     def _finder_for(self, path: str) -> machinery.FileFinder:
         """A hook for `sys.path_hooks`."""
-        if (copy := self._copy_at(path)) is None or not os.path.isdir(path):
+        if (copy := self._copy_at(path)) is not None:
+            self._keep_in_place([copy])  # The next hook would take another user's zip file.
+        if copy is None or not os.path.isdir(path):
             raise ImportError(f"{path} is not a folder of a parcel")
         return _Finder(path, copy, lambda: self._keep_in_place([copy]))
 

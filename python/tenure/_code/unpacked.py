@@ -8,12 +8,15 @@ import contextlib
 import errno
 import json
 import os
+import re
 import threading
 
 from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
 from tenure._code.parcels import Manifest, Parcel
 from tenure._native import Client, checksum, file_checksum
+
+_LIBRARY = re.compile(r"\.so(\.\d+)*$")
 
 
 class Unpacked:
@@ -74,7 +77,7 @@ class Unpacked:
         """Containers mount their memory so that a program there seems not to be one, and no library loads."""
         if self.slot.root != cache.on_disk() and os.statvfs(self.slot.by_descriptor).f_flag & os.ST_NOEXEC:
             for name, (_, is_executable) in self.manifest.items():
-                if name.endswith(".so") or (is_executable and not name.endswith("/")):
+                if _LIBRARY.search(name) or (is_executable and not name.endswith("/")):
                     raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", name)
 
     def _archive(self) -> bytes:
