@@ -27,4 +27,11 @@ runs, with an error that gives both causes. A repair that fails now ends the sam
 ## Cost
 
 The files take memory that the store does not count, once for each node. Copies that no worker uses stay until a new one takes the total
-over 64 MiB. A package that fits in neither place used to be imported, wrongly, and now does not run on that node.
+over 64 MiB, or over the memory that is free. A package that fits in neither place used to be imported, wrongly, and now does not run on that node.
+
+## Review
+
+Tried: memory that is small or mounted `noexec`. Two things were mended, and their tests are in `tests/bugs/test_other_users.py`.
+
+- A library such as `librate.so.1` was not known as a program, so its task failed where it should have moved (`cannot_load_its_library`).
+- With under 64 MiB free, the copies of jobs that had ended were never removed, and kept later jobs from running (`make_way`).

@@ -54,3 +54,18 @@ not be rebuilt, and `Path.resolve` and `os.getcwd` lead back to the name.
 - A head and the commands now need `/proc`, as nodes always did.
 - A node of an earlier build does not see the lock of this one on a `--dir`.
 - One check takes about 8 µs. An unchanged copy needs none between tasks.
+
+## Review
+
+Tried: a user with no privilege under four umasks, shared homes, tasks that fork, and other things than a folder in place of a copy.
+The tests are in `tests/bugs/test_other_users.py`.
+
+Mended:
+
+- The check before a program or an import needed the worker's descriptors and user. So it failed in a forked child that had closed them, as
+  `pexpect`'s does, or had dropped its privileges, and a task that was out of descriptors ran 101 times. It is now one `lstat`, and a process
+  that has become another user is not checked.
+- A zip file in the place of a package's folder went to `zipimport` unchecked, so the worker itself ran another user's code.
+
+Left: even a local `tenure.init()` fails if the temporary folder has mode 777, as an `emptyDir` of Kubernetes does, and a pod's user cannot
+change that (`containers_volume`). It also fails, unless `TENURE_TOKEN` is set, if a group can write to the home folder.

@@ -29,3 +29,11 @@ folder, and its group if that can write there. The same mistake was in four more
 ## Cost
 
 If a driver runs in `/tmp` itself, tasks on other machines no longer start in their own `/tmp`, and a pool cannot follow it there.
+
+## Review
+
+Tried: drivers and nested tasks of a user with no privilege, and links to a team's folders.
+
+Left: the real path replaces the user's own link if a folder that it leads through is a team's, though the real path has that folder too.
+`__file__` then differs from the driver's, and a path that is built from it may silently find nothing (`behind_the_users_own_link` in
+`tests/bugs/test_other_users.py`).

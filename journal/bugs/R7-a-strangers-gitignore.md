@@ -25,3 +25,10 @@ Rules inside the job's folder count as before, since whoever can write there can
 ## Cost
 
 In a repository whose folders anybody can write, the rules above a job's folder no longer count, so more files are sent.
+
+## Review
+
+500 random trees were listed by this build and the one before, and those with no links by git too.
+
+Mended: a link to a folder above the job was followed, so everything beside the job was sent (`link_to_a_folder_above` in
+`tests/bugs/test_other_users.py`). One difference from the build before remains: a job that is reached by a link gets the rules of its real repository.
