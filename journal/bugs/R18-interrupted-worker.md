@@ -1,6 +1,6 @@
 # R18: an interrupted worker served on with a half-filled table (open)
 
-It is fixed, but for [a final error beside a thread](#what-is-left).
+It is fixed, but for [a few cases and a leak](#what-is-left).
 
 Found by a tester, in the review of e9aff426.
 
@@ -24,20 +24,25 @@ A child's own exception does not, and nor does a time limit that the program has
 A worker with that flag claims no more assignments, and answers each with `Decline`. The worker decides, because only it knows in time:
 the next tasks may be in its line already. Its node takes that line back, and retires the worker.
 
-- It exits only when its threads have ended, as any retired worker does.
+- It exits only when its tasks' threads, processes, futures and pools have ended.
 - Its node [inherits its table](../inherited-tables.md), so the results that it owns stay readable.
-- If it has pickled a handle, it may have the only reference behind that name. It then stays until it holds nothing.
+- If it has pickled a handle, or one of its results has been pickled anywhere, it may have the only reference behind that name. It then stays until it holds nothing.
 
 ## What is left
 
-After a final error, such as the confirmed loss of an owner, a worker that has threads serves on until they have ended. Its later tasks may find half a table.
+After a final error, such as the confirmed loss of an owner, a worker that cannot exit yet serves on until it can, and a pool's own serves on for good. Its later tasks may find half a table.
 The program has been given that error, which is not so for an interrupt or an error that passes.
 
 The first version declined there too, and failed `five_hundred_tasks_that_give_up_do_not_need_five_hundred_processes` with 524 workers at once.
 Each of that case's tasks leaves a thread and then meets the same error. Killing those workers would end threads that are promised their run.
 Making new workers wait for them would hang a job whose threads never end.
 
-`test_a_final_error_leaves_no_half_filled_table_beside_a_thread` shows it.
+`test_a_final_error_leaves_no_half_filled_table_beside_a_thread` shows it. The rest are in `tests/bugs/test_retired_workers.py`:
+
+- A fault can still reach a task as an exception that counts as the program's own: a `get(timeout=)` that a paused node makes expire, or a child's exception that wraps
+  a `WorkerCrashedError`. Half a table stays (`leaves_no_half_table`). No fix has been tried. One is to send a child's disruption along with its exception.
+- A worker that has declined stays until its job ends if it has a thread that never ends, or holds a result that has been pickled. So each cancel in such a job leaves a process
+  (`each_leave_a_process`). That is a regression, which is kept because a wrong number is worse. Ending such a worker would end a daemon thread's work, or free a value behind a name.
 
 ## Tests
 
@@ -51,6 +56,20 @@ an earlier task's thread does, runs no other task, exits afterwards, and leaves 
 
 `test_a_worker_that_restarted_for_its_variables_is_like_any_other` had the interrupted worker read a large value afterwards. That worker now reads it first,
 and must then catch the interrupt.
+
+## Review
+
+Somebody who did not write it attacked the first version, and found four regressions. Three are mended:
+
+- An `Executor(1)` lost its worker, with rows in a file's buffer, for a final error that its calls had caught or never seen.
+- A cancel ended the pool, the futures and the subprocesses of an earlier task.
+- It freed a cached value whose handle the driver had pickled.
+
+The fourth is the leak above. Such workers no longer make a node retire the workers of pools.
+987 rounds of chains, cancels and workers' handles, with nodes killed and paused, gave no wrong value.
+
+The reviewer found the new test in `test_cancel.py` as strict as the old. That in `test_runtime_env.py` would have missed a worker that died of its interrupt,
+so it now reads a result of that worker's afterwards, as the reviewer proposed. The mends have not been attacked in turn.
 
 ## Cost
 

@@ -26,3 +26,7 @@ The inputs are still the task's inputs: it waits for them, goes to them, and rea
 ## Cost
 
 A function's encoding has one more field, so the protocol's number has changed.
+
+## Review
+
+Somebody who did not write it compared 52 graphs with the script's classes, functions and initializers on both builds. Four answers differ, and each new one is that of one process.

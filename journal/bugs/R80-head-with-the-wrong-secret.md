@@ -14,13 +14,20 @@ It saved those verdicts, and the right head announced them.
 
 ## Fix
 
-Such an answer proves that only if this head has itself heard from that incarnation (`HeadEvent::Mismatched`). Otherwise either side may be the wrong one, and the member is only silent.
-A head that hears nobody gives no verdict on the silent.
+The roster's checksums are seeded with a fingerprint of the head's secret and versions, in its folder and in etcd. So a head with others reads that roster as empty, and knows nobody to judge.
+It overwrites the file, and the right head then learns the members from the nodes, as after the loss of its disk.
 
-## Test
+## Tests
 
-`test_a_head_that_is_started_wrongly_and_then_rightly_costs_no_value` in `tests/bugs/test_procedures.py`.
+`test_a_head_that_is_started_wrongly_and_then_rightly_costs_no_value` in `tests/bugs/test_procedures.py`, and
+`test_a_wrongly_started_head_costs_no_value_although_new_nodes_join_it` in `tests/bugs/test_retired_workers.py`.
+
+## Review
+
+The first fix took such an answer for silence, unless the head had itself heard from that member. Somebody who did not write it showed that new nodes could join the wrong head
+and give it a quorum for its verdicts, and that the nodes of an old secret stayed in the roster. The reviewer's case passes with the second fix, which has not been attacked in turn.
 
 ## Cost
 
-If a member dies while there is no head, and a process of another cluster takes its port, its verdict takes the usual 6 s of silence.
+The roster's format has changed: one that an earlier version wrote reads as empty, and so does any after a change of secret, release or Python.
+Whoever can read the roster can test guesses at the secret against it, as can anybody who reaches a port.

@@ -1,4 +1,6 @@
-# R92: a pipe that was given to a call wrote into the store
+# R92: a pipe that was given to a call wrote into the store (open)
+
+It is fixed, but for [a pipe inside a module's list](#review).
 
 Found by a tester of the clients, at e9aff426.
 
@@ -20,6 +22,13 @@ A program can still pass a bare number and write to it. That may reach a worker'
 
 - `test_a_call_that_is_given_a_pipe_leaves_other_values_alone` and `test_what_a_call_sends_down_a_pipe_arrives_or_the_call_is_refused` in `tests/bugs/test_calls_and_pools.py`.
 - `test_a_stray_write_to_the_stores_descriptor_changes_no_value` in `tests/test_store.py`.
+
+## Review
+
+Somebody who did not write it found that a task could still return a pipe, since verified results have a pickler of their own. That is mended (`pipe_that_a_task_returns`).
+
+One regression is left. A change to a module's list that has a pipe in it is now dropped silently, as it always was for a list with a lock (`list_with_a_pipe`).
+It needs the rule that a change which cannot be carried raises, as do [W249](W249-key-deleted-beside-a-lock.md) and R42. Both tests are in `tests/bugs/test_retired_workers.py`.
 
 ## Cost
 

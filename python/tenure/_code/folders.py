@@ -98,13 +98,23 @@ def shared_path(path: str, drivers_identity: str | None) -> str | None:
     """
     with contextlib.suppress(OSError), held(os.open(path, os.O_PATH)) as folder:
         if is_same(folder, drivers_identity):
-            if (real := os.readlink(folder)) != path:
-                with contextlib.suppress(OSError):
-                    status = os.stat(folder)
-                    with held(open_trusted_folder(path, status.st_uid, _team_of(status))) as again:
-                        return path if os.path.samefile(again, folder) else real
+            real, status = os.readlink(folder), os.stat(folder)
+            with contextlib.suppress(OSError, RecursionError):
+                return path if _through_own_links(path, status) == real else real
             return real
     return None
+
+
+def _through_own_links(path: str, folder: os.stat_result) -> str:
+    """As `realpath`, but it raises at a link that is not of root, this user, or the folder's owner or team."""
+    real = "/"
+    for name in path.split("/"):
+        above, real = real, os.path.normpath(os.path.join(real, name))
+        if stat.S_ISLNK((link := os.lstat(real)).st_mode):
+            if link.st_uid not in (0, os.geteuid(), folder.st_uid) and link.st_gid != _team_of(folder):
+                raise PermissionError(real)
+            real = _through_own_links(os.path.join(above, os.readlink(real)), folder)
+    return real
 
 
 def has_code(folder: str) -> bool:
