@@ -167,6 +167,8 @@ impl Shell {
         };
         // The core hears nothing after this, so it cannot take the killing of its workers for crashes.
         self.events.clear();
+        // The goodbye makes owners run their tasks elsewhere, and an attempt that lived on could spoil their files.
+        self.workers.stop();
         let now = self.time(Instant::now());
         self.tether.requests.take_unpins().for_each(|unpin| self.core.handle(now, unpin));
         self.core.leave(now);

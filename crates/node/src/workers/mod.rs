@@ -1,7 +1,7 @@
 //! The node's worker processes.
 //!
 //! Every `Spawn` ends in exactly one `Exited`, which comes only when the process is really dead, and
-//! after its last whole request. Nothing here ever waits for a worker.
+//! after its last whole request. Nothing here waits for a worker, until the node stops.
 
 mod bells;
 mod channel;
@@ -76,6 +76,12 @@ impl Workers {
         } else if self.nursery.cancel(process) {
             events.push(never_ran(process, Exit::Unknown));
         }
+    }
+
+    /// Kills them all, with what their tasks started, and waits until they are dead. Do not gather afterwards.
+    pub fn stop(&mut self) {
+        self.live.values_mut().for_each(Worker::kill);
+        self.nursery.stop_servers();
     }
 
     pub fn kill_after_writes(&mut self, process: ProcessId) {
@@ -187,7 +193,7 @@ impl Workers {
 
 impl Drop for Workers {
     fn drop(&mut self) {
-        self.live.values_mut().for_each(Worker::kill);
+        self.stop();
     }
 }
 

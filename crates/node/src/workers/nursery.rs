@@ -98,6 +98,12 @@ impl Nursery {
         }
     }
 
+    /// Each is given [`EXIT_PATIENCE`] to see its workers dead.
+    pub fn stop_servers(&mut self) {
+        self.server = None;
+        self.replaced.clear();
+    }
+
     pub fn order(&mut self, process: ProcessId) {
         self.queued.push_back(process);
     }
