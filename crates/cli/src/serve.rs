@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -21,6 +21,9 @@ const FEWEST_DESCRIPTORS: u64 = 256;
 /// Enough for the connections of a fleet of a thousand.
 const AMPLE_DESCRIPTORS: u64 = 4096;
 const ROUTE_RETRY: Duration = Duration::from_millis(500);
+/// A shutdown that signals every process reaches a node twice if its parent passes signals on, as a container's first
+/// process does. So a further SIGTERM within this time is the same request.
+const SHUTDOWN_SPREAD: Duration = Duration::from_secs(1);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
     let arguments::Head { host, port, dir, etcd } = arguments;
@@ -77,7 +80,8 @@ pub(crate) fn node(
             {
                 drain();
             }
-            if signals.next().is_some() {
+            let first = Instant::now();
+            if signals.any(|signal| signal != SIGTERM || first.elapsed() >= SHUTDOWN_SPREAD) {
                 info!("stopping");
                 node.stop();
             }
