@@ -9,7 +9,7 @@ import itertools
 import json
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -25,7 +25,7 @@ from tenure._native import Client, file_checksum
 class _Place(NamedTuple):
     import_path: str
     original: str | None
-    """The driver's own file or folder, if this worker sees the very same one."""
+    """The driver's own file or folder, if this worker sees the very same one, and may read all of it."""
     source: Source
 
 
@@ -196,8 +196,11 @@ class Importer:
         if source.parcel is None:
             self._unsent[name] = source
             return
-        here = self._guard.add(source.parcel).folder
-        self._places[name] = _Place(here, original := source.shared_location(), source)
+        copy = self._guard.add(source.parcel)
+        here, original = copy.folder, source.shared_location()
+        if original is not None and not _may_read_all(original, copy.manifest):
+            original = None
+        self._places[name] = _Place(here, original, source)
         if source.location and original is None:
             unsent.note_module(here, source.location)
         # Namespace packages look there for their parts, and so do the children of `multiprocessing`.
@@ -209,6 +212,19 @@ class Importer:
 def add_to_python_path(entries: list[str]) -> None:
     """So that a task's subprocesses find these first."""
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*entries, os.environ.get("PYTHONPATH")]))
+
+
+def _may_read_all(original: str, members: Iterable[str]) -> bool:
+    """A node may run as another user. To `glob` or `configparser`, what is closed to it seems absent."""
+    paths = {original}
+    for member in members:
+        parts = member.rstrip("/").split("/")[1:]
+        paths.update(itertools.accumulate(parts, os.path.join, initial=original))
+    # What a closed folder hides does not seem to exist, but that folder is among the paths too.
+    return all(
+        os.access(path, os.R_OK | os.X_OK if os.path.isdir(path) else os.R_OK) or not os.path.exists(path)
+        for path in paths
+    )
 
 
 def _point_at_original(spec: ModuleSpec, place: _Place) -> None:
