@@ -195,6 +195,29 @@ def test_a_module_that_differs_from_the_preloaded_one_in_any_file_is_not_kept(
     assert in_new_job(cluster, "RATE") == "driver"
 
 
+def test_a_sent_module_does_not_read_what_lies_beside_the_nodes_checkout(
+    cluster, library, tmp_path, monkeypatch
+):
+    for library.folder in (tmp_path / "driver", tmp_path / "node"):
+        library.write("RATE = open(f'{os.path.dirname(__file__)}/rate').readlines()[-1]")
+        library.write(library.folder.name, "rate")
+    library.add_node()
+    monkeypatch.syspath_prepend(tmp_path / "driver")
+    assert in_new_job(cluster, "RATE") == "driver"
+
+
+@pytest.mark.parametrize(
+    "reads", ["len(os.listdir(RATES))", "configparser.ConfigParser().read(f'{RATES}/eur')"]
+)
+def test_a_preloaded_module_sees_a_file_that_has_appeared_since(cluster, library, tmp_path, reads):
+    (rates := tmp_path / "rates").mkdir()
+    library.write(f"import configparser\nRATES = {str(rates)!r}\nFOUND = bool({reads})")
+    library.add_node()
+    assert in_new_job(cluster, f"FOUND, {IS_PRELOADED}") == (False, True)
+    (rates / "eur").touch()
+    assert in_new_job(cluster, "FOUND")
+
+
 @pytest.mark.parametrize("folder", ["site-packages", "checkout"])
 def test_a_new_worker_gets_the_version_that_the_node_has_now(cluster, library, tmp_path, folder):
     library.folder = tmp_path / folder

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple, NoReturn
 from tenure._code import cache, folders, local, packages
 from tenure._code.parcels import Archive
 from tenure._code.sources import Source
-from tenure._native import die_with_node, make_private_folder
+from tenure._native import add_audit_hook, die_with_node, make_private_folder
 from tenure._setup import Setup
 
 VARIABLE = "TENURE_PRELOAD"
@@ -35,6 +35,7 @@ _HARMLESS_THREADS = {"jemalloc_bg_thd"}
 # A worker keeps the runtime of its node, and the interpreter's own library.
 _NEVER_RELOADED = sys.stdlib_module_names | {"__main__", "tenure"}
 _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
+_KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 
 
 class _LocalModule(NamedTuple):
@@ -43,12 +44,22 @@ class _LocalModule(NamedTuple):
     digest: str
     stamps: dict[str, tuple[int, int] | None]
     locations: list[str]
+    has_data: bool
+    """Whether it has any file but Python source, sent or not, or may look for one near its `__file__`."""
 
     @classmethod
     def read(cls, name: str, locations: list[str]) -> "_LocalModule":
         files = local.files_of(name, locations)
-        archive = Archive.of_files(files, local.withheld_from(name, locations))
-        return cls(archive.parcel.digest, _stamps(files), locations)
+        archive = Archive.of_files(files, withheld := local.withheld_from(name, locations))
+        has_data = bool(withheld) or any(
+            not member.endswith((".py", "/")) or "__file__" in _read(path) for member, path in files.items()
+        )
+        return cls(archive.parcel.digest, _stamps(files), locations, has_data)
+
+    def can_stand_in_for(self, source: Source) -> bool:
+        """The paths that it has made from `__file__` lead to the node's checkout, whose data may differ."""
+        is_same_code = source.parcel is not None and source.parcel.digest == self.digest
+        return is_same_code and (not self.has_data or self.locations == [source.shared_location()])
 
 
 class Preloaded:
@@ -58,9 +69,10 @@ class Preloaded:
         self._environment = dict(os.environ)
         self._packages = _installed()
         before = _top_level_modules()
+        self._inputs = _Inputs()
         with _noting_unseeded_generators() as self._unseeded:
             for name in modules:
-                if (problem := _import_for_forking(name)) is not None:
+                if (problem := _import_for_forking(name, self._inputs)) is not None:
                     print(f"tenure: warning: {name} is not preloaded, because {problem}", file=sys.stderr)
                     self._start_again([other for other in modules if other != name])
         _flush()
@@ -76,16 +88,15 @@ class Preloaded:
 
         `want` asks the driver, with the keys of `_code.sender`.
         """
-        if setup.replaced_modules or self._files.have_changed() or not self._is_current():
+        if setup.replaced_modules or not self._is_current():
             return None
         if not self._origins.keys().isdisjoint(json.loads(want("runtime_env_names"))):
             return None
         candidates = sorted(self._origins.keys() & json.loads(want("names")))
         sources = {name: Source.decode(want(f"module/{name}")) for name in candidates}
-        sent = {name: it.parcel and it.parcel.digest for name, it in sources.items() if it is not None}
-        here = {name: module.digest for name, module in self._local.items()}
-        is_same = sent.items() <= here.items() and self._hidden_by_shared_folders(setup) <= sent.keys()
-        return list(sent) if is_same else None
+        sent = {name: it for name, it in sources.items() if it is not None}
+        is_same = all(name in self._local and self._local[name].can_stand_in_for(sent[name]) for name in sent)
+        return list(sent) if is_same and self._hidden_by_shared_folders(setup) <= sent.keys() else None
 
     def reseed(self) -> None:
         """Otherwise every worker would draw the same numbers from a generator that a module made."""
@@ -99,6 +110,8 @@ class Preloaded:
         os.environ.update(self._environment)
 
     def _is_current(self) -> bool:
+        if self._files.have_changed() or self._inputs.have_changed():
+            return False
         return self._packages == _installed() and all(
             module.stamps == _stamps(local.files_of(name, module.locations))
             for name, module in self._local.items()
@@ -130,6 +143,39 @@ class LoadedFiles:
         return _stamps(self._files) != self._stamps
 
 
+class _Inputs:
+    """The files that imports have read or tried to read, and the folders that they have listed."""
+
+    def __init__(self) -> None:
+        self._stamps: dict[str, tuple[int, int] | None] = {}
+        self._is_importing = False
+        add_audit_hook(["open", "os.listdir", "os.scandir"], self._note)
+
+    def import_module(self, name: str) -> None:
+        self._is_importing = True
+        try:
+            importlib.import_module(name)
+        finally:
+            self._is_importing = False
+
+    def have_changed(self) -> bool:
+        return _stamps({path: path for path in self._stamps}) != self._stamps
+
+    def _note(self, event: str, args: tuple[Any, ...]) -> None:
+        if not self._is_importing or isinstance(args[0], int):
+            return
+        path = os.fsdecode(args[0] or ".")
+        if event == "open" and args[2] & os.O_ACCMODE != os.O_RDONLY:
+            return
+        # `LoadedFiles` has what Python reads to find and load modules.
+        is_pythons = sys._getframe(1).f_code.co_filename.startswith("<frozen importlib.")
+        if is_pythons and (event != "open" or path.endswith((".py", ".pyc"))):
+            return
+        with contextlib.suppress(OSError, ValueError):  # The call itself is about to fail.
+            if not (path := os.path.abspath(path)).startswith(_KERNELS_FILES):
+                self._stamps.setdefault(path, _stamps({path: path})[path])
+
+
 def _installed() -> dict[str, tuple[int, int] | None]:
     """Changes when a package is installed, also if its version stays the same."""
     found = packages.Inventory.of_this_process().distributions.values()
@@ -142,7 +188,7 @@ def fork() -> int:
         return os.fork()
 
 
-def _import_for_forking(name: str) -> str | None:
+def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
     """Returns what is wrong, if workers must not be forked from this process any longer."""
     before = _shared_state()
     # If the import kills this process, the node starts another, which finds this file.
@@ -152,7 +198,7 @@ def _import_for_forking(name: str) -> str | None:
             return "the process died while it was importing it."
         open(os.path.join(folder, marker), "w").close()
     try:
-        importlib.import_module(name)
+        inputs.import_module(name)
         # OpenBLAS ends its threads at a fork, and starts them again when it needs them.
         if (child := fork()) == 0:
             os._exit(0)
