@@ -5,12 +5,13 @@ import signal
 import sys
 from typing import NoReturn
 
-from tenure import _native
+from tenure import _native, _signals
 
 _STOPPING_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
 def main() -> None:
+    _signals.reset_inherited()
     if os.getpid() == 1 and sys.argv[1:2] == ["node"]:
         if node := os.fork():
             _reap_orphans(node)

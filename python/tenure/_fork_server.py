@@ -8,16 +8,16 @@ import contextlib
 import functools
 import gc
 import os
-import signal
 import sys
 
-from tenure import _native, _none_hash, _preload, _worker
+from tenure import _native, _none_hash, _preload, _signals, _worker
 from tenure._code import parcels
 
 
 def main() -> None:
     for number in _worker.SURVIVED_SIGNALS:
-        signal.signal(number, lambda number, frame: None)
+        _signals.handle_quietly(number, lambda number, frame: None)
+    _signals.reset_inherited()
     _none_hash.fix()
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
         del sys.argv[1:]

@@ -30,6 +30,7 @@ from tenure import (
     _output,
     _pool,
     _session,
+    _signals,
     _surroundings,
 )
 from tenure._native import Newborn, Worker, add_audit_hook
@@ -111,7 +112,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _call_settings.watch_variables()
     _trace_descent_of_threads()
-    _die_with_subprocesses(worker)
+    _die_with_subprocesses()
     _report_terminated_subprocesses(worker)
     _let_children_be_terminated()
     _fencing.install(worker.await_lease)
@@ -129,18 +130,19 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     signal.signal(INTERRUPT, interrupt)
 
 
-def _die_with_subprocesses(worker: Worker) -> None:
+def _die_with_subprocesses() -> None:
     """A shutdown's SIGTERM ends a task's subprocesses too. What the task made of that must not count."""
 
     def on_sigterm(number: int, frame: FrameType | None) -> None:
-        if worker.client.running_task() is not None and _has_subprocesses(worker):
+        if Worker.task_has_subprocesses():
             try:
                 time.sleep(_SHUTDOWN_SPREAD_S)
             finally:
                 signal.signal(number, signal.SIG_DFL)
                 os.kill(os.getpid(), number)
 
-    signal.signal(signal.SIGTERM, on_sigterm)
+    _signals.handle_quietly(signal.SIGTERM, on_sigterm)
+    Worker.install_sigterm_handler()
 
 
 def _report_terminated_subprocesses(worker: Worker) -> None:
@@ -194,14 +196,6 @@ class _Observed:
 
     def __reduce__(self) -> str:
         return self._function.__name__
-
-
-def _has_subprocesses(worker: Worker) -> bool:
-    """Native code such as `os.system` has reaped its child by the time that a handler runs."""
-    with contextlib.suppress(ChildProcessError):
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return True
-    return worker.has_reaped_a_subprocess()
 
 
 def _let_children_be_terminated() -> None:

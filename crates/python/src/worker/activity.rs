@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tenure_core::{Caller, Printed, TaskId, Template};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::process::faults_of_reaped_children;
+use super::sigterm;
 use crate::channel::Mailbox;
 use crate::output::Lines;
 
@@ -35,7 +35,6 @@ pub struct Running {
     template: Arc<Template>,
     lineage: u64,
     children: u64,
-    faults_of_earlier_subprocesses: libc::c_long,
     pub was_interrupted: bool,
     pub loaded_names: bool,
 }
@@ -44,6 +43,7 @@ impl Activity {
     pub fn begin(&self, turn: u64, task: TaskId, template: Arc<Template>, lineage: u64) {
         TURN.set(Some(turn));
         RUNS_TASKS.set(true);
+        sigterm::note_task_began();
         self.is_in_attempt.store(true, Ordering::Relaxed);
         *self.running.lock() = Some(Running {
             turn,
@@ -51,7 +51,6 @@ impl Activity {
             template,
             lineage,
             children: 0,
-            faults_of_earlier_subprocesses: faults_of_reaped_children(),
             was_interrupted: false,
             loaded_names: false,
         });
@@ -66,6 +65,7 @@ impl Activity {
     }
 
     pub fn end(&self) -> Running {
+        sigterm::note_task_ended();
         self.running.lock().take().expect("a task was begun")
     }
 
@@ -103,11 +103,6 @@ impl Activity {
     /// Whether this thread descends from a task that has ended.
     pub fn is_stray_thread(&self) -> bool {
         TURN.get().is_some() && self.caller() != Caller::Task
-    }
-
-    pub fn has_reaped_a_subprocess(&self) -> bool {
-        let running = self.running.lock();
-        running.as_ref().is_some_and(|it| it.faults_of_earlier_subprocesses != faults_of_reaped_children())
     }
 
     pub fn note_loaded_name(&self) {

@@ -11,6 +11,7 @@ mod lifeline;
 mod none_hash;
 mod performer;
 mod process;
+mod sigterm;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -129,9 +130,15 @@ impl Worker {
         activity::TURN.set(turn);
     }
 
-    /// Whether a child process has been waited for since the running task began.
-    fn has_reaped_a_subprocess(&self) -> bool {
-        self.client.get().activity.has_reaped_a_subprocess()
+    #[staticmethod]
+    fn task_has_subprocesses() -> bool {
+        sigterm::task_has_subprocesses()
+    }
+
+    /// Call it after Python's handler has been set.
+    #[staticmethod]
+    fn install_sigterm_handler() {
+        sigterm::install_handler();
     }
 
     /// If the node is draining, it kills this worker, and hands its task back.
