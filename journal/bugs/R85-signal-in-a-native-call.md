@@ -25,6 +25,13 @@ A worker that is to [die with its task's subprocesses](W151-subprocesses-in-a-sh
 
 Each worker holds one kernel timer.
 
+## The same mistake elsewhere
+
+The signal for a cancelled task could meet the worker's next task, whose native call then failed. That was 11 wrong results in 2,970 cancels of short tasks.
+
+Now the node interrupts a task only when it knows that no later one has started (`runner/halting.rs`), and a worker that has been sent an interrupt starts no further task.
+So a cancel that comes just too late also costs the start of a worker. Test: `test_a_cancel_does_not_fail_a_native_call_of_the_workers_next_task`.
+
 ## What is left
 
 The kernel never restarts `poll`, `select`, `sleep` or a read from a socket with a timeout. Native code that does not try those again still sees them fail. The test's `poll` case shows it.

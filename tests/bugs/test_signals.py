@@ -1,6 +1,7 @@
 """What a launcher's or a shutdown's signals do to tasks."""
 
 import ctypes
+import itertools
 import multiprocessing
 import os
 import select
@@ -92,3 +93,19 @@ def test_a_shutdown_hands_back_a_task_that_waits_for_a_childs_answer(cluster, tr
     get(solved)
     assert node.process.wait(PATIENCE_S) == 0
     assert "--drain-timeout" not in node.log.read_text()
+
+
+def test_a_cancel_does_not_fail_a_native_call_of_the_workers_next_task(cluster):
+    """It is a race, which about one round in 40 lost: the task ended, and the interrupt met the next."""
+    cluster.start(1, cpus=4)
+    nap = tenure.remote(lambda: ctypes.CDLL(None).usleep(50))
+    codes, until = set(), time.monotonic() + 20
+    for turn in itertools.takewhile(lambda _: time.monotonic() < until, itertools.count()):
+        get([nap.remote() for _ in range(40)])  # Tasks that are known to be short are lined up at a worker.
+        naps = [nap.remote() for _ in range(40)]
+        time.sleep(turn % 31 / 10_000)
+        for unwanted in naps[turn % 4 :: 4]:
+            tenure.cancel(unwanted)
+        del naps[turn % 4 :: 4]
+        codes.update(get(naps))
+    assert codes == {0}

@@ -76,9 +76,10 @@ impl Runner {
         let interrupt = Reply::Interrupt { turn: turn.number };
         match self.slots.slot(turn.slot).halt {
             None | Some(Halt::Superseded | Halt::Obsolete) => {}
+            // A kill or an interrupt must not meet a later task, so those that may yet start are taken back first.
+            Some(_) if worker.has_turns_to_spare() => worker.revoke(&mut services.cx),
             // If the worker has claimed the next turn, this one has ended already.
-            Some(Halt::Redundant | Halt::Cancelled(Cancellation { force: true, .. }))
-                if worker.line.len() > 1 => {}
+            Some(_) if worker.line.len() > 1 => {}
             Some(Halt::Redundant) => services.cx.signal(Signal::Kill(process, Doom::Stopped)),
             Some(Halt::Cancelled(how)) => {
                 if how.recursive {

@@ -206,6 +206,8 @@ impl Contents {
             }
             Reply::Interrupt { turn } => {
                 self.interrupted = self.interrupted.max(Some(turn));
+                // Even if that task has ended, the signal may be yet to come, and would fail a later task's native call.
+                crate::disruption::note(crate::disruption::Disruption::Passing);
                 // The node's own signal may have been handled while this reply was still on its way here.
                 return crate::worker::signal_interrupt();
             }

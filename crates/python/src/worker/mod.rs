@@ -33,7 +33,7 @@ use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
 use crate::client::Client;
-use crate::disruption::{self, Disruption};
+use crate::disruption;
 
 /// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
 /// never. So while any are outstanding, it is run this long after a task, at most.
@@ -152,13 +152,9 @@ impl Worker {
     /// For the signal handler: whether the node wants the task that is running now interrupted.
     fn take_interrupt(&self) -> bool {
         let Client { session, activity, .. } = self.client.get();
-        let is_wanted = session.channel.is_open() && {
+        session.channel.is_open() && {
             session.channel.catch_up();
             activity.take_interrupt(session.channel.mailbox())
-        };
-        if is_wanted {
-            disruption::note(Disruption::Passing);
         }
-        is_wanted
     }
 }
