@@ -11,6 +11,7 @@ mod lifeline;
 mod none_hash;
 mod performer;
 mod process;
+mod sigterm;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -32,7 +33,7 @@ use self::performer::Performer;
 pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
 use crate::client::Client;
-use crate::disruption::{self, Disruption};
+use crate::disruption;
 
 /// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
 /// never. So while any are outstanding, it is run this long after a task, at most.
@@ -133,9 +134,15 @@ impl Worker {
         activity::TURN.set(turn);
     }
 
-    /// Whether a child process has been waited for since the running task began.
-    fn has_reaped_a_subprocess(&self) -> bool {
-        self.client.get().activity.has_reaped_a_subprocess()
+    #[staticmethod]
+    fn task_has_subprocesses() -> bool {
+        sigterm::task_has_subprocesses()
+    }
+
+    /// Call it after Python's handler has been set.
+    #[staticmethod]
+    fn install_sigterm_handler() {
+        sigterm::install_handler();
     }
 
     /// If the node is draining, it kills this worker, and hands its task back.
@@ -149,13 +156,9 @@ impl Worker {
     /// For the signal handler: whether the node wants the task that is running now interrupted.
     fn take_interrupt(&self) -> bool {
         let Client { session, activity, .. } = self.client.get();
-        let is_wanted = session.channel.is_open() && {
+        session.channel.is_open() && {
             session.channel.catch_up();
             activity.take_interrupt(session.channel.mailbox())
-        };
-        if is_wanted {
-            disruption::note(Disruption::Passing);
         }
-        is_wanted
     }
 }
