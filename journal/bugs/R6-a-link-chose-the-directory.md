@@ -34,6 +34,6 @@ If a driver runs in `/tmp` itself, tasks on other machines no longer start in th
 
 Tried: drivers and nested tasks of a user with no privilege, and links to a team's folders.
 
-Left: the real path replaces the user's own link if a folder that it leads through is a team's, though the real path has that folder too.
-`__file__` then differs from the driver's, and a path that is built from it may silently find nothing (`behind_the_users_own_link` in
-`tests/bugs/test_other_users.py`).
+Found: the real path replaced the user's own link if a folder that it leads through is a team's, though the real path has that folder too.
+`__file__` then differed from the driver's, and a path that was built from it could silently find nothing (`behind_the_users_own_link` in
+`tests/bugs/test_other_users.py`). That is mended: only the links on the way are judged.
