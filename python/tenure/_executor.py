@@ -26,7 +26,7 @@ from tenure._options import TaskOptions
 from tenure._remote import remote
 from tenure._script_copy import State
 from tenure._writable import Writable
-from tenure.exceptions import TaskError
+from tenure.exceptions import ObjectStoreFullError, TaskError
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -84,6 +84,7 @@ class Executor(concurrent.futures.Executor):
         # The calls that have ended, each with its outcome. `None` says that another is queued.
         self._events: SimpleQueue[tuple[Future[Any], Future[Any]] | None] = SimpleQueue()
         self._thread = _futures.OnDemandThread("tenure-executor")
+        self._resolver = _futures.resolver(self._client)
         self._is_shut_down = False
         self._checkpoint: _checkpoints.Checkpoint | None = None
         self._has_checkpoints = max_workers == 1
@@ -99,7 +100,7 @@ class Executor(concurrent.futures.Executor):
             name = self._name or getattr(fn, "__name__", type(fn).__name__)
             site = self._client.site(name)
             call = self._pack(functools.partial(fn, *args, **kwargs))
-            call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
+            self._hold(call)
         except Exception as error:
             future.set_exception(error)
             return future
@@ -147,6 +148,24 @@ class Executor(concurrent.futures.Executor):
 
     def _pack(self, call: Callable[[], object]) -> _pool.Call:
         return self._pool.pack(call)
+
+    def _hold(self, call: _pool.Call) -> None:
+        """If the queue has filled the store and its disk, this waits for the calls that are ahead."""
+        while True:
+            had_work = self._has_work()
+            try:
+                return call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
+            except ObjectStoreFullError:
+                if not had_work or self._is_in_callback():
+                    raise
+            concurrent.futures.wait(self._unsettled())
+
+    def _unsettled(self) -> list[Future[Any]]:
+        return [future for future, *_ in list(self._queued)] + list(self._running)
+
+    def _is_in_callback(self) -> bool:
+        """Whether this thread is one of the two that settle the calls, and so cannot wait for them."""
+        return self._thread.is_current() or self._resolver.is_current()
 
     def _end_pool(self) -> None:
         self._pool.end()

@@ -76,6 +76,10 @@ class OnDemandThread:
         _session.check_threads()
         self._name = name
         self._working = threading.Lock()
+        self._local = threading.local()
+
+    def is_current(self) -> bool:
+        return hasattr(self._local, "is_working")
 
     def start(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         """Call it after adding work. A thread too many ends at once."""
@@ -88,6 +92,7 @@ class OnDemandThread:
             pass
 
     def _run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
+        self._local.is_working = True
         # Work that is added just before the release starts no thread, so this one looks again after it.
         while has_work() and self._working.acquire(blocking=False):
             while has_work():
@@ -98,12 +103,15 @@ class OnDemandThread:
             self._working.release()
 
 
-class _Resolver:
+class Resolver:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._lock = threading.Lock()
         self._thread = OnDemandThread("tenure-futures")
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
+
+    def is_current(self) -> bool:
+        return self._thread.is_current()
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
         future: Future[T] = _TaskHandleFuture(self.client) if self.client.is_worker else _HandleFuture()
@@ -144,17 +152,19 @@ class _Resolver:
             self.client.expire(request)
 
 
-# Only its thread keeps a resolver alive, so that none keeps an ended session's store mapped.
-_resolvers: WeakValueDictionary[int, _Resolver] = WeakValueDictionary()
+# Only its thread and executors keep one alive, so that none keeps an ended session's store mapped.
+_resolvers: WeakValueDictionary[int, Resolver] = WeakValueDictionary()
 _lock = threading.Lock()
 
 
 def future(ref: ObjectRef[T]) -> Future[T]:
     ref._check_usable()
-    client = _session.client()
+    return resolver(_session.client()).watch(ref)
+
+
+def resolver(client: Client) -> Resolver:
     with _lock:
-        resolver = _resolvers.setdefault(id(client), _Resolver(client))
-    return resolver.watch(ref)
+        return _resolvers.setdefault(id(client), Resolver(client))
 
 
 def awaited(ref: ObjectRef[T]) -> Generator[Any, None, T]:

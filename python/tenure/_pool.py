@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from tenure import (
+    _backlog,
     _call_settings,
     _classes,
     _inheritance,
@@ -98,6 +99,7 @@ class Pool:
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
+        self.chunks = _backlog.Chunks()
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         script, mentions = self._script, _script.Mentions({}, [])
@@ -112,7 +114,7 @@ class Pool:
             state = None if script is None else script.describe(mentions)
             if self.start is None:
                 self._begin(None if initializer is None else Deferred((state, *initializer)))
-        return Call(self, state, packed, functools.partial(self.pack, call, reducer))
+        return Call(self, state, packed)
 
     def end(self) -> None:
         """Its workers go once they are idle, and their nodes keep the results that they own."""
@@ -184,15 +186,15 @@ class _GroupedOptions(Options):
 class Call:
     """A packed call, with the script's state as it was then."""
 
-    def __init__(self, pool: Pool, state: State | None, packed: Deferred, pack: Callable[[], "Call"]) -> None:
-        self._start, self._group, self._state, self._pack = pool.start, pool.group, state, pack
-        self._packed: Deferred | ObjectRef[Deferred] | None = packed
+    def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
+        self._start, self._group, self._state, self._chunks = pool.start, pool.group, state, pool.chunks
+        self._packed: Deferred | ObjectRef[Deferred] | _backlog.Stored = packed
 
     def hold(self, is_next: bool) -> None:
-        """For a call that is submitted later. A long queue of large ones would fill the memory."""
+        """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
         assert isinstance(self._packed, Deferred)
         if not self._packed.detach_if_small():
-            self._packed = put(self._packed) if is_next else None
+            self._packed = put(self._packed) if is_next else _backlog.Stored(self._packed, self._chunks)
 
     def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
@@ -200,13 +202,11 @@ class Call:
         A handle among those also arrives as a function that loads its value. That may import modules, which
         must see the worker as `prepare` leaves it.
         """
-        state, packed = self._state, self._packed
-        if packed is None:
-            again = self._pack()
-            state, packed = state and state.completed_by(again._state or state), again._packed
+        if isinstance(self._packed, _backlog.Stored):
+            self._packed = self._packed.load()  # That frees its chunks, whose room the task may need.
         options = _GroupedOptions(*task._options)
         options.group = self._group
-        return RemoteFunction(task._function, options).remote(self._start, state, packed, *args)
+        return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
 
 
 _cpus: dict[str, int] = {}

@@ -68,11 +68,6 @@ class State(NamedTuple):
     variables: list[tuple[int, str, int, int]]
     """Holder, name, piece, and how often the caller has assigned to it. In the order to set them in."""
 
-    def completed_by(self, later: "State") -> "State":
-        known = {variable[:2] for variable in self.variables}
-        variables = self.variables + [each for each in later.variables if each[:2] not in known]
-        return State(later.pieces | self.pieces, later.holders | self.holders, later.classes, variables)
-
 
 class _Piece:
     def __init__(self, value: Any, objects: list[object], needs: "list[_Piece]", origins: frozenset[int]):

@@ -6,7 +6,7 @@ import mmap
 import pickle
 import sys
 from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any, Self, TypeVar, cast
 
 from tenure import _native, _pickling, _wrappers
 from tenure._native import ObjectRef
@@ -74,18 +74,24 @@ class Writable:
     """
 
     def __init__(self, value: object, pickler: _pickling.MakePickler = WritablePickler) -> None:
-        self._parts = _pickling.dump_value(value, pickler)
+        self.parts = _pickling.dump_value(value, pickler)
+
+    @classmethod
+    def of_parts(cls, parts: _pickling.Pickled) -> Self:
+        packed = cls.__new__(cls)
+        packed.parts = parts
+        return packed
 
     def detach_if_small(self, most_bytes: int = SMALL_BYTES) -> bool:
         """Copies its buffers, which until then are those of the value's own arrays."""
-        data, buffers, handles = self._parts
+        data, buffers, handles = self.parts
         if len(data) + sum(map(len, buffers)) > most_bytes:
             return False
-        self._parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
+        self.parts = data, [memoryview(bytes(buffer)) for buffer in buffers], handles
         return True
 
     def __reduce__(self) -> tuple[Any, ...]:
-        data, buffers, handles = self._parts
+        data, buffers, handles = self.parts
         return _load, (data, [pickle.PickleBuffer(buffer) for buffer in buffers], handles)
 
 
