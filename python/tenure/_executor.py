@@ -128,6 +128,8 @@ class Executor(concurrent.futures.Executor):
             self._is_shut_down = True
         for future, *_ in list(self._queued) if cancel_futures else []:
             future.cancel()
+        if wait and self._has_work() and self._is_in_callback():
+            raise RuntimeError("A future's callback cannot wait for the executor's calls. Pass wait=False.")
         while wait and self._client.is_open and self._has_work():
             self._wake()
             self._thread.wait()
