@@ -2,6 +2,7 @@
 
 import _thread
 import contextlib
+import functools
 import itertools
 import logging
 import sys
@@ -121,11 +122,14 @@ class Resolver:
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
             request = next(reversed(self._pending))
         self._thread.start(self._resolve_next, self._pending.__len__)
-        # A cancelled future must stop holding its handle. This callback does not mean that a task is waiting.
-        Future.add_done_callback(
-            future, lambda done: self.client.expire(request) if done.cancelled() else None
-        )
+        # This callback does not mean that a task is waiting.
+        Future.add_done_callback(future, functools.partial(self._forget_if_cancelled, request))
         return future
+
+    def _forget_if_cancelled(self, request: int, future: Future[Any]) -> None:
+        if future.cancelled():
+            future.set_running_or_notify_cancel()  # `wait` and `as_completed` count it as done only now.
+            self.client.expire(request)  # It must stop holding its handle.
 
     def _resolve_next(self) -> None:
         request = self.client.next_watched()
