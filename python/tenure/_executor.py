@@ -7,20 +7,22 @@ own executor, and Ctrl-C, which only the main thread gets, cannot leave a call h
 
 import atexit
 import concurrent.futures
+import contextlib
 import functools
 import itertools
 import logging
 import os
 import threading
+import weakref
 from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
-from weakref import WeakSet
 
-from tenure import _checkpoints, _futures, _pool, _session, _task_errors, _waiting
+from tenure import _checkpoints, _exit, _futures, _pool, _session, _task_errors, _waiting
+from tenure._exit import CallFuture
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
@@ -79,10 +81,10 @@ class Executor(concurrent.futures.Executor):
             initializer, initargs, is_stateful=True, inherits=True, has_one_worker=max_workers == 1
         )
         self._lock = threading.Lock()
-        self._queued: deque[tuple[Future[Any], _pool.Call, str, int]] = deque()
-        self._running: dict[Future[Any], ObjectRef[Any]] = {}
+        self._queued: deque[tuple[CallFuture[Any], _pool.Call, str, int]] = deque()
+        self._running: dict[CallFuture[Any], ObjectRef[Any]] = {}
         # The calls that have ended, each with its outcome. `None` says that another is queued.
-        self._events: SimpleQueue[tuple[Future[Any], Future[Any]] | None] = SimpleQueue()
+        self._events: SimpleQueue[tuple[CallFuture[Any], Future[Any]] | None] = SimpleQueue()
         self._thread = _futures.OnDemandThread("tenure-executor")
         self._resolver = _futures.resolver(self._client)
         self._is_shut_down = False
@@ -90,11 +92,12 @@ class Executor(concurrent.futures.Executor):
         self._has_checkpoints = max_workers == 1
         self._unfinished_on: set[int] = set()
         self._broken: str | None = None
-        _executors.add(self)
+        _executors.add(weakref.ref(self, _executors.discard))
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         self._check_open()
-        future: Future[T] = _futures.interruptible(Future())
+        future: CallFuture[T] = CallFuture()
+        _futures.interruptible(future)
         try:
             self._check_session()
             name = self._name or getattr(fn, "__name__", type(fn).__name__)
@@ -107,7 +110,11 @@ class Executor(concurrent.futures.Executor):
         with self._lock:
             self._check_open()
             self._queued.append((future, call, name, site))
-        self._wake()
+        try:
+            self._wake()
+        except RuntimeError:  # No thread can be started.
+            future.cancel()
+            raise
         return future
 
     def map(
@@ -130,9 +137,8 @@ class Executor(concurrent.futures.Executor):
             future.cancel()
         if wait and self._has_work() and self._is_in_callback():
             raise RuntimeError("A future's callback cannot wait for the executor's calls. Pass wait=False.")
-        while wait and self._client.is_open and self._has_work():
-            self._wake()
-            self._thread.wait()
+        if wait:
+            self._wait_for_calls()
         if not self._has_work():
             self._end_pool()
         if wait:
@@ -162,7 +168,7 @@ class Executor(concurrent.futures.Executor):
                     raise
             concurrent.futures.wait(self._unsettled())
 
-    def _unsettled(self) -> list[Future[Any]]:
+    def _unsettled(self) -> list[CallFuture[Any]]:
         return [future for future, *_ in list(self._queued)] + list(self._running)
 
     def _is_in_callback(self) -> bool:
@@ -172,6 +178,14 @@ class Executor(concurrent.futures.Executor):
     def _end_pool(self) -> None:
         self._pool.end()
         self._checkpoint = None
+
+    def _wait_for_calls(self) -> None:
+        while self._is_busy():
+            try:
+                self._wake()  # An interrupt may have kept `submit` from it.
+            except RuntimeError:  # No thread can be started, so this one takes its place.
+                self._thread.run(self._step, self._has_work)
+            self._thread.wait()
 
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
@@ -185,17 +199,34 @@ class Executor(concurrent.futures.Executor):
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
 
+    def _is_busy(self) -> bool:
+        return self._client.is_open and self._has_work()
+
     def _wake(self) -> None:
+        """Both threads last until there is no work, so that none need be started while the program exits."""
         self._events.put(None)
-        self._thread.start(self._step, self._has_work)
+        try:
+            with self._lock:
+                if self._has_work():
+                    self._resolver.keep(self)
+        finally:
+            self._thread.start(self._step, self._has_work)
+
+    def _note_lost(self, future: CallFuture[Any], reason: BaseException) -> None:
+        _exit.note_lost(future, reason)
 
     # The rest runs on the executor's own thread.
 
     def _step(self) -> None:
-        while self._queued and len(self._running) < self._max_workers:
-            self._start_next()
-        if self._running and (event := self._events.get()) is not None:
-            self._on_done(*event)
+        try:
+            while self._queued and len(self._running) < self._max_workers:
+                self._start_next()
+            if self._running and (event := self._events.get()) is not None:
+                self._on_done(*event)
+        finally:
+            with self._lock:
+                if not self._has_work():
+                    self._resolver.release(self)
         if self._is_shut_down and not self._has_work():
             self._end_pool()
 
@@ -206,12 +237,13 @@ class Executor(concurrent.futures.Executor):
                 self._client.act_for(site)
                 self._start(future, call, name)
         except BaseException as error:
+            self._note_lost(future, error)
             future.set_exception(error)
         finally:
             self._client.act_for(None)
             self._queued.popleft()
 
-    def _start(self, future: Future[Any], call: _pool.Call, name: str) -> None:
+    def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
         if self._broken is not None:
             raise BrokenProcessPool(self._broken)
         self._check_session()
@@ -220,12 +252,15 @@ class Executor(concurrent.futures.Executor):
         handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
         self._running[future] = handle
 
-    def _on_done(self, future: Future[Any], outcome: Future[Any]) -> None:
+    def _on_done(self, future: CallFuture[Any], outcome: Future[Any]) -> None:
         try:
             if (error := outcome.exception()) is not None:
                 if isinstance(error, TaskError):
                     self._note(self._report_in(_task_errors.as_raised(error)))
-                future.set_exception(self._as_raised(error))
+                raised = self._as_raised(error)
+                if not isinstance(error, TaskError) or isinstance(raised, BrokenProcessPool):
+                    self._note_lost(future, raised)
+                future.set_exception(raised)
             else:
                 value, report = outcome.result()
                 self._note(report)
@@ -258,7 +293,8 @@ class Executor(concurrent.futures.Executor):
         return SystemExit(*error.args) if isinstance(error, _ExitError) else _task_errors.as_raised(error)
 
 
-_executors: WeakSet[Executor] = WeakSet()
+_executors: set[weakref.ref[Executor]] = set()
+_is_exit_interrupted = False
 
 
 def _run(
@@ -268,10 +304,10 @@ def _run(
         _pool.prepare(start, state)
         result = _call(lambda: load()())
     except Exception as error:
-        if (node := _pool.node_if_unfinished()) is not None:
+        if (node := _node_if_unfinished()) is not None:
             _attach(_Report(None, node), error)
         raise
-    return result, None if (node := _pool.node_if_unfinished()) is None else _Report(None, node)
+    return result, None if (node := _node_if_unfinished()) is None else _Report(None, node)
 
 
 def _run_in_turn(
@@ -289,9 +325,9 @@ def _run_in_turn(
         with tracker.watching(state):
             result = _call(call)
     except Exception as error:  # What a call has changed before it raises lasts too.
-        _attach(_Report(tracker.checkpoint(last) if has_begun else None, _pool.node_if_unfinished()), error)
+        _attach(_Report(tracker.checkpoint(last) if has_begun else None, _node_if_unfinished()), error)
         raise
-    return result, _Report(tracker.checkpoint(last), _pool.node_if_unfinished())
+    return result, _Report(tracker.checkpoint(last), _node_if_unfinished())
 
 
 def _attach(report: _Report, error: BaseException) -> None:
@@ -310,8 +346,55 @@ def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
     return [function(*args) for args in calls]
 
 
+def _node_if_unfinished() -> int | None:
+    """This worker's node, if its exit will have anything to wait for."""
+    has_calls = any(it._has_work() or it._unfinished_on for it in _all_executors())
+    is_unfinished = _pool.has_this_worker() and (has_calls or _pool.has_threads_or_finalizers())
+    return int(_session.client().node_id, 16) if is_unfinished else None
+
+
+# The end of the process
+
+
+def _all_executors() -> list[Executor]:
+    """Iterating over the set itself would raise if another thread made an executor meanwhile."""
+    return [executor for ref in _executors.copy() if (executor := ref()) is not None]
+
+
+def _finish(then: Callable[[Executor], object]) -> None:
+    """A callback may give work to an executor that has been waited for, so none is ended until all are idle."""
+    global _is_exit_interrupted
+    _exit.has_begun = True
+    try:
+        while not _is_exit_interrupted and (busy := [it for it in _all_executors() if it._is_busy()]):
+            busy[0]._wait_for_calls()
+        for executor in [] if _is_exit_interrupted else _all_executors():
+            then(executor)
+    except BaseException as error:  # Ctrl-C, or `sys.exit` in a signal's handler.
+        _is_exit_interrupted = True
+        for executor in _all_executors():
+            for future in executor._unsettled():
+                if not future.done():
+                    executor._note_lost(future, error)
+        raise
+
+
+def _on_end_of_main_thread() -> None:
+    """Other threads may still submit. The handler that is registered last is the first to run after them."""
+    atexit.register(_finish, Executor.shutdown)
+    _finish(lambda _: None)  # A child of `multiprocessing` runs no exit handlers.
+
+
 @atexit.register
-def _finish_calls() -> None:
-    """It runs before the session's own handler, which was registered earlier."""
-    for executor in list(_executors):
-        executor.shutdown()
+def finish_calls() -> None:
+    """For the executors that exit handlers have made. It runs before the session's own handler."""
+    try:
+        _finish(Executor.shutdown)
+    finally:
+        _exit.report()
+
+
+with contextlib.suppress(RuntimeError):  # The main thread has ended already.
+    threading._register_atexit(_on_end_of_main_thread)  # type: ignore[attr-defined]
+os.register_at_fork(after_in_child=_executors.clear)
+os.register_at_fork(after_in_child=_exit.forget)

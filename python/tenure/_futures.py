@@ -7,6 +7,7 @@ import itertools
 import logging
 import sys
 import threading
+from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future, InvalidStateError
@@ -77,30 +78,31 @@ class OnDemandThread:
         _session.check_threads()
         self._name = name
         self._working = threading.Lock()
-        self._local = threading.local()
+        self._ident: int | None = None
 
     def is_current(self) -> bool:
-        return hasattr(self._local, "is_working")
+        return self._ident == threading.get_ident()
 
     def start(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         """Call it after adding work. A thread too many ends at once."""
         if not self._working.locked():
-            threading.Thread(target=self._run, args=(step, has_work), name=self._name, daemon=True).start()
+            threading.Thread(target=self.run, args=(step, has_work), name=self._name, daemon=True).start()
 
     def wait(self) -> None:
-        """Until the thread has no work, if it has begun. Nobody may add any meanwhile."""
+        """Until the thread has no work, if it has begun."""
         with self._working:
             pass
 
-    def _run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
-        self._local.is_working = True
+    def run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         # Work that is added just before the release starts no thread, so this one looks again after it.
         while has_work() and self._working.acquire(blocking=False):
+            self._ident = threading.get_ident()
             while has_work():
                 try:
                     step()
                 except BaseException:  # A future lets `SystemExit` out of its callbacks, and others wait.
                     logging.getLogger("concurrent.futures").exception("exception calling a future's callback")
+            self._ident = None
             self._working.release()
 
 
@@ -110,6 +112,17 @@ class Resolver:
         self._lock = threading.Lock()
         self._thread = OnDemandThread("tenure-futures")
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
+        self._keepers: set[object] = set()
+        self._wakes: SimpleQueue[None] = SimpleQueue()
+
+    def keep(self, keeper: object) -> None:
+        """Keeps the thread between futures, since Python 3.12 starts none once the program has ended."""
+        self._keepers.add(keeper)
+        self._thread.start(self._step, self._has_work)
+
+    def release(self, keeper: object) -> None:
+        self._keepers.discard(keeper)
+        self._wake()
 
     def is_current(self) -> bool:
         return self._thread.is_current()
@@ -121,7 +134,8 @@ class Resolver:
             # One native call does both, so that no interrupt can come between the request and its entry.
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
             request = next(reversed(self._pending))
-        self._thread.start(self._resolve_next, self._pending.__len__)
+        self._wake()
+        self._thread.start(self._step, self._has_work)
         # This callback does not mean that a task is waiting.
         Future.add_done_callback(future, functools.partial(self._forget_if_cancelled, request))
         return future
@@ -130,6 +144,19 @@ class Resolver:
         if future.cancelled():
             future.set_running_or_notify_cancel()  # `wait` and `as_completed` count it as done only now.
             self.client.expire(request)  # It must stop holding its handle.
+
+    def _wake(self) -> None:
+        if self._wakes.empty():
+            self._wakes.put(None)
+
+    def _has_work(self) -> bool:
+        return bool(self._pending or self._keepers)
+
+    def _step(self) -> None:
+        if self._pending:
+            self._resolve_next()
+        elif self._keepers:
+            self._wakes.get()
 
     def _resolve_next(self) -> None:
         request = self.client.next_watched()

@@ -14,6 +14,7 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from tenure import _pool
 from tenure._executor import Executor
+from tenure._exit import CallFuture
 from tenure._native import ObjectRef
 from tenure._results import cancel, get, put
 from tenure._writable import read_only, writes_to_shared_memory
@@ -56,7 +57,7 @@ class _Batches(Executor):
     def _pack(self, call: Callable[[], object]) -> _pool.Call:
         return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared))
 
-    def _start(self, future: Future[Any], call: _pool.Call, name: str) -> None:
+    def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
         super()._start(future, call, name)
         if self._is_aborted:
             self._cancel_running()
@@ -66,6 +67,9 @@ class _Batches(Executor):
 
     def _wait_for_workers(self) -> None:
         """Nor does loky."""
+
+    def _note_lost(self, future: CallFuture[Any], reason: BaseException) -> None:
+        """`Parallel` raises the first error, and gives up the other calls."""
 
     def abort(self) -> None:
         self._is_aborted = True

@@ -289,12 +289,11 @@ def has_this_worker() -> bool:
     return _started is not None and (_started.is_stateful or _started.inherits)
 
 
-def node_if_unfinished() -> int | None:
-    """This worker's node, if `finish` will have threads to wait for or finalizers to run."""
+def has_threads_or_finalizers() -> bool:
+    """Whether `finish` will have threads to wait for or finalizers to run."""
     has_finalizers = getattr(sys.modules.get("multiprocessing.util"), "_finalizer_registry", None)
     has_threads = any(not it.daemon for it in threading.enumerate() if it is not threading.main_thread())
-    is_unfinished = has_this_worker() and (has_finalizers or has_threads)
-    return int(_session.client().node_id, 16) if is_unfinished else None
+    return bool(has_finalizers or has_threads)
 
 
 def finish() -> None:
