@@ -13,6 +13,7 @@ the top of the script again. loky does neither.
 
 import contextlib
 import functools
+import multiprocessing.process
 import os
 import sys
 import threading
@@ -157,7 +158,7 @@ class Pool:
         if start.is_stateful or self._inherits:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
-        elif start.changes != Changes():
+        else:
             self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
@@ -237,6 +238,7 @@ def prepare(start: Start, state: State | None) -> None:
     """Call it before loading a call."""
     global _started
     if _started is None:
+        _become_a_child_process()
         start.changes.apply()
         if start.moving_imports is not None:
             _call_settings.expect_moves(*start.moving_imports)
@@ -252,6 +254,15 @@ def prepare(start: Start, state: State | None) -> None:
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True
+
+
+def _become_a_child_process() -> None:
+    """Programs name files and seed generators after a worker's name or number, so no two may be equal."""
+    number, process = int.from_bytes(os.urandom(8)) >> 1, multiprocessing.current_process()
+    process.name, process._identity = f"TenureProcess-{number}", (number,)
+    never_ready, _ = os.pipe()  # A worker does not outlive its parent.
+    internals = vars(multiprocessing.process)
+    internals["_parent_process"] = internals["_ParentProcess"]("MainProcess", os.getppid(), never_ready)
 
 
 def _load_after(state: State, load: Any) -> object:
