@@ -337,7 +337,7 @@ def _attach(report: _Report, error: BaseException) -> None:
 
 def _call(call: Callable[[], object]) -> Writable:
     try:
-        return _pool.pack_result(call())
+        return _pool.pack_result_for_caller(call())
     except SystemExit as request:  # It would end the worker, and the call would be tried again.
         raise _ExitError(request.code) from request
 

@@ -20,6 +20,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import (
@@ -36,6 +37,7 @@ from tenure import (
     _script_copy,
     _session,
     _settings,
+    _wrappers,
 )
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
@@ -322,9 +324,28 @@ def pack_result(value: object) -> Writable:
     return Writable(value, _ResultPickler)
 
 
+def pack_result_for_caller(value: object) -> Writable:
+    """loky returns copies of functions, and the standard pool returns their names."""
+    return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _ResultPickler)
+
+
 class _ResultPickler(WritablePickler):
     """Sends the script's classes back without their attributes. An initializer may have put a lock there."""
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
         return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced
+
+
+class _ReturnPickler(_ResultPickler):
+    """Sends the script's named functions back as references, which only the pool's own process can load."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        is_named = isinstance(obj, FunctionType | _wrappers.Cached) and "<" not in getattr(obj, "__qualname__", "<")
+        if is_named and (key := self._keys.get(id(obj))) is not None:
+            return _script.find_function, (key,)
+        return super().reducer_override(obj)
+
+    @functools.cached_property
+    def _keys(self) -> dict[int, int]:
+        return _script_copy.current.keys_by_id()

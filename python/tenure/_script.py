@@ -83,6 +83,14 @@ class _Piece:
         self.parcel = Parcel(pickled, handles, list(self.needs), origins, homes, tuple(self.slices))
 
 
+functions: WeakValueDictionary[int, object] = WeakValueDictionary()
+"""Those that are holders of any pool in this process, by `id`."""
+
+
+def find_function(key: int) -> object:
+    return functions[key]
+
+
 class Script:
     """What one pool has sent. Only one thread may use it at a time."""
 
@@ -143,6 +151,8 @@ class Script:
     def recipe_for(self, holder: object) -> _Piece:
         if id(holder) not in self._holders:
             self._holders[id(holder)] = holder, _Piece(self, next(self._numbers), _Recipe(holder))
+            if isinstance(holder, FunctionType | _wrappers.Cached):
+                functions[id(holder)] = holder
         return self._holders[id(holder)][1]
 
     def piece_for(self, holder: object, name: str, value: object) -> tuple[_Piece, int]:
