@@ -37,7 +37,7 @@ class Stored:
     def load(self) -> Deferred:
         small, large = io.BytesIO(_join(self._small)), map(_join, self._large)
         data, *buffers = (small.read(size) if size <= SMALL_BYTES else next(large) for size in self._sizes)
-        return Deferred.of_parts((data, list(map(memoryview, buffers)), self._handles))
+        return Deferred.of_parts((data, [memoryview(it) for it in buffers], self._handles))
 
 
 def _store(part: memoryview, known: Chunks) -> list[_Chunk]:

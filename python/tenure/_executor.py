@@ -205,15 +205,18 @@ class Executor(concurrent.futures.Executor):
     def _wake(self) -> None:
         """Both threads last until there is no work, so that none need be started while the program exits."""
         self._events.put(None)
+        with self._lock:
+            if not self._has_work():
+                return
+            self._resolver.keep(self)
         try:
-            with self._lock:
-                if self._has_work():
-                    self._resolver.keep(self)
+            self._resolver.start()
         finally:
             self._thread.start(self._step, self._has_work)
 
     def _note_lost(self, future: CallFuture[Any], reason: BaseException) -> None:
-        _exit.note_lost(future, reason)
+        if _session.current is self._client:  # Otherwise the program has cancelled its calls.
+            _exit.note_lost(future, reason)
 
     # The rest runs on the executor's own thread.
 
@@ -337,7 +340,7 @@ def _attach(report: _Report, error: BaseException) -> None:
 
 def _call(call: Callable[[], object]) -> Writable:
     try:
-        return _pool.pack_result_for_caller(call())
+        return _pool.pack_result(call())
     except SystemExit as request:  # It would end the worker, and the call would be tried again.
         raise _ExitError(request.code) from request
 
@@ -362,7 +365,7 @@ def _all_executors() -> list[Executor]:
 
 
 def _finish(then: Callable[[Executor], object]) -> None:
-    """A callback may give work to an executor that has been waited for, so none is ended until all are idle."""
+    """A callback may give work to another executor, so none is shut down until all are idle."""
     global _is_exit_interrupted
     _exit.has_begun = True
     try:

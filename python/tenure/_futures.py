@@ -7,6 +7,7 @@ import itertools
 import logging
 import sys
 import threading
+import time
 from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections import deque
 from collections.abc import Callable, Generator
@@ -22,6 +23,7 @@ T = TypeVar("T")
 
 _FAILURES = (OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError)
 _MOST_WARNINGS = 20
+_START_POLL_S = 0.001
 _warnings = itertools.count()
 
 
@@ -78,6 +80,7 @@ class OnDemandThread:
         _session.check_threads()
         self._name = name
         self._working = threading.Lock()
+        self._started: list[threading.Thread] = []
         self._ident: int | None = None
 
     def is_current(self) -> bool:
@@ -85,8 +88,17 @@ class OnDemandThread:
 
     def start(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         """Call it after adding work. A thread too many ends at once."""
-        if not self._working.locked():
-            threading.Thread(target=self.run, args=(step, has_work), name=self._name, daemon=True).start()
+        if self._working.locked():
+            return
+        thread = threading.Thread(target=self.run, args=(step, has_work), name=self._name, daemon=True)
+        try:
+            thread.start()
+            self._started = [*filter(threading.Thread.is_alive, self._started), thread]
+        except RuntimeError:  # The program has ended, say. An earlier thread may be about to take the work.
+            while has_work() and not self._working.locked():
+                if not any(it.is_alive() for it in self._started):
+                    raise
+                time.sleep(_START_POLL_S)
 
     def wait(self) -> None:
         """Until the thread has no work, if it has begun."""
@@ -118,6 +130,8 @@ class Resolver:
     def keep(self, keeper: object) -> None:
         """Keeps the thread between futures, since Python 3.12 starts none once the program has ended."""
         self._keepers.add(keeper)
+
+    def start(self) -> None:
         self._thread.start(self._step, self._has_work)
 
     def release(self, keeper: object) -> None:
@@ -135,7 +149,7 @@ class Resolver:
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
             request = next(reversed(self._pending))
         self._wake()
-        self._thread.start(self._step, self._has_work)
+        self.start()
         # This callback does not mean that a task is waiting.
         Future.add_done_callback(future, functools.partial(self._forget_if_cancelled, request))
         return future

@@ -258,6 +258,7 @@ def prepare(start: Start, state: State | None) -> None:
         _script_copy.current.has_run_code = True
 
 
+@functools.cache
 def _become_a_child_process() -> None:
     """Programs name files and seed generators after a worker's name or number, so no two may be equal."""
     number, process = int.from_bytes(os.urandom(8)) >> 1, multiprocessing.current_process()
@@ -321,10 +322,6 @@ def finish() -> None:
 
 
 def pack_result(value: object) -> Writable:
-    return Writable(value, _ResultPickler)
-
-
-def pack_result_for_caller(value: object) -> Writable:
     """loky returns copies of functions, and the standard pool returns their names."""
     return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _ResultPickler)
 
@@ -341,7 +338,9 @@ class _ReturnPickler(_ResultPickler):
     """Sends the script's named functions back as references, which only the pool's own process can load."""
 
     def reducer_override(self, obj: Any) -> Any:
-        is_named = isinstance(obj, FunctionType | _wrappers.Cached) and "<" not in getattr(obj, "__qualname__", "<")
+        is_named = isinstance(obj, FunctionType | _wrappers.Cached) and "<" not in getattr(
+            obj, "__qualname__", "<"
+        )
         if is_named and (key := self._keys.get(id(obj))) is not None:
             return _script.find_function, (key,)
         return super().reducer_override(obj)
