@@ -132,6 +132,7 @@ def python(request, tmp_path_factory):
 
 PRELUDE = """
 import atexit, os, signal, threading, time, tenure
+from tenure import Executor
 import settings
 
 settings.PAUSE_S = 0.2
@@ -167,7 +168,7 @@ def run(python, tmp_path):
 
 def test_calls_and_those_that_their_callbacks_submit_finish_before_exit_handlers(run):
     done = run("""
-        first, second = tenure.Executor(1), tenure.Executor(2)
+        first, second = Executor(1), Executor(2)
         second.submit(time.sleep, 3)
         for number in range(4):
             future = first.submit(save, number, bytes(1 << 20))
@@ -175,6 +176,23 @@ def test_calls_and_those_that_their_callbacks_submit_finish_before_exit_handlers
         atexit.register(count)
     """)
     assert (done.returncode, done.stdout, done.stderr) == (0, "8\n", "")
+
+
+def test_calls_that_an_exit_handler_submits_are_finished(script, tmp_path):
+    script(f"""
+        import atexit, pathlib, time, tenure
+        def save():
+            time.sleep(0.5)
+            pathlib.Path("{tmp_path}/saved").touch()
+        def submit():
+            try:
+                tenure.Executor(2).submit(save)
+            except RuntimeError:  # Python 3.12 starts no thread here.
+                save()
+        tenure.init(num_cpus=2)
+        atexit.register(submit)
+    """).succeed()
+    assert (tmp_path / "saved").exists()
 
 
 def test_a_thread_may_submit_after_the_main_one_has_ended(run, python):
@@ -187,7 +205,7 @@ def test_a_thread_may_submit_after_the_main_one_has_ended(run, python):
             except RuntimeError:
                 save(0)
                 print("refused")
-        pool = tenure.Executor(2)
+        pool = Executor(2)
         threading.Thread(target=submit).start()
         atexit.register(count)
     """)
@@ -210,7 +228,7 @@ def test_the_exit_status_says_if_a_call_could_not_finish(run, ending, status):
         def call():
             wait_for_exit()
             {ending}
-        tenure.Executor(2, max_retries=0).submit(call)
+        Executor(2, max_retries=0).submit(call)
         print("printed")
     """)
     assert (done.returncode, done.stdout) == (status, "printed\n")
@@ -220,7 +238,7 @@ def test_the_exit_status_says_if_a_call_could_not_finish(run, ending, status):
 @pytest.mark.parametrize("ending", ["atexit.register(future.exception)", "tenure.shutdown()"])
 def test_a_failure_that_the_program_has_read_or_caused_leaves_the_exit_status_alone(run, ending):
     done = run(f"""
-        future = tenure.Executor(2, max_retries=0).submit(lambda: (wait_for_exit(), os._exit(3)))
+        future = Executor(2, max_retries=0).submit(lambda: (wait_for_exit(), os._exit(3)))
         {ending}
     """)
     assert done.returncode == 0

@@ -388,9 +388,8 @@ def _on_end_of_main_thread() -> None:
     _finish(lambda _: None)  # A child of `multiprocessing` runs no exit handlers.
 
 
-@atexit.register
 def finish_calls() -> None:
-    """For the executors that exit handlers have made. It runs before the session's own handler."""
+    """Exit handlers and a worker's threads may have made more executors."""
     try:
         _finish(Executor.shutdown)
     finally:

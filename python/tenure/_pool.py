@@ -13,7 +13,6 @@ the top of the script again. loky does neither.
 
 import contextlib
 import functools
-import multiprocessing.process
 import os
 import sys
 import threading
@@ -261,6 +260,8 @@ def prepare(start: Start, state: State | None) -> None:
 @functools.cache
 def _become_a_child_process() -> None:
     """Programs name files and seed generators after a worker's name or number, so no two may be equal."""
+    import multiprocessing.process  # Other workers, and the fork server, have no need of it.
+
     number, process = int.from_bytes(os.urandom(8)) >> 1, multiprocessing.current_process()
     process.name, process._identity = f"TenureProcess-{number}", (number,)
     never_ready, _ = os.pipe()  # A worker does not outlive its parent.
@@ -311,7 +312,7 @@ def has_threads_or_finalizers() -> bool:
 
 
 def finish() -> None:
-    """A pool's own worker ends as a process pool's does, after its finalizers and its threads."""
+    """A pool's own worker ends as a process pool's does, after its finalizers, threads and executors."""
     if has_this_worker():
         if (util := sys.modules.get("multiprocessing.util")) is not None:
             # The idle processes of a pool that a call has left open would be waited for next.
@@ -319,6 +320,7 @@ def finish() -> None:
                 getattr(module, "_python_exit", int)()
             util._exit_function()
         threading._shutdown()  # type: ignore[attr-defined]
+        _session.finish_executors()
 
 
 def pack_result(value: object) -> Writable:

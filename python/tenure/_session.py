@@ -125,6 +125,12 @@ def shutdown() -> None:
             notices.finish()
 
 
+def finish_executors() -> None:
+    """The last step before this process leaves. Their module is imported only by programs that have any."""
+    if (executors := sys.modules.get("tenure._executor")) is not None:
+        executors.finish_calls()
+
+
 def is_initialized() -> bool:
     """Whether this process is a driver or a worker now."""
     return current is not None and current.is_open
@@ -208,4 +214,5 @@ os.register_at_fork(
     before=_before_fork, after_in_parent=_after_fork_in_parent, after_in_child=_after_fork_in_child
 )
 atexit.register(shutdown)
+atexit.register(finish_executors)
 imports.start_recording()

@@ -24,7 +24,6 @@ from tenure import (
     _companions,
     _digests,  # noqa: F401 (the pickler is loaded before the fork)
     _environment,
-    _executor,
     _fencing,
     _loaded,
     _main_module,
@@ -84,8 +83,6 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
         _prepare(worker, setup)
         worker.serve(_has_user_threads, files)
         _pool.finish()
-        if _pool.has_this_worker():
-            _executor.finish_calls()
         code = 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
