@@ -41,7 +41,7 @@ def test_a_queue_may_be_larger_than_the_store_and_its_disk(script, tmp_path, arr
     """Equal arrays take no room, so all are queued before any call ends. For the others `submit` waits."""
     (tmp_path / "disk").mkdir()
     program = f"""
-        import ctypes, os, pathlib, subprocess, time
+        import ctypes, os, pathlib, subprocess, threading, time
         assert ctypes.CDLL(None).unshare(0x20000) == 0  # CLONE_NEWNS
         subprocess.run(["mount", "--make-rprivate", "/"], check=True)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "disk", os.environ["TMPDIR"]], check=True)
@@ -50,12 +50,13 @@ def test_a_queue_may_be_larger_than_the_store_and_its_disk(script, tmp_path, arr
         GATE, ARE_EQUAL = pathlib.Path("{tmp_path}/gate"), {arrays == "equal"}
 
         def first(array):
-            while ARE_EQUAL and not GATE.exists():
+            while not GATE.exists():
                 time.sleep(0.01)
-            time.sleep(0.1)
             return array[0]
 
         tenure.init(num_cpus=2, object_store_memory=32 << 20)
+        if not ARE_EQUAL:
+            threading.Timer(15, GATE.touch).start()  # Longer than a `put` waits for room.
         starts = [0 if ARE_EQUAL else number / 64 for number in range(60)]
         with tenure.Executor(2) as pool:
             futures = [pool.submit(first, numpy.arange(1 << 19) + start) for start in starts]

@@ -18,6 +18,7 @@ Two things keep a long queue from failing a program that worked before:
 
 - The copy is cut into chunks of 256 KiB, and a pool stores equal chunks once. One array that is given to 10,000 calls takes the room of one.
 - If the store and its disk are full, `submit` waits for the earlier calls and tries again. A callback cannot wait, so its future gets the `ObjectStoreFullError`.
+  A call that starts takes the room of its own chunks, and no later `submit` can come in between.
 
 ## Tests
 
@@ -27,4 +28,4 @@ Two things keep a long queue from failing a program that worked before:
 ## Cost
 
 `submit` copies and hashes each large call, and queued calls that differ take room on the driver's disk. While they fill it, other values find no room either.
-On three cores, 300 calls of one array of 8 MB took 2.9 s for 0.9 s, and 150 calls of different ones 0.6 s for 0.45 s. Small calls cost the same.
+On three cores, 300 calls of one array of 8 MB took 2.9 s for 0.9 s, and 150 calls of different ones from 0.6 to 2.4 s for 0.45 s. Small calls cost the same.

@@ -5,6 +5,7 @@ chunks, and equal chunks are stored once, so one array that is given to every ca
 """
 
 import io
+import threading
 from weakref import WeakValueDictionary
 
 from tenure import _native
@@ -19,14 +20,27 @@ class _Chunk:
         self.handle = put(content)
 
 
-Chunks = WeakValueDictionary[str, _Chunk]
-"""Those of one pool, by checksum."""
+_Chunks = WeakValueDictionary[str, _Chunk]
+"""By checksum."""
+
+
+class Backlog:
+    """That of one pool."""
+
+    def __init__(self) -> None:
+        self._chunks = _Chunks()
+        self.room = threading.RLock()
+        """A call holds it as it starts, so that no later one takes the room that its chunks leave for it."""
+
+    def store(self, packed: Deferred) -> "Stored":
+        with self.room:
+            return Stored(packed, self._chunks)
 
 
 class Stored:
     """A copy of a packed call. Nothing that the program changes later can reach it."""
 
-    def __init__(self, packed: Deferred, known: Chunks) -> None:
+    def __init__(self, packed: Deferred, known: _Chunks) -> None:
         data, buffers, self._handles = packed.parts
         parts = [memoryview(data), *buffers]
         self._sizes = list(map(len, parts))
@@ -40,7 +54,7 @@ class Stored:
         return Deferred.of_parts((data, [memoryview(it) for it in buffers], self._handles))
 
 
-def _store(part: memoryview, known: Chunks) -> list[_Chunk]:
+def _store(part: memoryview, known: _Chunks) -> list[_Chunk]:
     chunks = []
     while part:
         size = _CHUNK_BYTES if len(part) > _CHUNK_BYTES + SMALL_BYTES else len(part)

@@ -101,7 +101,7 @@ class Pool:
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
-        self.chunks = _backlog.Chunks()
+        self.backlog = _backlog.Backlog()
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         script, mentions = self._script, _script.Mentions({}, [])
@@ -189,14 +189,14 @@ class Call:
     """A packed call, with the script's state as it was then."""
 
     def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
-        self._start, self._group, self._state, self._chunks = pool.start, pool.group, state, pool.chunks
+        self._start, self._group, self._state, self._backlog = pool.start, pool.group, state, pool.backlog
         self._packed: Deferred | ObjectRef[Deferred] | _backlog.Stored = packed
 
     def hold(self, is_next: bool) -> None:
         """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
         assert isinstance(self._packed, Deferred)
         if not self._packed.detach_if_small():
-            self._packed = put(self._packed) if is_next else _backlog.Stored(self._packed, self._chunks)
+            self._packed = put(self._packed) if is_next else self._backlog.store(self._packed)
 
     def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
@@ -205,7 +205,9 @@ class Call:
         must see the worker as `prepare` leaves it.
         """
         if isinstance(self._packed, _backlog.Stored):
-            self._packed = self._packed.load()  # That frees its chunks, whose room the task may need.
+            with self._backlog.room:
+                self._packed = self._packed.load()  # That frees its chunks.
+                return self.submit(task, *args)
         options = _GroupedOptions(*task._options)
         options.group = self._group
         return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
