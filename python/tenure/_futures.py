@@ -2,10 +2,13 @@
 
 import _thread
 import contextlib
+import functools
 import itertools
 import logging
 import sys
 import threading
+import time
+from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future, InvalidStateError
@@ -20,6 +23,7 @@ T = TypeVar("T")
 
 _FAILURES = (OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError)
 _MOST_WARNINGS = 20
+_START_POLL_S = 0.001
 _warnings = itertools.count()
 
 
@@ -76,34 +80,66 @@ class OnDemandThread:
         _session.check_threads()
         self._name = name
         self._working = threading.Lock()
+        self._started: list[threading.Thread] = []
+        self._ident: int | None = None
+
+    def is_current(self) -> bool:
+        return self._ident == threading.get_ident()
 
     def start(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         """Call it after adding work. A thread too many ends at once."""
-        if not self._working.locked():
-            threading.Thread(target=self._run, args=(step, has_work), name=self._name, daemon=True).start()
+        if self._working.locked():
+            return
+        thread = threading.Thread(target=self.run, args=(step, has_work), name=self._name, daemon=True)
+        try:
+            thread.start()
+            self._started = [*filter(threading.Thread.is_alive, self._started), thread]
+        except RuntimeError:  # The program has ended, say. An earlier thread may be about to take the work.
+            while has_work() and not self._working.locked():
+                if not any(it.is_alive() for it in self._started):
+                    raise
+                time.sleep(_START_POLL_S)
 
     def wait(self) -> None:
-        """Until the thread has no work, if it has begun. Nobody may add any meanwhile."""
+        """Until the thread has no work, if it has begun."""
         with self._working:
             pass
 
-    def _run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
+    def run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         # Work that is added just before the release starts no thread, so this one looks again after it.
         while has_work() and self._working.acquire(blocking=False):
+            self._ident = threading.get_ident()
             while has_work():
                 try:
                     step()
                 except BaseException:  # A future lets `SystemExit` out of its callbacks, and others wait.
                     logging.getLogger("concurrent.futures").exception("exception calling a future's callback")
+            self._ident = None
             self._working.release()
 
 
-class _Resolver:
+class Resolver:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._lock = threading.Lock()
         self._thread = OnDemandThread("tenure-futures")
         self._pending: dict[int, tuple[ObjectRef[Any], Future[Any]]] = {}
+        self._keepers: set[object] = set()
+        self._wakes: SimpleQueue[None] = SimpleQueue()
+
+    def keep(self, keeper: object) -> None:
+        """Keeps the thread between futures, since Python 3.12 starts none once the program has ended."""
+        self._keepers.add(keeper)
+
+    def start(self) -> None:
+        self._thread.start(self._step, self._has_work)
+
+    def release(self, keeper: object) -> None:
+        self._keepers.discard(keeper)
+        self._wake()
+
+    def is_current(self) -> bool:
+        return self._thread.is_current()
 
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
         future: Future[T] = _TaskHandleFuture(self.client) if self.client.is_worker else _HandleFuture()
@@ -112,12 +148,29 @@ class _Resolver:
             # One native call does both, so that no interrupt can come between the request and its entry.
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
             request = next(reversed(self._pending))
-        self._thread.start(self._resolve_next, self._pending.__len__)
-        # A cancelled future must stop holding its handle. This callback does not mean that a task is waiting.
-        Future.add_done_callback(
-            future, lambda done: self.client.expire(request) if done.cancelled() else None
-        )
+        self._wake()
+        self.start()
+        # This callback does not mean that a task is waiting.
+        Future.add_done_callback(future, functools.partial(self._forget_if_cancelled, request))
         return future
+
+    def _forget_if_cancelled(self, request: int, future: Future[Any]) -> None:
+        if future.cancelled():
+            future.set_running_or_notify_cancel()  # `wait` and `as_completed` count it as done only now.
+            self.client.expire(request)  # It must stop holding its handle.
+
+    def _wake(self) -> None:
+        if self._wakes.empty():
+            self._wakes.put(None)
+
+    def _has_work(self) -> bool:
+        return bool(self._pending or self._keepers)
+
+    def _step(self) -> None:
+        if self._pending:
+            self._resolve_next()
+        elif self._keepers:
+            self._wakes.get()
 
     def _resolve_next(self) -> None:
         request = self.client.next_watched()
@@ -144,17 +197,19 @@ class _Resolver:
             self.client.expire(request)
 
 
-# Only its thread keeps a resolver alive, so that none keeps an ended session's store mapped.
-_resolvers: WeakValueDictionary[int, _Resolver] = WeakValueDictionary()
+# Only its thread and executors keep one alive, so that none keeps an ended session's store mapped.
+_resolvers: WeakValueDictionary[int, Resolver] = WeakValueDictionary()
 _lock = threading.Lock()
 
 
 def future(ref: ObjectRef[T]) -> Future[T]:
     ref._check_usable()
-    client = _session.client()
+    return resolver(_session.client()).watch(ref)
+
+
+def resolver(client: Client) -> Resolver:
     with _lock:
-        resolver = _resolvers.setdefault(id(client), _Resolver(client))
-    return resolver.watch(ref)
+        return _resolvers.setdefault(id(client), Resolver(client))
 
 
 def awaited(ref: ObjectRef[T]) -> Generator[Any, None, T]:

@@ -19,9 +19,11 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import (
+    _backlog,
     _call_settings,
     _classes,
     _inheritance,
@@ -34,6 +36,7 @@ from tenure import (
     _script_copy,
     _session,
     _settings,
+    _wrappers,
 )
 from tenure._cluster import cluster_resources
 from tenure._native import ObjectRef
@@ -98,6 +101,7 @@ class Pool:
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
+        self.backlog = _backlog.Backlog()
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         script, mentions = self._script, _script.Mentions({}, [])
@@ -112,7 +116,7 @@ class Pool:
             state = None if script is None else script.describe(mentions)
             if self.start is None:
                 self._begin(None if initializer is None else Deferred((state, *initializer)))
-        return Call(self, state, packed, functools.partial(self.pack, call, reducer))
+        return Call(self, state, packed)
 
     def end(self) -> None:
         """Its workers go once they are idle, and their nodes keep the results that they own."""
@@ -155,7 +159,7 @@ class Pool:
         if start.is_stateful or self._inherits:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
-        elif start.changes != Changes():
+        else:
             self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
@@ -184,15 +188,15 @@ class _GroupedOptions(Options):
 class Call:
     """A packed call, with the script's state as it was then."""
 
-    def __init__(self, pool: Pool, state: State | None, packed: Deferred, pack: Callable[[], "Call"]) -> None:
-        self._start, self._group, self._state, self._pack = pool.start, pool.group, state, pack
-        self._packed: Deferred | ObjectRef[Deferred] | None = packed
+    def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
+        self._start, self._group, self._state, self._backlog = pool.start, pool.group, state, pool.backlog
+        self._packed: Deferred | ObjectRef[Deferred] | _backlog.Stored = packed
 
     def hold(self, is_next: bool) -> None:
-        """For a call that is submitted later. A long queue of large ones would fill the memory."""
+        """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
         assert isinstance(self._packed, Deferred)
         if not self._packed.detach_if_small():
-            self._packed = put(self._packed) if is_next else None
+            self._packed = put(self._packed) if is_next else self._backlog.store(self._packed)
 
     def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
@@ -200,13 +204,13 @@ class Call:
         A handle among those also arrives as a function that loads its value. That may import modules, which
         must see the worker as `prepare` leaves it.
         """
-        state, packed = self._state, self._packed
-        if packed is None:
-            again = self._pack()
-            state, packed = state and state.completed_by(again._state or state), again._packed
+        if isinstance(self._packed, _backlog.Stored):
+            with self._backlog.room:
+                self._packed = self._packed.load()  # That frees its chunks.
+                return self.submit(task, *args)
         options = _GroupedOptions(*task._options)
         options.group = self._group
-        return RemoteFunction(task._function, options).remote(self._start, state, packed, *args)
+        return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
 
 
 _cpus: dict[str, int] = {}
@@ -237,6 +241,7 @@ def prepare(start: Start, state: State | None) -> None:
     """Call it before loading a call."""
     global _started
     if _started is None:
+        _become_a_child_process()
         start.changes.apply()
         if start.moving_imports is not None:
             _call_settings.expect_moves(*start.moving_imports)
@@ -252,6 +257,18 @@ def prepare(start: Start, state: State | None) -> None:
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True
+
+
+@functools.cache
+def _become_a_child_process() -> None:
+    """Programs name files and seed generators after a worker's name or number, so no two may be equal."""
+    import multiprocessing.process  # Other workers, and the fork server, have no need of it.
+
+    number, process = int.from_bytes(os.urandom(8)) >> 1, multiprocessing.current_process()
+    process.name, process._identity = f"TenureProcess-{number}", (number,)
+    never_ready, _ = os.pipe()  # A worker does not outlive its parent.
+    internals = vars(multiprocessing.process)
+    internals["_parent_process"] = internals["_ParentProcess"]("MainProcess", os.getppid(), never_ready)
 
 
 def _load_after(state: State, load: Any) -> object:
@@ -289,16 +306,15 @@ def has_this_worker() -> bool:
     return _started is not None and (_started.is_stateful or _started.inherits)
 
 
-def node_if_unfinished() -> int | None:
-    """This worker's node, if `finish` will have threads to wait for or finalizers to run."""
+def has_threads_or_finalizers() -> bool:
+    """Whether `finish` will have threads to wait for or finalizers to run."""
     has_finalizers = getattr(sys.modules.get("multiprocessing.util"), "_finalizer_registry", None)
     has_threads = any(not it.daemon for it in threading.enumerate() if it is not threading.main_thread())
-    is_unfinished = has_this_worker() and (has_finalizers or has_threads)
-    return int(_session.client().node_id, 16) if is_unfinished else None
+    return bool(has_finalizers or has_threads)
 
 
 def finish() -> None:
-    """A pool's own worker ends as a process pool's does, after its finalizers and its threads."""
+    """A pool's own worker ends as a process pool's does, after its finalizers, threads and executors."""
     if has_this_worker():
         if (util := sys.modules.get("multiprocessing.util")) is not None:
             # The idle processes of a pool that a call has left open would be waited for next.
@@ -306,10 +322,12 @@ def finish() -> None:
                 getattr(module, "_python_exit", int)()
             util._exit_function()
         threading._shutdown()  # type: ignore[attr-defined]
+        _session.finish_executors()
 
 
 def pack_result(value: object) -> Writable:
-    return Writable(value, _ResultPickler)
+    """loky returns copies of functions, and the standard pool returns their names."""
+    return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _ResultPickler)
 
 
 class _ResultPickler(WritablePickler):
@@ -318,3 +336,19 @@ class _ResultPickler(WritablePickler):
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
         return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced
+
+
+class _ReturnPickler(_ResultPickler):
+    """Sends the script's named functions back as references, which only the pool's own process can load."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        is_named = isinstance(obj, FunctionType | _wrappers.Cached) and "<" not in getattr(
+            obj, "__qualname__", "<"
+        )
+        if is_named and (key := self._keys.get(id(obj))) is not None:
+            return _script.find_function, (key,)
+        return super().reducer_override(obj)
+
+    @functools.cached_property
+    def _keys(self) -> dict[int, int]:
+        return _script_copy.current.keys_by_id()
