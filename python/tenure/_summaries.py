@@ -64,10 +64,7 @@ class Summary(NamedTuple):
     size: int = _BYTES_PER_VALUE
     is_data: bool = True
     """Otherwise it has a part such as a handle or an open file, whose end a program may rely on, or one that
-    cannot be copied without running the user's code.
-
-A summary covers the whole value, however large. One that could not be finished equals no other.
-"""
+    cannot be copied without running the user's code."""
 
     @property
     def is_small(self) -> bool:
@@ -124,13 +121,15 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
 
 _Table = tuple[object, Summary, list[object]]
 """A value, the summary of all but the tables in it, and those."""
-_tables = contextvars.ContextVar[dict[int, _Table] | None]("tables", default=None)
+_Parts = dict[int, tuple[object, object]]
+"""By `id`, an object and its parts."""
+_tables = contextvars.ContextVar[tuple[dict[int, _Table], _Parts] | None]("tables", default=None)
 
 
 @contextlib.contextmanager
 def reading_tables_once() -> Iterator[None]:
     """For many summaries in a row, between which the program changes nothing."""
-    token = _tables.set({})
+    token = _tables.set(({}, {}))
     try:
         yield
     finally:
@@ -139,11 +138,11 @@ def reading_tables_once() -> Iterator[None]:
 
 def _summary_in_parts(value: object, users_modules: Container[str]) -> Summary:
     """It is slower, but no value is too deep for it."""
-    known = {} if (shared := _tables.get()) is None else shared
+    known, parts = _tables.get() or ({}, {})
     tables, places, summaries = [value], {id(value): 0}, list[tuple[Summary, tuple[int, ...]]]()
     for table in tables:
         if id(table) not in known:
-            pickler = _PicklerOfOneTable(Sink(), users_modules, table)
+            pickler = _PicklerOfOneTable(Sink(), users_modules, table, parts)
             known[id(table)] = table, pickler.summarize(table), pickler.tables
         _, summary, inner = known[id(table)]
         tables += (it for it in inner if id(it) not in places and places.setdefault(id(it), len(places)))
@@ -282,16 +281,20 @@ class _Pickler(pickle.Pickler):
 class _PicklerOfOneTable(_Pickler):
     """Leaves built-in containers for the next level too, and only lists the other large tables."""
 
-    def __init__(self, sink: Sink, users_modules: Container[str], own: object) -> None:
+    def __init__(self, sink: Sink, users_modules: Container[str], own: object, known: _Parts) -> None:
         super().__init__(sink, users_modules)
         self.tables: list[object] = []
-        self._own = own
+        self._own, self._known = own, known
         self._array = getattr(sys.modules.get("numpy"), "ndarray", None)
         self._met: dict[int, tuple[int, object]] = {}
 
     def dump(self, level: Any) -> None:
         self._level = level
         super().dump(level)
+
+    def _parts_of(self, obj: Any) -> object:
+        """A reducer makes a new list each time. If its items led back here, the tables would never end."""
+        return self._known.setdefault(id(obj), (obj, super()._parts_of(obj)))[1]
 
     def persistent_id(self, obj: Any) -> int | None:
         kind = type(obj)
