@@ -245,17 +245,18 @@ class Caller:
         """In the order in which their modules' imports ended."""
         variables = [it for it in self.reach.variables if not self._is_log(it)]
         changed = {it for it in variables if _is_changed(it, is_thorough=not self._is_task)}
-        packed = self._pack_all(changed)
+        left_out: list[object] = []
+        packed = self._pack_all(changed, left_out)
         logs = self.reach.variables.keys() - variables
         if held := {it.variable for it in _parts.links_from(packed, logs)}:  # Tasks read them through others.
             variables, logs = variables + list(held), logs - held
             changed |= {it for it in held if _is_changed(it, is_thorough=not self._is_task)}
-            packed = self._pack_all(changed)
+            packed = self._pack_all(changed, left_out)
         homes = {it.module for it in packed}
         if stale := {it for it in _not_reproduced(packed) if it in homes or self.reach.is_reached(it)}:
-            packed = self._pack_all(changed | {it for it in variables if it.module in stale})
+            packed = self._pack_all(changed | {it for it in variables if it.module in stale}, left_out)
         behind = self.reach.variables.keys() - variables | changed - packed.keys()
-        large = filter(_is_large, (it.read() for it in behind))
+        large = filter(_is_large, [*(it.read() for it in behind), *left_out])
         self._behind = set(map(id, large)) - {id(it.read()) for it in packed}
         tables = (it for it in sorted(logs) if type(it.read()) is dict and not self._is_task)
         keys = {it: _pack_keys(it.read()) for it in tables if _is_changed(it, is_thorough=True)}
@@ -274,7 +275,8 @@ class Caller:
         kinds = set(map(type, log.values() if isinstance(log, dict) else log)) - {list, deque}
         return _is_original(variable) and not any(hasattr(it, "append") for it in kinds)
 
-    def _pack_all(self, changed: set[Variable]) -> dict[Variable, _Packed]:
+    def _pack_all(self, changed: set[Variable], left_out: list[object]) -> dict[Variable, _Packed]:
+        """It adds to `left_out` the values of the attributes that stay behind."""
         if not changed:
             return {}
         self._forget_soon()
@@ -294,7 +296,7 @@ class Caller:
         order = {name: index for index, name in enumerate(sys.modules.copy())}
         in_order = sorted(changed - left, key=lambda it: (order.get(it.module, 0), it))
         in_order = [it for it in in_order if not _is_for_one_process(it)]
-        packer = _Packer(self.reach, self._is_task, attributes if self._is_task else set())
+        packer = _Packer(self.reach, self._is_task, attributes if self._is_task else set(), left_out)
         return {it: packed for it in in_order if (packed := packer.pack(it)) is not None}
 
     def _caches(self) -> tuple[set[int], set[str]]:
@@ -431,9 +433,9 @@ def _size_if_whole(value: object) -> float:
 class _Packer:
     """Its methods return `None` for what is left to the worker."""
 
-    def __init__(self, reach: _reach.Reach, is_task: bool, caches: set[str]) -> None:
-        """`caches` are attributes that stay behind."""
-        self._is_task, self._caches = is_task, caches
+    def __init__(self, reach: _reach.Reach, is_task: bool, caches: set[str], left_out: list[object]) -> None:
+        """`caches` are attributes that stay behind. It adds their values to `left_out`."""
+        self._is_task, self._caches, self._left_out = is_task, caches, left_out
         functions = (it for it in reach.functions.values() if it.__name__ != "__init__")
         self._uses = [_reach.uses_in(it.__code__) for it in functions]
 
@@ -465,6 +467,7 @@ class _Packer:
         is_cache = is_cache or self._is_task or any(name in it.filled | it.attributes for it in self._uses)
         entries = None if _pickling.is_generator(value) else _inheritance._entries_of(value)
         left_out = self._caches & entries.keys() if entries is not None and entries is not value else set()
+        self._left_out += map(entries.get, left_out) if entries else ()
         whole = None if left_out else _pack_value(value)
         if whole is None and type(value) in _COLLECTIONS and not is_cache and any(map(_is_jobs_data, value)):
             return _Packed(_Entries({}, True, len(value)), 0, len(value))
