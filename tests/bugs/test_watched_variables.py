@@ -1,4 +1,4 @@
-"""Watching variables must not stall a program that changes none of them."""
+"""A watch over variables sees each change, and neither stalls a program nor restarts its tasks' state."""
 
 import pytest
 
@@ -118,3 +118,51 @@ def test_calls_of_a_child_do_not_read_a_table_that_its_parent_has_loaded_into(si
         """
     readings = site.start(program).read(180)
     assert readings < 20
+
+
+WRITES = {
+    "a_native_write_to_another_view": "ctypes.c_double.from_address(other.ctypes.data).value = 2",
+    "control_a_read_of_another_view": "other.sum()",
+}
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_a_function_that_mentions_a_view_keeps_its_state_after(site, name):
+    site.add_nodes(1, cpus=1)
+    program = f"""
+        import ctypes, numpy
+        VIEW, other = (tenure.get(tenure.put(numpy.full(500_000, it))) for it in (0.0, 1.0))
+        CALLS = []
+        task = tenure.remote(lambda: CALLS.append(VIEW[0]) or len(CALLS))
+        first = tenure.get(task.remote(), timeout=60)
+        {WRITES[name]}
+        report([first, tenure.get(task.remote(), timeout=60)])
+        """
+    assert site.start(program).read(180) == [1, 2]
+
+
+CHANGES = {
+    "an_attribute_of_a_function_under_singledispatch": (
+        "X = functools.singledispatch(lambda it: it); X.rate = 1",
+        "X.rate = 2",
+    ),
+    "the_bases_of_a_class": ("class X(Old): pass", "X.__bases__ = (New,)"),
+    "control_an_attribute_of_a_function": ("X = lambda it: it; X.rate = 1", "X.rate = 2"),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_task_sees_a_change_to(site, name):
+    set_up, change = CHANGES[name]
+    site.add_nodes(1, cpus=1)
+    program = f"""
+        import functools
+        class Old: rate = 1
+        class New: rate = 2
+        {set_up}
+        task = tenure.remote(lambda: X.rate)
+        first = tenure.get(task.remote(), timeout=60)
+        {change}
+        report([first, tenure.get(task.remote(), timeout=60)])
+        """
+    assert site.start(program).read(180) == [1, 2]
