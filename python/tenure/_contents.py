@@ -78,7 +78,8 @@ class PickleWatch(Watch):
                 self._add_class(code)
             elif _wrappers.is_wrapper(code):
                 self.add_registry(code)
-                self._found += code.__wrapped__, _wrappers.attributes_of(code)  # type: ignore[attr-defined]
+                self.add_length(vars(code))
+                self.add_variables(vars(code), ["__wrapped__", *_wrappers.attributes_of(code)])
             else:
                 _quoted.note(code)
                 self.add_function(code, _attributes.to_watch(code))
