@@ -45,3 +45,15 @@ A million calls beside a view of 80 MB, a dict of 500 entries and a dataclass to
 An array that maps a file is now read at each call, as is a view that was spilled to disk, and any view once native code has written to one.
 A `__getstate__` runs at each call. If it gives something new each time, the function is sent for each call, and its tasks keep no state:
 600 such calls beside an array of 8 MB took 23 s.
+
+## Review
+
+A tester compared about 170 programs with one process and with e9aff426, on Python 3.11. They had values of pydantic, attrs, pandas, Polars, SciPy, SymPy and
+others, changed and unchanged. A few ran in nested tasks, threads, an Executor and Dask. The tests are in `tests/bugs/test_watched_variables.py`, and
+[R40](R40-a-modules-large-book.md#review) has the finds in modules.
+
+- Mended: a change to an attribute of a function under `singledispatch` was missed, as before. The watch had a copy of the attributes.
+- Left: native code's first write to any view has each function sent again that mentions another, and its tasks lose their state (`a_native_write_to_another_view`).
+  The kernel is asked about the whole mapping. That was right before.
+- Left, with no test: `gzip.compress` writes the time, so a `__getstate__` that uses it has its function sent again each second. That was right before.
+  As before, tasks miss a new `__bases__` and an array's `writeable` flag, and a strided array of padded records is sent for each call.

@@ -31,3 +31,14 @@ The driver's CPU, before and now, on a busy machine. Workers pay for the import 
 | An array of 800 MB | 0.6 s, 0.3 s | 18 ms, 136 ms | The same |
 | A frame with 70,000 dates | 0.4 s, 0.1 s | 400 ms, 35 ms | The same |
 | A million instances | 1.5 s, 6.5 s | 150 ms, 300 ms | 390 MB, 660 MB |
+
+## Review
+
+A tester found three stalls that e9aff426 did not have. The tests are in `tests/bugs/test_watched_variables.py`.
+
+- Mended: an import never ended if the module had over 384 MiB, and then a long `deque` or `defaultdict` of trades that refer to their book. Its reducer made
+  a new list at each visit, and each was read as a new table. The first one is now kept (`trades_that_know_their_book`).
+- Mended: a task that had loaded 160 MB into an attribute of a module's object read them at each call of a child, in 23 ms for 0.02 ms. Such an attribute
+  does not travel, so it is no longer watched (`its_parent_has_loaded`).
+- Left: only a container of over 1,000 items is read once for all globals. With 200 globals that lead to 200 dicts of 200 objects, a program that imported in 3.7 s
+  had not ended after a minute (`a_table_of_small_tables`). A lower limit would only move the problem. It needs a checksum for each object or cycle, which all the globals share.

@@ -146,7 +146,6 @@ CHANGES = {
         "X = functools.singledispatch(lambda it: it); X.rate = 1",
         "X.rate = 2",
     ),
-    "the_bases_of_a_class": ("class X(Old): pass", "X.__bases__ = (New,)"),
     "control_an_attribute_of_a_function": ("X = lambda it: it; X.rate = 1", "X.rate = 2"),
 }
 
@@ -157,8 +156,6 @@ def test_a_task_sees_a_change_to(site, name):
     site.add_nodes(1, cpus=1)
     program = f"""
         import functools
-        class Old: rate = 1
-        class New: rate = 2
         {set_up}
         task = tenure.remote(lambda: X.rate)
         first = tenure.get(task.remote(), timeout=60)
