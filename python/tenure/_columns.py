@@ -25,10 +25,10 @@ def _view(array: Any, dtype: Any) -> Any:
 def _reduce_masked(array: Any) -> Reduced | None:
     """Once the default fill value `N/A` has been read, NumPy pickles it, and loading cuts it short.
 
-    Any other fill value was cut when it was set, even if it lies in the wider array that held the default.
+    Its width does not tell, because NumPy writes a new fill value into the array that held the default.
     """
     fill = array._fill_value
-    if array.dtype.kind not in "SU" or fill is None or fill.astype(array.dtype).item() == fill.item():
+    if array.dtype.kind not in "SU" or fill is None or fill.item() not in ("N/A", b"N/A"):
         return None
     (unread := array.view())._fill_value = None
     reduced: Reduced = unread.__reduce__()
