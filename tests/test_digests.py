@@ -161,7 +161,7 @@ def test_the_corpus_has_the_same_digests_under_two_hash_seeds(script):
     """A node fixes its workers' hash seed, so this needs processes of its own."""
     programs = [script(CORPUS_DIGESTS, **unlike_processes(number)) for number in (1, 2)]
     first, second = (set(program.succeed(120).splitlines()) for program in programs)
-    assert {line.partition(" ")[2] for line in first ^ second} <= corpus.UNSTABLE <= corpus.KEPT
+    assert first == second
     assert len({line.split()[0] for line in first}) == len(corpus.VALUES)
 
 
@@ -182,7 +182,7 @@ def test_the_corpus_is_rebuilt_on_another_node(cluster, trace, library):
 
     def digests(names):
         take = tenure.remote(**ON_MODEL)(lambda name: digest(corpus.make(name)))
-        return {name: get(take.remote(name)) for name in names if name in corpus.KEPT - corpus.UNSTABLE}
+        return {name: get(take.remote(name)) for name in names if name in corpus.KEPT}
 
     os.environ.update(unlike_processes(1))
     first = cluster.start_model()

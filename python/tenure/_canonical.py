@@ -1,5 +1,6 @@
 """Canonical forms for the types whose pickles show more than their values: padding, what lies under a null,
-chunks, slices, strides and caches. Only types that `_trust.py` trusts need one.
+chunks, slices, strides, caches, addresses and scratch space. A type that `_trust.py` doubts needs one too,
+because a result that has lost both its copies is still rebuilt.
 
 Two objects of one type have equal forms exactly if they hold equal data. A form is only hashed, so it may
 replace bulky data by its hash. No library is imported here before a value of its own has been met.
@@ -29,21 +30,15 @@ _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
 
 
 def form_for(cls: type) -> Form | None:
-    """A subclass has the form of its base only if one package has both, and it does not pickle itself."""
-    if (form := PUBLIC_FORMS.get(name_of(cls))) is not None:
-        return form
-    for name, base in family_of(cls).items():
-        if (form := _FORMS.get(name)) is not None:
+    """A subclass has its base's form in `_FORMS`, unless it pickles itself and so may have more to it."""
+    if (of_data := PUBLIC_FORMS.get(name_of(cls))) is not None:
+        return lambda array: (of_data(array), _public_attributes(array))
+    for base in cls.__mro__:
+        if (form := _FORMS.get(name_of(base))) is not None:
             return form
         if any(method in vars(base) for method in _PICKLING_METHODS):
             break
     return None
-
-
-def family_of(cls: type) -> dict[str, type]:
-    """The class and those of its bases that are of its package, by `name_of`, the nearest first."""
-    package = name_of(cls).partition(".")[0]
-    return {name: base for base in cls.__mro__ if (name := name_of(base)).partition(".")[0] == package}
 
 
 def full_name(cls: type) -> str:
@@ -132,13 +127,18 @@ def _pandas_numbers(manager: Any, blocks: list[Any]) -> object:
     return columns, hash_pieces(piece for array in arrays for piece in c_order_pieces(array))
 
 
+def _public_attributes(array: Any) -> object:
+    """Those that a program has set on it. pandas pickles them along with its own, which are private."""
+    return {name: value for name, value in vars(array).items() if not name.startswith("_")}
+
+
 def _pandas_nullable_array(array: Any) -> object:
     return array.dtype, array.isna(), array.to_numpy(array.dtype.numpy_dtype, na_value=0)
 
 
 def _pandas_times(array: Any) -> object:
-    """In newer versions of pandas, only an index has a frequency."""
-    return array.dtype, getattr(array, "freq", None), array.asi8
+    """In newer versions of pandas, only an index has a frequency, and only NumPy's dtype has metadata."""
+    return array.dtype, getattr(array, "freq", None), array._ndarray
 
 
 def _pandas_objects(array: Any) -> object:
@@ -269,11 +269,46 @@ def _polars_elements(series: Any) -> object:
     return hash_pieces([series.to_numpy()])
 
 
+# SciPy
+
+
+def _kd_tree(tree: Any) -> object:
+    """Its nodes hold addresses. They follow from the data and the order into which the tree sorted it."""
+    return tree.data, tree.indices, tree.leafsize, tree.boxsize, tree.size
+
+
+def _fitpack_spline(spline: Any) -> object:
+    """FITPACK's arrays are longer than what it writes into them, and the last two are scratch space."""
+    x, y, weights, start, end, degree, smoothing, *_ = spline._data
+    fit = spline.get_knots(), spline.get_coeffs(), spline.get_residual()
+    others = {name: value for name, value in vars(spline).items() if name not in ("_data", "_eval_args")}
+    return x, y, weights, start, end, degree, smoothing, fit, others
+
+
+# scikit-learn
+
+
+def _text_vectorizer(vectorizer: Any) -> object:
+    """It notes the address of its stop words, to know whether it has checked them."""
+    return {name: value for name, value in vectorizer.__getstate__().items() if name != "_stop_words_id"}
+
+
+# The standard library
+
+
+def _set(members: Any) -> object:
+    """A subclass of `set` pickles its members as a list."""
+    return frozenset(members), members.__getstate__()
+
+
 PUBLIC_FORMS: dict[str, Form] = {
     "pandas.ArrowExtensionArray": _pandas_arrow,
     "pandas.ArrowStringArray": _pandas_arrow,
+    "pandas.BooleanArray": _pandas_nullable_array,
     "pandas.Categorical": lambda array: (array.dtype, array.codes),
     "pandas.DatetimeArray": _pandas_times,
+    "pandas.FloatingArray": _pandas_nullable_array,
+    "pandas.IntegerArray": _pandas_nullable_array,
     "pandas.IntervalArray": lambda array: (array.dtype, array.left.array, array.right.array),
     "pandas.NumpyExtensionArray": _pandas_objects,
     "pandas.PeriodArray": _pandas_times,
@@ -281,20 +316,25 @@ PUBLIC_FORMS: dict[str, Form] = {
     "pandas.StringArray": _pandas_objects,
     "pandas.TimedeltaArray": _pandas_times,
 }
-"""For the exact types whose pickles have their caches. These forms use only public attributes."""
+"""For the exact types whose pickles have their caches. A subclass may have private attributes that count."""
 
 _FORMS: dict[str, Form] = {
+    "builtins.frozenset": _set,
+    "builtins.set": _set,
+    "_weakrefset.WeakSet": frozenset,
     "numpy.MaskedArray": _masked_array,
     "numpy.clongdouble": _numpy_array,
     "numpy.longdouble": _numpy_array,
     "numpy.ndarray": _numpy_array,
     "numpy.void": _numpy_array,
-    "pandas.BaseMaskedArray": _pandas_nullable_array,
     "pandas.BlockManager": _pandas_blocks,
     "pandas.ExtensionDtype": _pandas_dtype,
     "polars.DataFrame": _polars_frame,
     "polars.Series": _polars_series,
     "pyarrow.Array": _arrow_array,
     "pyarrow.ChunkedArray": _arrow_array,
+    "scipy.UnivariateSpline": _fitpack_spline,
+    "scipy.cKDTree": _kd_tree,
+    "sklearn._VectorizerMixin": _text_vectorizer,
 }
 """By `name_of`."""

@@ -27,13 +27,7 @@ _WITHOUT_PARTS = {
     *("datetime.date", "datetime.timedelta", "datetime.timezone", "zoneinfo.ZoneInfo"),
     *("decimal.Decimal", "fractions.Fraction", "uuid.UUID", "pathlib.PosixPath", "pathlib.PurePosixPath"),
     *("numpy.MaskedConstant", "polars.DataFrame", "polars.Series", "tenure.ObjectRef"),
-    *(
-        "pandas.NAType",
-        "pandas.NaTType",
-        "pandas.BooleanArray",
-        "pandas.FloatingArray",
-        "pandas.IntegerArray",
-    ),
+    *("pandas.NAType", "pandas.NaTType"),
 }
 
 _WITH_PARTS = {
@@ -118,7 +112,7 @@ def _choose_parts(cls: type) -> Parts | None:
         return _parts_of_code
     if issubclass(cls, enum.Enum):
         return lambda member: (cls, member.value)
-    name, family = _canonical.name_of(cls), _canonical.family_of(cls)
+    name, family = _canonical.name_of(cls), _family_of(cls)
     if name in _WITHOUT_PARTS or ("numpy.generic" in family and "numpy.void" not in family):
         return lambda _: None
     if (of_bulk := next((_OF_BULK_DATA[it] for it in family if it in _OF_BULK_DATA), None)) is not None:
@@ -128,6 +122,12 @@ def _choose_parts(cls: type) -> Parts | None:
     if cls not in copyreg.dispatch_table and all(map(_is_only_data, cls.__mro__)):
         return None
     raise _Untrusted(cls)
+
+
+def _family_of(cls: type) -> list[str]:
+    """The names of the class and of those of its bases that are of its package, the nearest first."""
+    names = list(map(_canonical.name_of, cls.__mro__))
+    return [name for name in names if name.partition(".")[0] == names[0].partition(".")[0]]
 
 
 def _is_only_data(cls: type) -> bool:

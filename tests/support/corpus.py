@@ -398,13 +398,6 @@ VALUES = {
     f"{library}: {name}": make for library, makers in LIBRARIES.items() for name, make in makers.items()
 }
 
-UNSTABLE = {
-    *("python: subclass of set", "python: weak set", "sklearn: word counts", "sklearn: word weights"),
-    *("scipy: k-d tree", "scipy: native k-d tree", "scipy: nearest"),
-    *(f"scipy: {kind} spline" for kind in ("smoothing", "interpolating", "least-squares")),
-}
-"""Their pickles have addresses, scratch space or the order of a set, so their digests may vary."""
-
 KEPT = {
     *(name for name in VALUES if name.startswith(("scipy", "sklearn", "python: local", "python: closure"))),
     *("python: subclass of set", "python: weak set", "python: defaultdict", "python: generators"),
