@@ -980,3 +980,18 @@ since a whole run reaches the weights that it sets by hand. So [K96](bugs/K96-sl
 
 The case of [S32](bugs/S32-result-waits-for-an-idle-attempt.md#tests) stopped panicking with the fix to K90. Its script is kept unchanged as a case that must pass, and the expected failure is that script with one more node.
 A second reader found that as strict: the faults and timings are the same, and the short cut must now pass on its own. That reader only read it, and the new cases of K96 and S51.
+
+## The tests of trusted results
+
+Checked by somebody who wrote neither [the rule](trusted-results.md) nor its tests. That reviewer's own mends have not been checked by anybody else.
+
+| Test | Verdict |
+|---|---|
+| `test_the_corpus_has_the_same_digests_under_two_hash_seeds` | Weaker, and it hid a regression. It excused ten values whose forms had been deleted. With no room at their owner, four such values were lost with one node, and the earlier build rebuilt them. The forms and the old assertion are back, and `corpus.UNSTABLE` is gone. |
+| `test_the_corpus_is_rebuilt_on_another_node` | Weaker for the same ten, whose digests it no longer compared. It now compares those of all kept values, and it counts the runs of each value rather than their sum. |
+| `test_the_error_names_a_type_that_cannot_be_compared` | As strict. It makes the same assertions about the error, and its old program must now succeed. |
+| `test_a_deterministic_value_is_rebuilt_on_another_node_without_a_false_alarm` | As strict. Its two kept values run once, so it compares their digests on both nodes, as made and as loaded. The others are still rebuilt. |
+| `test_instances_of_the_scripts_own_class_are_rebuilt_without_a_false_alarm` | As strict. One case is rebuilt, and the one with a method compares digests. |
+
+`tests/test_script_classes.py` did not change, and the simulator's `seeds.rs` only gained cases. `test_deterministic_result_is_readable_after_its_node_dies` did not change either,
+but its doubted kinds are now read from their second copy. The corpus covers their digests, and `test_doubted_result_that_its_owner_has_no_room_for_is_rebuilt` covers a real rebuild.

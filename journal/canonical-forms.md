@@ -1,7 +1,5 @@
 # Canonical forms: compare the data, not how it lies in memory
 
-The forms for SciPy, scikit-learn and subclasses have since been deleted, because [such results are kept](trusted-results.md).
-
 **The problem.** The digest of [0.1](digesting-values.md) was wrong in both directions. `tests/support/corpus.py` has 201
 everyday values. Made in two processes with different hash seeds, heap contents and thread counts, 31 had different
 digests, so their rebuilds would have been refused. And in 7 of its 47 groups of slightly different values, two shared a

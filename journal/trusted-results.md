@@ -12,13 +12,13 @@ This page has the worker's half. [The guide](../docs/guide.md#which-results-are-
 - Any other class is trusted only if neither it nor a base has a function or a descriptor that is given a finished instance.
   Constructors, and the methods that `dataclass` and `namedtuple` write, do not count. No bytecode is read and no heap is searched.
 - An error in the walk causes doubt, and never fails the task.
-- pandas' arrays are digested from their public attributes. Frames and indexes keep their own pickles, so declared attributes still count.
+- pandas' arrays are digested from their data and their public attributes. Frames and indexes keep their own pickles, so declared attributes still count.
 - Reading a masked array's default fill value changes its pickle. The form gives it the array's type, and text is pickled as if it had not been read.
 - The encoded bytes are searched for the name of the node's code folder, also in buffers and as NumPy's wide text.
 
 Of the 366 values of `tests/bugs/test_digest_stability.py`, 124 are doubted, nearly all of SciPy and scikit-learn among them. Reading moves the digest of none of the others.
 
-The forms for k-d trees, splines, vectorizers, weak sets and subclasses of `set` are deleted, as is the list of packages whose pickles were trusted.
+The list of packages whose pickles were trusted is deleted. Doubted types keep their canonical forms, because a result that has lost both its copies is still rebuilt.
 
 ## Uses of the runtime
 
@@ -54,7 +54,23 @@ These counted reruns of values that are now kept. Each still reads the value aft
 - `test_instances_of_the_scripts_own_class_are_rebuilt_without_a_false_alarm` now runs with a method and with a static one.
 
 `test_the_error_names_a_type_that_cannot_be_compared` has that type only in the rebuild, and a new case shows that a first run with it is read.
-`test_the_corpus_has_the_same_digests_under_two_hash_seeds` no longer compares the ten values whose forms were deleted (`corpus.UNSTABLE`). It requires them to be kept instead.
+
+## Review
+
+By somebody who wrote none of it, with real processes and a killed node. The cases are in `tests/bugs/test_trusted_values.py`.
+
+| Found | Before this change | Outcome |
+|---|---|---|
+| Masked text of one or two characters that was printed, and then given a fill value, arrived without it. No fault was needed. | Right | Mended: only `N/A` counts as the default. |
+| A k-d tree, a spline, a vectorizer or a subclass of `set` was lost with its node if its owner had no room for a copy. Their forms had been deleted. | Rebuilt | Mended: the forms are back, and subclasses inherit them again. pandas' arrays have theirs by exact type. |
+| A rebuild was accepted with other metadata in a column of dates, or with another attribute on a pandas array. | Refused | Mended: both are in the form. |
+| A rebuild is accepted with other categories in an empty Arrow column. | The same | Open. |
+
+About 50 other groups of near misses and 35 unusual values were tried in one process. Nothing in the example job, in joblib, or in common operations on Dask's arrays and frames was doubted.
+Neither was a worker that had imported large libraries, logged, raised, or started threads and programs. One that has looked for a missing file in the job's folder is doubted.
+
+These were seen only in one process, and are left. A default fill value that does not fit its array has the digest of what it is cast to, and for `float16` the cast warns.
+Times in an Arrow union are compared only to the microsecond, as they were before.
 
 ## What is left
 

@@ -22,3 +22,7 @@ pandas' arrays are digested from their public attributes, so these frames are re
 ## Cost
 
 The digest of a small series with a date index takes 0.6 ms instead of 0.24.
+
+## Review
+
+See [the review of the worker's rule](../trusted-results.md#review), which mended three regressions.

@@ -14,7 +14,7 @@ A frame's canonical form grouped its numeric columns by `dtype.str`, which leave
 
 A column with metadata is digested as an array of its own, with its whole dtype.
 
-The same mistake was in the forms of subclasses, which had their base's form and so lost their own attributes. A form now applies only within its own package.
+The same mistake was in the forms of subclasses, which had their base's form and so lost their own attributes. pandas' arrays now have their forms by exact type.
 The new forms of [R1](R1-date-index.md) leave a frame's declared attributes in the digest, and only a default fill value is normalised.
 
 ## Tests
@@ -24,3 +24,7 @@ The new forms of [R1](R1-date-index.md) leave a frame's declared attributes in t
 ## Cost
 
 None that we could measure.
+
+## Review
+
+See [the review of the worker's rule](../trusted-results.md#review), which mended three regressions.

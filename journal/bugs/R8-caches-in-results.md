@@ -21,3 +21,7 @@ Only listed types, and classes with no code that runs on a finished instance, re
 ## Cost
 
 124 of those 366 values are now copied to their owner. So is any instance of a class with a method, even a harmless one. [Inspection takes time too](../trusted-results.md#cost).
+
+## Review
+
+See [the review of the worker's rule](../trusted-results.md#review), which mended three regressions.
