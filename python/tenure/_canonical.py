@@ -171,7 +171,8 @@ def _arrow_column(kind: Any, chunks: list[Any]) -> object:
     import pyarrow.compute as pc
 
     types = pa.types
-    chunks = [chunk for chunk in chunks if len(chunk)]
+    with_categories = [chunk for chunk in chunks if types.is_dictionary(kind) and len(chunk.dictionary)]
+    chunks = [chunk for chunk in chunks if len(chunk)] or with_categories
     if not chunks or types.is_null(kind):
         return sum(map(len, chunks))
     if isinstance(kind, pa.BaseExtensionType):
