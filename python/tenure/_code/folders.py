@@ -106,7 +106,7 @@ def shared_path(path: str, drivers_identity: str | None) -> str | None:
 
 
 def _through_own_links(path: str, folder: os.stat_result) -> str:
-    """As `realpath`, but it raises at a link that is not of root, this user, or the folder's owner or team."""
+    """As `realpath`, but it raises at a link that is not of root, this user, or the folder's people."""
     real = "/"
     for name in path.split("/"):
         above, real = real, os.path.normpath(os.path.join(real, name))

@@ -1,0 +1,24 @@
+# R10: a result that has a traceback or a path from `__file__` is refused its rebuild (open)
+
+Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+A result with `traceback.format_exc()` or a path from `__file__` is refused.
+
+## Cause
+
+Files and lines are those of e9aff426.
+
+- [lineage 4](../finds/lineage.md#4-a-result-that-records-a-traceback-or-a-path-from-__file__-is-lost): code is loaded from `<dir or TMPDIR/node-ID>/tenure.code/...`, which is in `co_filename` and `__file__` (`_code/importer.py`, `_point_at_original`).
+- [modules 6](../finds/modules.md#6-a-finished-result-that-mentions-a-path-from-__file__-is-lost-with-its-node): `__file__` is `<node's dir>/tenure.code/<digest>/files/...` (_code/unpacked.py, `Unpacked.folder`), and that enters the digest.
+- [operating 7](../finds/operating.md#7-a-result-with-tracebackformat_exc-in-it-is-lost-with-its-node-since-the-text-has-the-nodes-folder): python/tenure/_code/guard.py:169 compiles the module with the path of the node's copy as `co_filename`.
+
+## Fix
+
+Such a result is now [doubted](../trusted-results.md), so its owner keeps a copy, and the tester's cases pass. The paths still differ between nodes, so a rebuild is
+still refused if that copy is missing too, or if the path was compressed or encoded. Giving the code one path on every node has not been tried.
+
+## Tests
+
+`pytest --runxfail tests/bugs -k "where_a_node_keeps_the_jobs_code or mentions_its_modules_file or text_of_a_traceback_outlasts"` runs its cases.

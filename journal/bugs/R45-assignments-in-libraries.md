@@ -1,0 +1,22 @@
+# R45: an assignment in a library does not travel from a notebook or an alias (open)
+
+Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+The guide's own `mpmath.mp.dps = 50` does not travel from a notebook or an alias. A cancel makes a worker skip `cache_clear()`.
+
+## Cause
+
+Files and lines are those of e9aff426.
+
+- [client 5](../finds/client.md#5-a-notebooks-mpmathmpdps--50-does-not-reach-tasks): _library_values.py:57 parses only `__main__.__file__`; :139 follows only names that an import spells out. W5g and W170 exclude only functions other than `main`. Fix: use `_sources._sources_of_the_script`, and resolve the root name through the live globals. Tests: test_task_has_what_a_notebook_has_assigned_in_a_library, test_task_has_what_the_script_has_assigned_in_a_library.
+- [client 7](../finds/client.md#7-a-cancel-makes-a-worker-skip-the-drivers-cache_clear): _caches.py:52 notes the clearing before doing it. `_call_settings.enter` and `_library_options.apply` set their flags first too. Fix: hold interrupts back while the function's first steps load, as for imports. Test: test_worker_repeats_a_cache_clear_though_a_task_was_cancelled.
+
+## Fix
+
+The second half is fixed with [R18](R18-interrupted-worker.md): the worker runs no more tasks. For the first, none has been tried yet. The tester's notes propose one.
+
+## Tests
+
+The 3 cases of R45 in `tests/bugs/open.txt`, from `test_client.py`. `pytest --runxfail tests/bugs -k "has_assigned_in_a_library or repeats_a_cache_clear"` runs those and their controls.

@@ -1,0 +1,22 @@
+# R49: tasks raise after a change to settings, under a spawned driver, or for a global in a class's body (open)
+
+Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+Tasks raise after a change to settings with `__getattr__`, under a spawned driver, or for a global in a class's body.
+
+## Cause
+
+Files and lines are those of e9aff426.
+
+- [modules 13](../finds/modules.md#13-one-change-to-settings-whose-class-has-__getattr__-fails-every-later-task): _changes.py:567 unpickles all changes at once, and pickle's look-up of `__setstate__` recurses on the empty copy. Fix: send in-place changes as attributes, and confine a failure to its variable.
+- [client 11](../finds/client.md#11-smaller-ones) has the cases and their causes.
+
+## Fix
+
+None has been tried yet, for lack of time. The tester's notes propose one.
+
+## Tests
+
+The 4 cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "looks_up_its_attributes or can_be_a_driver or may_use_the_scripts_globals"` runs those and their controls.

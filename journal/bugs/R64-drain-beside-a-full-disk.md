@@ -1,0 +1,21 @@
+# R64: one node's full disk makes another's drain run out of time (open)
+
+Found by a tester, in the review of e9aff426.
+
+## How it showed
+
+One node's full disk makes another's drain run out of time, and 25,000 tasks run again.
+
+## Cause
+
+Files and lines are those of e9aff426.
+
+- [operating 8](../finds/operating.md#8-one-node-with-a-full-disk-makes-other-nodes-drains-run-out-of-time): crates/core/src/policy/fleet.rs:441 `next_heir` goes round all nodes, and `Adopt` has no refusal. Stuck offers fill the window of 512, and each waits for 2 s (store/handover.rs:19-21, 70, 106).
+
+## Fix
+
+None has been tried yet, for lack of time. The tester's notes propose one.
+
+## Tests
+
+The case of R64 in `tests/bugs/open.txt`, from `test_operating.py`. `pytest --runxfail tests/bugs -k "drains_in_time_though"` runs those and their controls.
