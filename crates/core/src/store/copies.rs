@@ -34,7 +34,7 @@ pub(super) struct Copy {
     pub job: JobId,
     /// Whether a local owner keeps it because no task could be relied on to make it again.
     pub is_kept: bool,
-    /// Whether the device is known to have taken it. A kept copy is on the disk only once that is so.
+    /// Whether the device is known to have taken it. A copy on the disk gives up its recipe only once that is so.
     pub is_flushed: bool,
     /// Whether it has been read since it was last passed over as a victim, or since it moved to disk.
     pub is_hot: bool,
@@ -75,6 +75,11 @@ impl Copy {
     /// The kind of the line that it belongs in. On the disk, a spare copy gives way as a cached one does.
     fn line_kind(&self) -> Kind {
         if self.kind == Kind::Spare && self.extent.is_on_disk() { Kind::Cached } else { self.kind }
+    }
+
+    /// Whether its spill must wait for the device. A spare may be the second copy of a result that no rebuild would match.
+    pub fn must_reach_device(&self) -> bool {
+        self.is_kept || self.kind == Kind::Spare
     }
 
     pub fn is_orphan(&self) -> bool {

@@ -90,7 +90,7 @@ pub(crate) enum Taker {
         task: TaskId,
         attempt: AttemptId,
     },
-    /// A local owner, which will keep it as a stand-in if it is at hand.
+    /// A local owner, which will keep it later if it is then at hand.
     Borrower,
     /// A local owner, which will read the recipes in it.
     Unpacker(CopyId),
@@ -241,10 +241,23 @@ impl Store {
         found.is_kept = true;
     }
 
-    /// The same, for a copy that is here.
+    /// The same, for a copy that is here. It has not been acquired, so it may not have been flushed.
     pub fn keep_in_place(&mut self, copy: CopyId) {
         let found = self.shelf.copies.get(copy).expect("it is here");
-        self.keep(copy, found.extent, found.job);
+        self.make_primary(copy, found.extent, found.job);
+        self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
+    }
+
+    /// Returns whether the device has taken this copy, which is on the disk. If that is not known, it is flushed.
+    pub fn ensure_flushed(&mut self, copy: CopyId, cx: &mut Context) -> bool {
+        let found = self.shelf.copies.get(copy).expect("it is here");
+        if found.is_flushed {
+            return true;
+        }
+        let here =
+            Location { copy, size: found.extent.len, job: found.job, sources: Default::default(), hops: 0 };
+        self.arrivals.want(&here, Taker::Borrower, &mut self.shelf, &mut self.room, cx);
+        false
     }
 
     /// The copy's owner can do without it after all, so it may be made spare or archived.

@@ -290,7 +290,7 @@ impl Shelf {
         else {
             return;
         };
-        let Copy { extent: from, is_kept, .. } = *copy;
+        let (from, is_kept) = (copy.extent, copy.must_reach_device());
         let Some(to) = self.extents.allocate_disk(from.len) else {
             return self.on_disk_full(Some(id), DiskError::Full, cx);
         };
@@ -335,7 +335,7 @@ impl Shelf {
                         self.extents.unpin_refused(to, cx);
                     }
                     // Its owner has come to keep it meanwhile, and this write did not wait for the device.
-                    Some(found) if found.is_kept && !is_kept => {
+                    Some(found) if found.must_reach_device() && !is_kept => {
                         found.is_spilling = false;
                         self.extents.unpin(to);
                         self.spill(copy, for_room, cx);

@@ -4,7 +4,7 @@
 //! value is kept by the owner's node like a dropped `put`, and gives up its own recipe, which frees all that is behind it.
 //! If only doubted recipes name it, it is freed as usual, since their results have their own copies.
 //!
-//! A kept value is never evicted. So beyond a part of the store, one is kept only once it has reached the disk.
+//! A kept value is never evicted. So beyond a part of the store, one is kept only once the disk's device has taken it.
 
 use super::{Entry, Results};
 use crate::context::Services;
@@ -45,11 +45,13 @@ impl Results {
         let copy = self.copy(seq, stored.checksum);
         let shelved = store.shelved(copy).filter(|_| stored.copies.contains(&me));
         let has_room = self.retained_bytes() + stored.size <= store.budget_bytes() / MEMORY_PARTS;
+        let can_keep =
+            shelved.is_some_and(|it| if it.is_on_disk { store.ensure_flushed(copy, cx) } else { has_room });
         let entry = self.entry(seq);
         // With no copy here, the others are archived like replicas.
         entry.stored_mut().expect("it is stored").is_replicated = shelved.is_none();
         match shelved {
-            Some(shelved) if has_room || shelved.is_on_disk => {
+            Some(_) if can_keep => {
                 (entry.output, entry.lineage_bytes, entry.kept_bytes) = (None, 0, 0);
                 store.keep_in_place(copy);
                 return true;
