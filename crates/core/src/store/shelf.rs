@@ -250,7 +250,7 @@ impl Shelf {
     }
 
     pub fn has_refused_within(&self, span: Duration, now: Time) -> bool {
-        self.has_refused && now < self.disk_rests_until + span
+        self.is_disk_hung || (self.has_refused && now < self.disk_rests_until + span)
     }
 
     /// Ask only while the disk counts as full.
