@@ -31,3 +31,11 @@ been spilled, or was being spilled, when its owner came to keep it, as when its 
 
 A write straight to the disk opens and closes one file. A copy that is kept when it is already on disk is read once from the device, and the page cache
 loses the 2 MiB blocks around it. A writer may hear of another's error too, and then writes again after a second.
+
+## Review
+
+A tester tried failing devices under [doubted results](../doubted-results.md), which were written beside this fix. The cases are in `tests/bugs/test_troubled_disks.py`.
+
+- **Found and mended:** the spill of a spare copy did not wait for the device. So a second copy could be lost unnoticed, and a dropped value gave up its recipe
+  for such a copy, which the earlier build would have rebuilt. Those spills now wait, and any other copy on disk is flushed before its recipe goes.
+- **Left:** a second copy that another node downloads straight to its disk is not flushed. That was found by reading.

@@ -31,3 +31,16 @@ No copy is dropped for it, since a rebuild may turn out to differ. Besides:
 
 Two new messages. A read of spilled values starts one thread, and so does a write straight to the disk, which also copies its bytes once more. An owner's entry for a result is 8 bytes larger. While a disk counts as hung, even
 values that are in its page cache are not read from it.
+
+## Review
+
+A tester hung the disks of nodes and drivers for 9 to 45 s under mixed work, drains and shutdowns, and made rebuilds raise, crash and differ. No value was wrong,
+and nothing leaked. The cases are in `tests/bugs/test_troubled_disks.py`.
+
+- **Found and mended:** an owner whose disk hung dropped one second copy to fetch another, for as long as the hang lasted, and asked no other node.
+  A runner's death then lost doubted results. A disk that hangs no longer counts as accepting copies.
+- **Left:** a node whose disk hangs goes on starting tasks, and refuses their small results once its store is full. With no other node, 3,000 tasks ran 23,295 times
+  in a hang of 45 s. They ran once each before this fix.
+- **Left:** a timeout or Ctrl-C waits up to 8 s for a `get` that is reading a hung disk, and Ctrl-C waits for a `put` that is writing to one.
+  A rebuild that a hang has begun is not stopped when the disk is back.
+- **Cost:** reading spilled values of 10 kB one at a time takes about 100 µs each, from between 20 and 60. A value of thousands of small arrays takes two to six times as long to write straight to the disk.
