@@ -39,3 +39,4 @@ A tester tried failing devices under [doubted results](../doubted-results.md), w
 - **Found and mended:** the spill of a spare copy did not wait for the device. So a second copy could be lost unnoticed, and a dropped value gave up its recipe
   for such a copy, which the earlier build would have rebuilt. Those spills now wait, and any other copy on disk is flushed before its recipe goes.
 - **Left:** a second copy that another node downloads straight to its disk is not flushed. That was found by reading.
+- **Left:** with the mend, the simulator's seed 1266 fails `RunsOnce` under `--doubts`. A task that waits for a slow disk gets a second attempt. It has not been traced further.
