@@ -1,4 +1,4 @@
-# R38: new weights from `get` were taken for the old ones
+# R38: new weights from `get` were taken for the old ones (open)
 
 Found by a tester, in the review of e9aff426. After `MODEL.coef_ = tenure.get(...)`, every evaluation had the first weights.
 

@@ -1,4 +1,4 @@
-# R72: results on a hung disk could not be read, though they had recipes
+# R72: results on a hung disk could not be read, though they had recipes (open)
 
 A hang. No value was wrong. Found by a tester, in the review of e9aff426.
 
