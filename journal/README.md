@@ -8,6 +8,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
 | [inherited-tables](inherited-tables.md) | A node goes on serving the results of a worker that it killed to stop one task. |
 | [digesting-values](digesting-values.md) | Compare rebuilds by what a value means, not by how it was pickled. |
+| [trusted-results](trusted-results.md) | A result relies on its recipe only if its types and its task's use of the runtime are known to repeat. |
+| [doubted-results](doubted-results.md) | Any other has a second copy before it is ready. |
 | [canonical-forms](canonical-forms.md) | Hash the graph of a pickle's objects, and hash arrays and tables without their layout. |
 | [unlike-processors](unlike-processors.md) | Rebuild a result on the kind of platform that made it. |
 | [standby-heads](standby-heads.md) | Elect a head through etcd without leases, leave slack when it is lost, and forget the dead without reviving them. |
@@ -79,6 +81,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
 | [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. The title of an open one ends in "(open)". |
+| [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |
+| [progress](progress.md) | Which of those are fixed, what was checked, and what is to be done next. |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |
 | [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |

@@ -6,3 +6,8 @@ A view inside a library's object was known by its address alone, and the store h
 reference to the view, so it knows a new one and pins none. [R3](R3-what-a-pickle-would-contain.md) has the mechanism and its cost.
 
 The tests are `read_into_a_model` in `tests/bugs/test_client.py`, and `a_view_is_let_go` in `tests/test_watch.py`.
+
+## What is left
+
+A reviewer found a regression. The kernel is asked about writes to the store's whole mapping, so the first native write to any view sends again each function that
+mentions another view. Its tasks then lose what they had kept in their workers. No fix has been tried. The test is `a_native_write_to_another_view`.
