@@ -264,18 +264,18 @@ def _has_work(is_disrupted: bool) -> bool:
     names = [it.name for it in threading.enumerate() if it is not threading.main_thread()]
     if not all(name.startswith("tenure-") for name in names):
         return True
-    return is_disrupted and (not _WORKING_THREADS.isdisjoint(names) or _has_live_children())
+    return is_disrupted and (not _WORKING_THREADS.isdisjoint(names) or _has_live_processes())
 
 
-def _has_live_children() -> bool:
-    """It reaps none, since a task may yet ask how one has ended."""
-    try:
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-    except ChildProcessError:
-        return False
+def _has_live_processes() -> bool:
+    """Its children, and the rest of its process group, which the node kills when the worker has exited.
+
+    It reaps none, since a task may yet ask how one has ended.
+    """
+    pid = os.getpid()
     for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, ValueError), open(f"/proc/{process}/stat", "rb") as status:
-            state, parent, *_ = status.read().rpartition(b")")[2].split()
-            if int(parent) == os.getpid() and state != b"Z":
+            state, parent, group, *_ = status.read().rpartition(b")")[2].split()
+            if int(process) != pid and pid in (int(parent), int(group)) and state != b"Z":
                 return True
     return False
