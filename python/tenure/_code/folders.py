@@ -100,20 +100,28 @@ def shared_path(path: str, drivers_identity: str | None) -> str | None:
         if is_same(folder, drivers_identity):
             real, status = os.readlink(folder), os.stat(folder)
             with contextlib.suppress(OSError, RecursionError):
-                return path if _through_own_links(path, status) == real else real
+                return path if _through_own_links(path, real, status) == real else real
             return real
     return None
 
 
-def _through_own_links(path: str, folder: os.stat_result) -> str:
-    """As `realpath`, but it raises at a link that is not of root, this user, or the folder's owner or team."""
+def _through_own_links(path: str, goal: str, folder: os.stat_result) -> str:
+    """As `realpath`, but it raises at a link that is not of root, this user, or the folder's owner or team.
+
+    It also raises at a folder where others could replace a link, unless the real path, `goal`, has it too.
+    """
     real = "/"
     for name in path.split("/"):
         above, real = real, os.path.normpath(os.path.join(real, name))
-        if stat.S_ISLNK((link := os.lstat(real)).st_mode):
-            if link.st_uid not in (0, os.geteuid(), folder.st_uid) and link.st_gid != _team_of(folder):
+        part = os.lstat(real)
+        is_own = part.st_uid in (0, os.geteuid(), folder.st_uid)
+        if stat.S_ISLNK(part.st_mode):
+            if not is_own and part.st_gid != _team_of(folder):
                 raise PermissionError(real)
-            real = _through_own_links(os.path.join(above, os.readlink(real)), folder)
+            real = _through_own_links(os.path.join(above, os.readlink(real)), goal, folder)
+        elif os.path.commonpath([real, goal]) != real and not (is_own and part.st_mode & stat.S_ISVTX):
+            with held(os.open(real, os.O_PATH)) as detour:  # By its descriptor, only that folder is judged.
+                os.close(open_trusted_folder(detour, folder.st_uid, _team_of(folder)))
     return real
 
 
