@@ -69,7 +69,14 @@ The fourth is the leak above. Such workers no longer make a node retire the work
 987 rounds of chains, cancels and workers' handles, with nodes killed and paused, gave no wrong value.
 
 The reviewer found the new test in `test_cancel.py` as strict as the old. That in `test_runtime_env.py` would have missed a worker that died of its interrupt,
-so it now reads a result of that worker's afterwards, as the reviewer proposed. The mends have not been attacked in turn.
+so it now reads a result of that worker's afterwards, as the reviewer proposed.
+
+A second review attacked the mends. 11,000 cancels among 37,000 checked results, with restarts of the head, gave no wrong value and left no worker. Its cases are in `tests/bugs/test_stopping.py`.
+
+- Mended: a cancel still killed what an earlier task had started with `sh -c "job &"` (`background_job`). A worker now waits for its whole process group, since that is what its node kills.
+  That takes a scan of `/proc`, and a cancelled task's own leftover processes keep its worker too.
+- Left: `multiprocessing`'s resource tracker and fork server count as work, though they only wait for the worker to exit. So once a task has used a `spawn` or `forkserver` pool,
+  each cancel leaves a worker, and a final error leaves half a table (`process_pool`).
 
 ## Cost
 

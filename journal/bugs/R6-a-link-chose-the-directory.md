@@ -37,3 +37,6 @@ Tried: drivers and nested tasks of a user with no privilege, and links to a team
 Found: the real path replaced the user's own link if a folder that it leads through is a team's, though the real path has that folder too.
 `__file__` then differed from the driver's, and a path that was built from it could silently find nothing (`behind_the_users_own_link` in
 `tests/bugs/test_other_users.py`). That is mended: only the links on the way are judged.
+
+A second review found that this mend kept the path through the user's link even in a stranger's folder, where the stranger could replace it during the job
+(`cannot_redirect` in `tests/bugs/test_stopping.py`). That is mended: folders on the way that the real path does not have are judged too.

@@ -25,7 +25,11 @@ It overwrites the file, and the right head then learns the members from the node
 ## Review
 
 The first fix took such an answer for silence, unless the head had itself heard from that member. Somebody who did not write it showed that new nodes could join the wrong head
-and give it a quorum for its verdicts, and that the nodes of an old secret stayed in the roster. The reviewer's case passes with the second fix, which has not been attacked in turn.
+and give it a quorum for its verdicts, and that the nodes of an old secret stayed in the roster. The reviewer's case passes with the second fix.
+
+A second review restarted heads with other secrets under load, in a folder and on etcd. No member was declared dead, and no value was lost.
+Left: on etcd, a standby with another secret that one new node has joined takes that node for the whole cluster. Once it leads it never gives way, so the other members have no head
+(`gives_way` in `tests/bugs/test_stopping.py`). That was also so before the fix.
 
 ## Cost
 

@@ -25,3 +25,8 @@ Each worker makes two system calls for each file of such a package. One closed f
 ## What is left
 
 By reading: the modes are checked once, at the import. And a package that was too large to send has no copy to fall back on.
+
+## Review
+
+The cost is a regression for a program that worked: one closed file that no task reads makes a readable file beside the package raise `UnsentDataError`
+(`closed_file` in `tests/bugs/test_stopping.py`). The error came even where the task only asked whether the file exists, so no answer was wrong. It is left.

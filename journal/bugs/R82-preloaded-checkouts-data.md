@@ -26,3 +26,7 @@ A job that sends such a package gains nothing from `--preload` on those nodes. A
 ## What is left
 
 By reading: a package of source alone could find its folder in another way, such as `inspect.getfile`, and read what lies beside it.
+
+## Review
+
+Read, and tried with pandas, SciPy, scikit-learn, PyArrow, Dask and joblib, which stay preloaded from job to job. Nothing was found.

@@ -27,3 +27,7 @@ A worker's start takes one `stat` for each such file. The hook cannot be removed
 
 Python raises no audit event for `stat`, or for a file that native code opens. So a module that only asks whether a file exists, or reads it with PyArrow or HDF5, still keeps what it saw.
 `test_a_preloaded_module_has_a_file_that_native_code_reads_as_it_is_now` in `tests/bugs/test_preloaded_inputs.py` shows it.
+
+## Review
+
+Tried: what pandas, SciPy, scikit-learn, PyArrow, Dask and joblib read as they are imported does not cost them their preloading. Nothing was found.

@@ -40,3 +40,8 @@ Only an ignored or blocked signal spares them. But both states outlast `exec`, a
 Running every signalled task again would undo the drain. Neither was built.
 
 A task that sets a handler of its own with `signal.signal`, and puts the old one back, clears `SA_RESTART`.
+
+## Review
+
+Tried: cancels of short and long tasks with native calls, in one line at a worker, and shutdowns during tasks with subprocesses. Nothing new was found.
+A subprocess that native code reaps, and that is signalled before its worker, still gives its status to the task, as [W151](W151-subprocesses-in-a-shutdown.md) says.

@@ -21,3 +21,7 @@ However the node's loop ends, it first kills its workers and waits for its fork 
 ## Cost
 
 The goodbye comes later by the time that the workers take to die. That wait ends after 2 s for each fork server, as it did before, so a worker that is stuck in the kernel may still finish that one system call.
+
+## Review
+
+Read, and tried with shutdowns of busy nodes. Nothing was found.

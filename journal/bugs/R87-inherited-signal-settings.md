@@ -22,3 +22,7 @@ The `tenure` command and the fork server each unblock every signal, and restore 
 ## Cost
 
 A launcher can no longer shield a node from a signal by ignoring it, SIGHUP apart.
+
+## Review
+
+Only read. Nothing was found.
