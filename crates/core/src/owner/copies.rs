@@ -48,18 +48,23 @@ pub(super) fn add_lasting(books: &mut Books, copy: CopyId, node: NodeId, cx: &mu
     cx.send_unhurried(if is_relied_on { first } else { node }, Message::Spare(copy), 0);
 }
 
-/// Asks a node that is staying to take over a value. One that has it already need fetch nothing.
+/// Asks a node that is staying to take over a value. One that has it already need fetch nothing. But a doubted value's
+/// second copy stays the second, or its owner would have the only one, and could never drop it.
 pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services) {
     let Services { cx, placement, .. } = services;
-    let me = cx.me.node;
-    let is_fit = |node| !placement.is_draining(node) && !cx.suspicion.is_suspect(node);
+    let (me, seq) = (cx.me.node, copy.result.seq);
+    let is_doubted = books.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+    let has_second_here = is_doubted && !is_first(books, seq, me);
+    let is_fit = |node| {
+        !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && !(node == me && has_second_here)
+    };
     let with_copy = books
         .results
         .stored_as(copy)
         .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node)));
     let last_resort = (!placement.is_draining(me)).then_some(me);
     let heir = with_copy.or_else(|| placement.policy.next_heir()).or(last_resort);
-    if let (Some(heir), Some(location)) = (heir, books.results.location(copy.result.seq, cx)) {
+    if let (Some(heir), Some(location)) = (heir, books.results.location(seq, cx)) {
         // An heir that has stopped would otherwise be chosen until its verdict.
         cx.expect(heir);
         cx.send(heir, Message::Adopt(location));
