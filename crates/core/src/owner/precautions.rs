@@ -12,7 +12,7 @@ use super::books::Books;
 use super::entry::Entry;
 use super::securing::{self, Insecure};
 use super::timers::Timers;
-use crate::context::Services;
+use crate::context::{Context, Services};
 use crate::policy::replica_node;
 use crate::store::{Keeping, Taker, Unavailable};
 use crate::{AttemptId, CopyId, Extent, Map, Message, NodeId, Seq, TaskSeq, Time, Warning};
@@ -72,7 +72,9 @@ pub(super) fn on_fetched(
 ) {
     let seq = copy.result.seq;
     let Some(stored) = books.results.stored_as(copy) else { return resume(books, awaited, false, services) };
-    let is_in_reach = stored.copies.iter().any(|&node| !services.cx.suspicion.is_suspect(node));
+    let Context { suspicion, now, .. } = &services.cx;
+    let is_in_reach = stored.copies.iter().any(|&node| !suspicion.is_suspect(node));
+    let may_have_stalled = stored.copies.iter().any(|&node| suspicion.may_have_stalled(node, *now));
     // The outputs may have been given up since, or another effort may have begun.
     let is_superseded = match awaited {
         Some((task, attempt)) => !books.tasks.is_securing(task, attempt),
@@ -90,6 +92,10 @@ pub(super) fn on_fetched(
         }
         Err(Unavailable::NoSource) if is_in_reach && retries > 0 => {
             fetch(books, seq, awaited, retries - 1, services)
+        }
+        // A reader would wait for such a node too, rather than have the task run again.
+        Err(Unavailable::NoSource) if !is_in_reach && may_have_stalled => {
+            fetch(books, seq, awaited, retries, services)
         }
         Err(Unavailable::NoSource) => return resume(books, awaited, false, services),
     };
