@@ -56,7 +56,7 @@ pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services
     let is_doubted = books.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
     let has_second_here = is_doubted && !is_first(books, seq, me);
     let is_fit = |node| {
-        !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && !(node == me && has_second_here)
+        !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && (node != me || !has_second_here)
     };
     let with_copy = books
         .results
