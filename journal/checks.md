@@ -609,3 +609,15 @@ Killing the node changed no answer. The five gave the same answers before the la
 
 The first 64 programs were written after reading the README's known issues, with no aim of meeting them, and before reading the runtime's code. Three of them differed. The last five followed up on those.
 The search found two bugs, so it did not dry up. `tests/test_neighbours.py` keeps short forms of four programs that agreed, and both bugs.
+
+## New seeds, with and without doubted results
+
+Somebody who wrote none of the change ran these at f8587943, and again after the two mends of [its review](doubted-results.md#review).
+
+| `tenure-sim run` | Before the mends | After |
+|---|---|---|
+| `--from 700000 --seeds 4000` | 700183, 702825 and 703417 fail | The same |
+| `--doubts --from 710000 --seeds 4000` | All pass | All pass |
+
+In 700183 (`NoStarvation`), a task that was suspected of crashing nodes waits beside a node with room. In the other two (`ErrorsHaveCause`), four nodes crash under
+one task, as in [L8](bugs/L8-innocent-tasks.md). The first two fail at e9aff426 too, and 703417 passes there.

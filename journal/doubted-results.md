@@ -74,3 +74,26 @@ A first version failed 4 of 16,000 seeds, half of which had doubts:
 After those fixes, the first 12,000 plain seeds pass. In 10003, `RunsOnce` had at first missed a backup attempt that stayed on its owner's node.
 Of the first 8,000 with `--doubts`, 2628 and two more fail. In 4556, a result that is not doubted waits 70 s for its task's
 other attempts, on silent nodes that have had no verdict ([S32](bugs/S32-result-waits-for-an-idle-attempt.md)). In 6001, a driver that joins while the head is swamped sends its first task nowhere for 10 s.
+
+## Review
+
+Somebody who wrote none of this ran ten random programs of chains, fans and nested tasks on four nodes with small stores, while nodes were killed, paused, cut off and
+drained, and the driver was paused. In seven, each run of a doubted task had another digest, and in the other three the driver had a small disk. No value was wrong, nothing hung,
+and shared memory emptied. With no fault, or only drains, no task ran twice. One `get` found the driver's store and disk full.
+
+Directed cases found five things that e9aff426 did not do. They are in `tests/bugs/test_second_copies.py`.
+
+| What happened | Cause | Outcome |
+|---|---|---|
+| After a drain, the driver had no room to `put`. | The heir was the node that had a copy, so the driver's spare became the only one. | Mended: another node inherits, and the spare stays. |
+| A node's stall of 2 s ran finished tasks again, if their copies were on their way. | Outputs were given up at the first suspicion. | Mended: they are waited for as by a reader, for 3.5 s. |
+| After a kill, the driver had no room to `put`. | Its copies are promoted for good, and no second one is made again. | Left. It could hand them on when its disk refuses. |
+| With no fault, a job that made plain results of matrices and dropped those filled its driver, whose `put` and `get` then failed. | Dropped values on the disk, and the summaries that are cut in their place, are never evicted and have no bound. With a full disk, `kept_share` still counts inputs that will not be kept, so cuts go on into memory. | Left. A summary could be doubted instead of cut, and so be a spare. |
+| With no fault, the program's own write to the driver's `TMPDIR` got `ENOSPC`. | Spare copies take the disk's last block, and give way only to the store's own writes. | Left. The core would have to know how much is free. |
+
+So the owner's own `put` and `get` do not always come first. And its link sets the job's pace: behind 100 Mbit/s, a job whose 140 MB of doubted results the driver
+never read took 12 s instead of 1 s. Behind 20 Mbit/s it took 59 s, and a node's drain took up to its whole 30 s.
+
+**The simulator.** The plans of the first 3,000 seeds are the same as at e9aff426, and with `--doubts` they differ only in which tasks are doubted. This change loosens no older rule.
+`RunsOnce` rightly allows a backup on the owner's node, but infers it: any repeat of a task with `backup=True` that has had a run there, and one of a second, ends the rule
+for that plan. So does any worker's death. No rule checks that an owner keeps room for its own values.

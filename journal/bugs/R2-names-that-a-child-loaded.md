@@ -24,3 +24,8 @@ In the simulator, `all_that_a_worker_makes_is_doubted_once_a_child_of_its_has_be
 ## Cost
 
 All that such a worker makes afterwards is [copied to its owner](../doubted-results.md#cost), even by tasks that have no children.
+
+## Review
+
+Nested tasks with doubted children read right through kills, cuts and drains. The copies can take room that the owner needs.
+[The design's page](../doubted-results.md#review) has the rest.

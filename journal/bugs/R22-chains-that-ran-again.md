@@ -27,3 +27,8 @@ The simulator has three cases in `cases/doubted.rs`. Its new rule `RunsOnce` hol
 ## Cost
 
 An entry in a table for each follower. While a leader's outputs are on their way, its followers' outputs stay in the runner's store.
+
+## Review
+
+Chains of doubted and plain steps ran once each with no fault, through drains, and with a driver that was paused or cut off for 14 s. A stall of 2 s ran finished steps again, which is mended.
+[The design's page](../doubted-results.md#review) has the rest.

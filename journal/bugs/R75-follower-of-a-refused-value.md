@@ -25,3 +25,7 @@ A follower can still start on the outputs of a first run that are then lost with
 ## Cost
 
 Each step of a chain that is being rebuilt takes a round trip to its owner.
+
+## Review
+
+The code was read, and random programs cancelled nested tasks among their chains, under faults. No value was wrong and nothing hung. No case aimed at the followers of a cancelled task.

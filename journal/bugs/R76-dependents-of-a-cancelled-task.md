@@ -21,3 +21,7 @@ It takes them back whenever that run ends (`end_run` in `owner/ending.rs`). That
 ## Cost
 
 None is known.
+
+## Review
+
+The code was read, and random programs cancelled nested tasks among their chains, under faults. No value was wrong and nothing hung. No case aimed at the followers of a cancelled task.

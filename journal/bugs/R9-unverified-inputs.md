@@ -24,3 +24,8 @@ Its result has a copy at its owner, and is kept after its last hold while other 
 ## Cost
 
 Each direct reader's result is [copied to its owner](../doubted-results.md#cost). Giving the readers `verify=False` too avoids that.
+
+## Review
+
+Random programs in which some tasks had `verify=False` read right through kills, cuts and drains. Their unverified tasks did not really differ.
+[The design's page](../doubted-results.md#review) has the rest.
