@@ -15,7 +15,7 @@ A pool's worker leaves by `os._exit`, which runs no such handler.
 
 - **No thread has to start after `submit` has returned.** The executor's thread and the resolver's both last for as long as the executor has work.
   Moving the handler alone would not do, since that Python refuses threads in the hooks of `threading` too. If `submit` cannot start them, it raises.
-- **The calls are waited for when the main thread ends** (`threading._register_atexit`). Other threads may still submit, so executors are shut down only after those,
+- **The calls are waited for when the main thread ends** (`threading._register_atexit`). Executors are then shut down, oldest first. If other threads may still submit, that is done only after those,
   by a handler of `atexit` that is registered at that moment and so runs first. Executors that later handlers make are finished just before the session ends.
 - **A pool's worker takes the same steps**, and tells its pool's `shutdown` to wait if an executor of its own has work.
 - **A call that is lost during the exit gives status 1** and a message (`_exit.py`). That is one which neither returned nor raised its own exception, and whose future nobody read.
@@ -31,3 +31,12 @@ A worker's exit status is read by nobody, as in a process pool. So a call that i
 ## Cost
 
 A handler of `atexit` can no longer submit to an Executor that was made before it, as with the standard pool. It can make a new one.
+
+## Review
+
+Tried, against the standard pool, loky and the earlier build: exits by an exception, `KeyboardInterrupt` and `sys.exit`, forks, a notebook, and a node that is killed during the exit. The tests are in `tests/bugs/test_queued_calls.py`.
+
+- **Mended: a program never exited if anything kept submitting.** An unread generator of joblib was enough, or a callback that submits again, or a daemon thread.
+  The exit waited until all executors were idle, and closed none. Now it waits for the calls that there are when the main thread ends, and then shuts each executor down.
+  A callback that submits after that gets `RuntimeError`, as with the standard pool.
+- **Left:** a lost call gives status 1 even if the program has asked for another, as by `sys.exit(3)`.

@@ -47,6 +47,7 @@ class _Report(NamedTuple):
 
 
 _REPORT_ATTRIBUTE = "_tenure_report"
+_SESSION_POLL_S = 1.0
 
 
 class Executor(concurrent.futures.Executor):
@@ -92,7 +93,7 @@ class Executor(concurrent.futures.Executor):
         self._has_checkpoints = max_workers == 1
         self._unfinished_on: set[int] = set()
         self._broken: str | None = None
-        _executors.add(weakref.ref(self, _executors.discard))
+        _executors[weakref.ref(self, _executors.pop)] = None
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         self._check_open()
@@ -186,6 +187,15 @@ class Executor(concurrent.futures.Executor):
             except RuntimeError:  # No thread can be started, so this one takes its place.
                 self._thread.run(self._step, self._has_work)
             self._thread.wait()
+
+    def _wait_for_calls_so_far(self) -> None:
+        """The executor is still open, so it may never be idle."""
+        futures = self._unsettled()
+        with contextlib.suppress(RuntimeError):  # No thread can be started, so `shutdown` must do the work.
+            while self._is_busy():
+                self._wake()
+                if not concurrent.futures.wait(futures, _SESSION_POLL_S).not_done:
+                    return
 
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
@@ -296,7 +306,8 @@ class Executor(concurrent.futures.Executor):
         return SystemExit(*error.args) if isinstance(error, _ExitError) else _task_errors.as_raised(error)
 
 
-_executors: set[weakref.ref[Executor]] = set()
+_executors: dict[weakref.ref[Executor], None] = {}
+"""Oldest first."""
 _is_exit_interrupted = False
 
 
@@ -360,19 +371,17 @@ def _node_if_unfinished() -> int | None:
 
 
 def _all_executors() -> list[Executor]:
-    """Iterating over the set itself would raise if another thread made an executor meanwhile."""
+    """Iterating over the dict itself would raise if another thread made an executor meanwhile."""
     return [executor for ref in _executors.copy() if (executor := ref()) is not None]
 
 
-def _finish(then: Callable[[Executor], object]) -> None:
-    """A callback may give work to another executor, so none is shut down until all are idle."""
+def _finish(wait: Callable[[Executor], object]) -> None:
+    """Each executor is waited for once, since a callback or a daemon thread may submit for ever."""
     global _is_exit_interrupted
     _exit.has_begun = True
     try:
-        while not _is_exit_interrupted and (busy := [it for it in _all_executors() if it._is_busy()]):
-            busy[0]._wait_for_calls()
         for executor in [] if _is_exit_interrupted else _all_executors():
-            then(executor)
+            wait(executor)
     except BaseException as error:  # Ctrl-C, or `sys.exit` in a signal's handler.
         _is_exit_interrupted = True
         for executor in _all_executors():
@@ -385,7 +394,9 @@ def _finish(then: Callable[[Executor], object]) -> None:
 def _on_end_of_main_thread() -> None:
     """Other threads may still submit. The handler that is registered last is the first to run after them."""
     atexit.register(_finish, Executor.shutdown)
-    _finish(lambda _: None)  # A child of `multiprocessing` runs no exit handlers.
+    _finish(Executor._wait_for_calls_so_far)  # A child of `multiprocessing` runs no exit handlers.
+    if not _pool.has_threads():
+        _finish(Executor.shutdown)
 
 
 def finish_calls() -> None:

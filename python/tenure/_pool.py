@@ -309,8 +309,12 @@ def has_this_worker() -> bool:
 def has_threads_or_finalizers() -> bool:
     """Whether `finish` will have threads to wait for or finalizers to run."""
     has_finalizers = getattr(sys.modules.get("multiprocessing.util"), "_finalizer_registry", None)
-    has_threads = any(not it.daemon for it in threading.enumerate() if it is not threading.main_thread())
-    return bool(has_finalizers or has_threads)
+    return bool(has_finalizers) or has_threads()
+
+
+def has_threads() -> bool:
+    """Whether this process has any that its exit waits for."""
+    return any(not it.daemon for it in threading.enumerate() if it is not threading.main_thread())
 
 
 def finish() -> None:
