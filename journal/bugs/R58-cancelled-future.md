@@ -17,3 +17,7 @@ The callback that lets go of a cancelled future's handle calls it.
 ## Tests
 
 `test_wait_returns_once_a_future_of_a_handle_has_been_cancelled` in `tests/bugs/test_client.py`.
+
+## Review
+
+Read, and nothing was found.

@@ -29,3 +29,13 @@ Two things keep a long queue from failing a program that worked before:
 
 `submit` copies and hashes each large call, and queued calls that differ take room on the driver's disk. While they fill it, other values find no room either.
 On three cores, 300 calls of one array of 8 MB took 2.9 s for 0.9 s, and 150 calls of different ones from 0.6 to 2.4 s for 0.45 s. Small calls cost the same.
+
+## Review
+
+Tried: arrays of many layouts, frames, sparse matrices and handles in queued calls, 6,000 queued calls, interrupts in `submit`, and a full disk. Only the last found anything.
+The earlier build finishes these programs, which are the cases of `test_a_queue_that_fills_the_disk_is_finished` in `tests/bugs/test_queued_calls.py`. Neither is mended.
+
+- **`submit` waits for ever if its caller holds a lock that a callback wants.** The executor's thread is in that callback, and so settles no more calls. joblib holds such a lock.
+- **The queue takes the room that its own calls' results need**, so some fail with `ObjectStoreFullError`.
+
+Both would go if the queue stopped well short of filling the disk and kept further copies in memory, with no wait. A queue that is larger than both would then run out of memory.

@@ -25,3 +25,10 @@ joblib's calls now always go to workers of a group, so that an ordinary task's w
 - The numbers do not count from 1, so they cannot serve as an index or as the row of a progress bar.
 - A job's first `Parallel` starts workers, though ordinary ones are idle.
 - Code that a module runs at import only in "MainProcess" no longer runs in a pool's worker, as with `spawn` and loky.
+
+## Review
+
+Tried: pools, managers and loky inside a call, with each start method, and nested `Parallel`s. They work as before.
+
+Left: `numpy.random.seed(current_process()._identity[0])` raises, since it takes 32 bits (`test_a_workers_number_can_seed_numpy` in `tests/bugs/test_queued_calls.py`).
+With 31 bits, two of 1,000 workers would share a number in one pool of 4,000.

@@ -17,3 +17,7 @@ The calls are finished before any handler. [R52](R52-calls-at-exit.md) has the m
 ## Tests
 
 `test_a_pools_calls_finish_before_the_programs_exit_handlers_run` in `tests/bugs/test_calls_and_pools.py`.
+
+## Review
+
+See [R52](R52-calls-at-exit.md#review).

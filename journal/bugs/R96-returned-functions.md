@@ -23,3 +23,7 @@ Those are the ones that the standard pool cannot return, and they stay copies. S
 ## Cost
 
 What a worker has set on such a function, or in its globals, no longer comes back with it. Nor does it with the standard pool.
+
+## Review
+
+Tried: functions that are redefined while calls are queued, also in a notebook, that a call defines, that `functools.wraps` has renamed, and that pass between Dask's tasks on an Executor. Nothing was found.

@@ -19,3 +19,7 @@ Returning instead would let the callback go on as if the calls had finished.
 
 - `test_a_pool_finishes_although_a_callback_shuts_it_down` in `tests/bugs/test_calls_and_pools.py`.
 - `test_a_callback_of_a_handles_future_cannot_wait_for_an_executor` in `tests/test_executor_calls.py`.
+
+## Review
+
+Read, and nothing was found.
