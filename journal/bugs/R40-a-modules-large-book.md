@@ -40,5 +40,8 @@ A tester found three stalls that e9aff426 did not have. The tests are in `tests/
   a new list at each visit, and each was read as a new table. The first one is now kept (`trades_that_know_their_book`).
 - Mended: a task that had loaded 160 MB into an attribute of a module's object read them at each call of a child, in 23 ms for 0.02 ms. Such an attribute
   does not travel, so it is no longer watched (`its_parent_has_loaded`).
-- Left: only a container of over 1,000 items is read once for all globals. With 200 globals that lead to 200 dicts of 200 objects, a program that imported in 3.7 s
-  had not ended after a minute (`a_table_of_small_tables`). A lower limit would only move the problem. It needs a checksum for each object or cycle, which all the globals share.
+- Mended: only a container of over 1,000 items was read once for all globals. With 200 globals that lead to 200 dicts of 200 objects, a program that imported in 3.7 s
+  had not ended after a minute (`a_table_of_small_tables`, and `tests/test_summaries.py`). Once a module is read in parts, each object is now read once in a look,
+  into a node with its checksum and its links. Each global still follows the links outside long containers, since a checksum for each object would not show
+  that a shared list has been replaced by an equal copy. That takes 23 ms for that table, where reading it took 400 ms. The first reading in parts takes 1.8 times
+  as long as it did, and a fifth more memory. Only values after a module's first 384 MiB, and those too deep for the pickler, are read so.

@@ -31,10 +31,12 @@ _DEEPEST = 10_000
 _BYTES_PER_OBJECT = 1024
 """An instance takes about as long to summarize as this much plain data."""
 _BYTES_PER_VALUE = 256
+_BYTES_PER_CONTAINER = 8
 
 _CODE = (type, FunctionType, BuiltinFunctionType, ModuleType)
 _CONTAINERS = set(map(id, (dict, list, tuple, set, frozenset)))
 _PLAIN = _CONTAINERS | set(map(id, (str, int, float, bool, type(None), bytes)))
+_PICKLED_WHOLE = (_PLAIN - _CONTAINERS) | {id(bytearray), id(pickle.PickleBuffer)}
 _WITH_A_FULL_TEXT = {datetime.date, datetime.timedelta, decimal.Decimal}
 _HOLDERS = (
     property,
@@ -119,11 +121,25 @@ def summary_of(value: object, users_modules: Container[str]) -> Summary:
         return Summary(next(_next_serial), _SMALL_BYTES + 1, is_data=False)
 
 
+class _Node:
+    """One object, read without the objects in it. A table in it has a node with only its `id`.
+
+    Nodes do not refer to their objects, which a cycle of nodes would keep alive.
+    """
+
+    __slots__ = "checksum", "inner", "is_data", "size", "table_id"
+
+    def __init__(self, table_id: int | None = None) -> None:
+        self.table_id = table_id
+        self.checksum, self.size, self.is_data = 0, 0, True
+        self.inner: tuple[_Node, ...] = ()
+
+
 _Table = tuple[object, Summary, list[object]]
 """A value, the summary of all but the tables in it, and those."""
-_Parts = dict[int, tuple[object, object]]
-"""By `id`, an object and its parts."""
-_tables = contextvars.ContextVar[tuple[dict[int, _Table], _Parts] | None]("tables", default=None)
+_Nodes = dict[int, tuple[object, _Node]]
+"""By `id`, an object and its node."""
+_tables = contextvars.ContextVar[tuple[dict[int, _Table], _Nodes] | None]("tables", default=None)
 
 
 @contextlib.contextmanager
@@ -138,17 +154,30 @@ def reading_tables_once() -> Iterator[None]:
 
 def _summary_in_parts(value: object, users_modules: Container[str]) -> Summary:
     """It is slower, but no value is too deep for it."""
-    known, parts = _tables.get() or ({}, {})
+    known, nodes = _tables.get() or ({}, {})
     tables, places, summaries = [value], {id(value): 0}, list[tuple[Summary, tuple[int, ...]]]()
     for table in tables:
         if id(table) not in known:
-            pickler = _PicklerOfOneTable(Sink(), users_modules, table, parts)
-            known[id(table)] = table, pickler.summarize(table), pickler.tables
+            summary, ids = _summarize_table(_Reader(users_modules, nodes).read(table))
+            known[id(table)] = table, summary, [nodes[it][0] for it in ids]
         _, summary, inner = known[id(table)]
         tables += (it for it in inner if id(it) not in places and places.setdefault(id(it), len(places)))
         summaries.append((summary, tuple(places[id(it)] for it in inner)))
     size = sum(min(it.size, _AT_ONCE_BYTES) for it, _ in summaries)
     return Summary(hash(tuple(summaries)), size, all(it.is_data for it, _ in summaries))
+
+
+def _summarize_table(root: _Node) -> tuple[Summary, list[int]]:
+    """The nodes are numbered from the root, so it shows which are shared, but not which were read first."""
+    numbers, counter, level, checksum = {root: 0}, itertools.count(1), [root], 0
+    while level:  # This runs for each value that leads to a node, so its inner loops are left to C.
+        count, inner = len(numbers), itertools.chain.from_iterable(map(operator.attrgetter("inner"), level))
+        links = tuple(map(numbers.setdefault, inner, counter))
+        checksum = hash((checksum, links, tuple(map(operator.attrgetter("checksum"), level))))
+        level = list(itertools.islice(reversed(numbers), len(numbers) - count))
+    size = sum(map(operator.attrgetter("size"), numbers)) + _BYTES_PER_VALUE
+    summary = Summary(checksum, size, all(map(operator.attrgetter("is_data"), numbers)))
+    return summary, list(filter(None, map(operator.attrgetter("table_id"), numbers)))
 
 
 @contextlib.contextmanager
@@ -204,7 +233,7 @@ class _Pickler(pickle.Pickler):
         self._sink, self._users_modules = sink, users_modules
         self.parts: list[object] = []
         self.is_data = True
-        self._kinds: set[int] = set()
+        self._is_copied_plainly: dict[int, bool] = {}
 
     def summarize(self, value: object) -> Summary:
         level = [value]
@@ -240,9 +269,9 @@ class _Pickler(pickle.Pickler):
             return self._parts_of_array(obj)
         module = _attribute_of(kind, "__module__")
         if module in _WITH_PLAIN_ATTRIBUTES or module in self._users_modules:
-            if id(kind) not in self._kinds:
-                self._kinds.add(id(kind))
-                self.is_data &= not _runs_code_for_a_copy(kind)
+            if id(kind) not in self._is_copied_plainly:
+                self._is_copied_plainly[id(kind)] = not _runs_code_for_a_copy(kind)
+            self.is_data &= self._is_copied_plainly[id(kind)]
             if (numbers := numbers_of(obj)) is not None:
                 return id(obj), _contents_of(obj), self._parts_of_numbers(obj, numbers)
             return id(obj), *_contents_of(obj)
@@ -278,38 +307,52 @@ class _Pickler(pickle.Pickler):
         return layout, pickle.PickleBuffer(flat.view("u1"))
 
 
-class _PicklerOfOneTable(_Pickler):
-    """Leaves built-in containers for the next level too, and only lists the other large tables."""
+class _Reader(_Pickler):
+    """Makes a node of each object that has none in `known`.
 
-    def __init__(self, sink: Sink, users_modules: Container[str], own: object, known: _Parts) -> None:
-        super().__init__(sink, users_modules)
-        self.tables: list[object] = []
-        self._own, self._known = own, known
+    So a reducer runs once. It makes a new list each time, whose items may lead back to its object.
+    """
+
+    def __init__(self, users_modules: Container[str], known: _Nodes) -> None:
+        super().__init__(Sink(), users_modules)
+        self._known, self._new, self._unread = known, _Nodes(), list[tuple[object, _Node]]()
         self._array = getattr(sys.modules.get("numpy"), "ndarray", None)
-        self._met: dict[int, tuple[int, object]] = {}
 
-    def dump(self, level: Any) -> None:
-        self._level = level
-        super().dump(level)
+    def read(self, table: object) -> _Node:
+        root = self._node_of(table)
+        if root.table_id is not None:
+            self._unread.append((table, root := _Node()))
+        while self._unread:
+            self._fill(*self._unread.pop())
+        self._known.update(self._new)  # Only now, or an error would leave unread nodes to pass for read.
+        return root
 
-    def _parts_of(self, obj: Any) -> object:
-        """A reducer makes a new list each time. If its items led back here, the tables would never end."""
-        return self._known.setdefault(id(obj), (obj, super()._parts_of(obj)))[1]
+    def _node_of(self, obj: Any) -> _Node:
+        if (entry := self._new.get(id(obj)) or self._known.get(id(obj))) is None:
+            length = obj.size if type(obj) is self._array else len(obj) if id(type(obj)) in _CONTAINERS else 0
+            entry = self._new[id(obj)] = obj, _Node(id(obj) if length > _TABLE_LENGTH else None)
+            if length <= _TABLE_LENGTH:
+                self._unread.append(entry)
+        return entry[1]
 
-    def persistent_id(self, obj: Any) -> int | None:
-        kind = type(obj)
-        if kind is self._array:
-            if obj.size <= _TABLE_LENGTH or obj is self._own:
-                return None
-        elif id(kind) not in _CONTAINERS or obj is self._level:
-            return None
-        if id(obj) not in self._met:
-            self._met[id(obj)] = len(self._met), obj
-            if obj is not self._own and (kind is self._array or len(obj) > _TABLE_LENGTH):
-                self.tables.append(obj)
-            else:
-                self.parts += kind.__name__, len(obj), *obj, *(obj.values() if kind is dict else ())
-        return self._met[id(obj)][0]
+    def _fill(self, obj: Any, node: _Node) -> None:
+        kind, sink, inner = type(obj), self._sink, []
+        sink.checksum, sink.size, self.is_data, self.parts = 0, 0, True, []
+        if id(kind) in _CONTAINERS:
+            self.parts += kind.__name__, *obj, *(obj.values() if kind is dict else ())
+        elif id(kind) not in _PICKLED_WHOLE:
+            self.reducer_override(obj)
+        for index, it in enumerate(self.parts):
+            is_long = (type(it) is str or type(it) is bytes) and len(it) > _TABLE_LENGTH
+            if is_long or type(it) is bytearray or id(type(it)) not in _PICKLED_WHOLE:
+                inner.append(self._node_of(it))
+                self.parts[index] = ()
+        pickle.Pickler(sink, protocol=5).dump(obj if id(kind) in _PICKLED_WHOLE else self.parts)
+        node.checksum, node.size, node.is_data = sink.checksum, sink.size, self.is_data
+        node.inner = tuple(inner)
+        if id(kind) in _CONTAINERS and len(obj) <= _TABLE_LENGTH:
+            # Its pickle repeats the keys that it shares with others, and fewer looks go into a large value.
+            node.size = _BYTES_PER_CONTAINER + len(self.parts)
 
 
 def cells_of(array: Any) -> object:
