@@ -43,5 +43,5 @@ A tester found three stalls that e9aff426 did not have. The tests are in `tests/
 - Mended: only a container of over 1,000 items was read once for all globals. With 200 globals that lead to 200 dicts of 200 objects, a program that imported in 3.7 s
   had not ended after a minute (`a_table_of_small_tables`, and `tests/test_summaries.py`). Once a module is read in parts, each object is now read once in a look,
   into a node with its checksum and its links. Each global still follows the links outside long containers, since a checksum for each object would not show
-  that a shared list has been replaced by an equal copy. That takes 23 ms for that table, where reading it took 400 ms. The first reading in parts takes 1.8 times
+  that a shared list has been replaced by an equal copy. That takes 17 ms for that table, where reading it took 400 ms. The first reading in parts takes 1.8 times
   as long as it did, and a fifth more memory. Only values after a module's first 384 MiB, and those too deep for the pickler, are read so.

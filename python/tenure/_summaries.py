@@ -170,14 +170,19 @@ def _summary_in_parts(value: object, users_modules: Container[str]) -> Summary:
 def _summarize_table(root: _Node) -> tuple[Summary, list[int]]:
     """The nodes are numbered from the root, so it shows which are shared, but not which were read first."""
     numbers, counter, level, checksum = {root: 0}, itertools.count(1), [root], 0
-    while level:  # This runs for each value that leads to a node, so its inner loops are left to C.
-        count, inner = len(numbers), itertools.chain.from_iterable(map(operator.attrgetter("inner"), level))
-        links = tuple(map(numbers.setdefault, inner, counter))
-        checksum = hash((checksum, links, tuple(map(operator.attrgetter("checksum"), level))))
+    size, rare = _BYTES_PER_VALUE, list[_Node]()
+    while level:  # This runs for each value that leads to a node, so it must be far quicker than reading.
+        count, inner, checksums = len(numbers), list[_Node](), []
+        for node in level:
+            inner += node.inner
+            checksums.append(node.checksum)
+            size += node.size
+            if node.table_id or not node.is_data:
+                rare.append(node)
+        checksum = hash((checksum, tuple(checksums), tuple(map(numbers.setdefault, inner, counter))))
         level = list(itertools.islice(reversed(numbers), len(numbers) - count))
-    size = sum(map(operator.attrgetter("size"), numbers)) + _BYTES_PER_VALUE
-    summary = Summary(checksum, size, all(map(operator.attrgetter("is_data"), numbers)))
-    return summary, list(filter(None, map(operator.attrgetter("table_id"), numbers)))
+    summary = Summary(checksum, size, all(it.is_data for it in rare))
+    return summary, [it.table_id for it in rare if it.table_id]
 
 
 @contextlib.contextmanager
