@@ -7,7 +7,6 @@ import signal
 import socket
 import subprocess
 import threading
-import time
 
 import numpy as np
 import psutil
@@ -263,8 +262,6 @@ def test_a_second_signal_ends_a_drain(cluster, trace, second):
     trace.wait_for("gate")
     node.process.terminate()
     eventually(lambda: member_of(cluster, node)["draining"], "the status to show the drain")
-    if second == signal.SIGTERM:
-        time.sleep(1.1)  # Any sooner, it would be part of the same shutdown.
     node.process.send_signal(second)
     assert node.process.wait(PATIENCE_S) == 0
     assert "--drain-timeout" not in node.log.read_text()

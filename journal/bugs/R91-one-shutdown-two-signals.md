@@ -12,19 +12,17 @@ The first process passes its signal on, so the node got two, and took the second
 
 ## Fix
 
-A further SIGTERM within a second of the first is the same request (`crates/cli/src/serve.rs`). SIGINT stops the node at any time.
+The first process passes its first SIGTERM on as SIGUSR1, on which the node drains, and which it does not count (`crates/cli/src/serve.rs`). It passes a second on as SIGINT.
 
 ## Tests
 
-`test_a_node_in_a_container_drains_when_a_shutdown_signals_every_process` in `tests/bugs/test_procedures.py`.
-
-`test_a_second_signal_ends_a_drain` in `tests/test_draining.py` sent its second SIGTERM at once, which pinned the old behaviour. It now waits 1.1 s first, and asserts the same.
+`test_a_node_in_a_container_drains_when_a_shutdown_signals_every_process` in `tests/bugs/test_procedures.py`, and `test_an_operators_second_sigterm_stops_a_draining_node` in `tests/bugs/test_stopping.py`.
 
 ## Cost
 
-Two quick SIGTERMs no longer stop a node at once. A shutdown whose signals are over a second apart still does.
+SIGUSR1 no longer kills a node. Some other program that passes SIGTERM on to a node still makes a second signal of it.
 
 ## Review
 
-The changed test is looser than the promise that a second signal stops the node at once. An operator's two SIGTERMs 0.2 s apart now leave the node draining
-(`second_sigterm` in `tests/bugs/test_stopping.py`). That is left. The sender would tell the two cases apart: an echo comes from the node's parent, and the other signal does not.
+The first fix took any SIGTERM within a second of the first for the same request, and had `test_a_second_signal_ends_a_drain` wait 1.1 s. Somebody who did not write it found that
+looser than the promise that a second signal stops the node at once. That test is now as it was, and the second fix has not been attacked in turn.

@@ -7,8 +7,6 @@ from typing import NoReturn
 
 from tenure import _native, _signals
 
-_STOPPING_SIGNALS = (signal.SIGINT, signal.SIGTERM)
-
 
 def main() -> None:
     _signals.reset_inherited()
@@ -23,8 +21,10 @@ def main() -> None:
 
 def _reap_orphans(node: int) -> NoReturn:
     """A container's first process inherits what tasks leave, and the node waits only for its own children."""
-    for number in _STOPPING_SIGNALS:
-        signal.signal(number, lambda number, frame: os.kill(node, number))
+    # The node drains on SIGUSR1, and does not count it as a SIGTERM. It stops at once on SIGINT.
+    for_sigterm = iter([signal.SIGUSR1])
+    signal.signal(signal.SIGTERM, lambda number, frame: os.kill(node, next(for_sigterm, signal.SIGINT)))
+    signal.signal(signal.SIGINT, lambda number, frame: os.kill(node, number))
     while (ended := os.wait())[0] != node:
         pass
     code = os.waitstatus_to_exitcode(ended[1])

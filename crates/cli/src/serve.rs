@@ -4,10 +4,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
@@ -21,9 +21,8 @@ const FEWEST_DESCRIPTORS: u64 = 256;
 /// Enough for the connections of a fleet of a thousand.
 const AMPLE_DESCRIPTORS: u64 = 4096;
 const ROUTE_RETRY: Duration = Duration::from_millis(500);
-/// A shutdown that signals every process reaches a node twice if its parent passes signals on, as a container's first
-/// process does. So a further SIGTERM within this time is the same request.
-const SHUTDOWN_SPREAD: Duration = Duration::from_secs(1);
+/// How a container's first process passes its SIGTERM on. A shutdown may send the node its own too, which is no second one.
+const FORWARDED_SIGTERM: i32 = SIGUSR1;
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
     let arguments::Head { host, port, dir, etcd } = arguments;
@@ -75,13 +74,13 @@ pub(crate) fn node(
             let mut signals = signals.forever().peekable();
             let drain = || drain(&node, arguments.drain_timeout);
             // With no thread to be had it still drains, but a second signal has to wait.
-            if signals.next_if_eq(&SIGTERM).is_some()
-                && thread::Builder::new().spawn_scoped(scope, drain).is_err()
-            {
+            let first = signals.next_if(|&signal| signal != SIGINT);
+            if first.is_some() && thread::Builder::new().spawn_scoped(scope, drain).is_err() {
                 drain();
             }
-            let first = Instant::now();
-            if signals.any(|signal| signal != SIGTERM || first.elapsed() >= SHUTDOWN_SPREAD) {
+            let mut has_had_sigterm = first == Some(SIGTERM);
+            let mut is_second = |signal| signal == SIGTERM && std::mem::replace(&mut has_had_sigterm, true);
+            if signals.any(|signal| signal == SIGINT || is_second(signal)) {
                 info!("stopping");
                 node.stop();
             }
@@ -149,5 +148,5 @@ fn prepare(credentials: &Credentials) -> Result<Signals> {
              any code here; set TENURE_TOKEN to the output of `openssl rand -hex 32`"
         );
     }
-    Ok(Signals::new([SIGINT, SIGTERM])?)
+    Ok(Signals::new([SIGINT, SIGTERM, FORWARDED_SIGTERM])?)
 }
