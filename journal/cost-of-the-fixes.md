@@ -109,3 +109,18 @@ Empty tasks are 3.2 times slower, which is 10 µs more for each, and a call take
 
 **Empty tasks are three times slower**, which is 9 µs more for each. A call takes 25% longer, and 30% at p99. The main job and `nights.py` differ by less than their runs do.
 These benchmarks do not use Dask, whose graphs now [start their own workers](bugs/W330-graphs-that-share-workers.md#cost).
+
+## At 94e7b82d, against e9aff426 (seed 10)
+
+This has the first fixes of the bugs from R1 on, without their last mends. The host kept the machine waiting for under 1 CPU second in each run.
+
+| | e9aff426 | 94e7b82d |
+|---|---|---|
+| `nightly`: million tasks an hour | 33.4, 32.4, 34.8 | 35.6, 31.8, 33.4 |
+| the same, as a share of the limit | 0.83, 0.75, 0.92 | 0.90, 0.81, 0.88 |
+| `tasks`: thousand a second | 72, 67, 89 | 68, 68, 57 |
+| `latency` p50, ms | 0.33, 0.37, 0.34 | 0.35, 0.39, 0.37 |
+| `latency` p99, ms | 0.63, 0.64, 0.58 | 0.56, 0.67, 0.67 |
+
+The main job's median is the same. Empty tasks are 6% slower and a call takes 8% longer, and all the ranges overlap.
+These benchmarks return only trusted values, and cancel nothing. So they do not show what [a second copy](doubted-results.md#cost) or [a cancel](bugs/R18-interrupted-worker.md#cost) now costs.

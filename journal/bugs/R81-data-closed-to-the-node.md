@@ -1,4 +1,4 @@
-# R81: a package's data seemed absent to a node with its own user
+# R81: a package's data seemed absent to a node with its own user (open)
 
 Found by a tester of the operator's tools, at e9aff426.
 

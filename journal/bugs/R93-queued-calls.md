@@ -1,4 +1,4 @@
-# R93: a large queued call of an Executor saw later values
+# R93: a large queued call of an Executor saw later values (open)
 
 Found by a tester of the clients, at e9aff426.
 

@@ -1,4 +1,4 @@
-# R94: every worker of a pool was "MainProcess"
+# R94: every worker of a pool was "MainProcess" (open)
 
 Found by a tester of the clients, at e9aff426.
 
