@@ -31,15 +31,21 @@ Steps of a chain do not wait for this, and do not run again for it ([R22](bugs/R
 - If only doubted tasks have read the value, it is freed. So a chain keeps its end, and its recipes.
 - If a plain result's recipe needs it, the owner keeps it like a dropped `put`, and its own recipe goes. Beyond a quarter of the
   store, that happens only once it is on disk.
-- A result that is at most half the size of the dropped values that it read is kept in their place.
 
-Doubt does not pass down from a doubted input. Otherwise one model object would send a whole job's results to its driver.
+Such a value is never evicted. So a plain result is doubted in place of its doubted inputs, which are then freed, if it is at most half their size,
+or if the dropped values that its owner keeps exceed their budget: an eighth of the store, or a quarter of the lineage budget if that is less.
+Its second copy is a spare, and crosses the owner's link like any other.
+
+That is decided as its task ends, and an input counts only if the program has dropped it, or no other task has been given it. Doubt passes down no further.
+Otherwise one model object would send a whole job's results to its driver.
 
 ## What is left
 
 - Plain data that really differs from run to run is not found out in advance.
 - A full disk drops all its spare copies at once. Until another node has one, each of those results has one copy and its recipe.
   With no other node that has room, it stays so.
+- A result that is ready is not doubted afterwards. So dropped values can still exceed their budget, and fill a small disk: if the program drops them only after
+  many of their readers have finished, if it holds each while several tasks read it, or in the seconds before those beyond a quarter of the store reach the disk and count.
 - A dropped value that the owner has no room for is only archived on other nodes, which may drop it.
 - After a runner's death, the owner's copies of its results are no longer spare, so they can leave a small disk with no room for a `put`.
 
@@ -88,7 +94,7 @@ Directed cases found five things that e9aff426 did not do. They are in `tests/bu
 | After a drain, the driver had no room to `put`. | The heir was the node that had a copy, so the driver's spare became the only one. | Mended: another node inherits, and the spare stays. |
 | A node's stall of 2 s ran finished tasks again, if their copies were on their way. | Outputs were given up at the first suspicion. | Mended: they are waited for as by a reader, for 3.5 s. |
 | After a kill, the driver had no room to `put`. | Its copies are promoted for good, and no second one is made again. | Left. It could hand them on when its disk refuses. |
-| With no fault, a job that made plain results of matrices and dropped those filled its driver, whose `put` and `get` then failed. | Dropped values on the disk, and the summaries that are cut in their place, are never evicted and have no bound. With a full disk, `kept_share` still counts inputs that will not be kept, so cuts go on into memory. | Left. A summary could be doubted instead of cut, and so be a spare. |
+| With no fault, a job that made plain results of matrices and dropped those filled its driver, whose `put` and `get` then failed. | Dropped values on the disk, and the summaries that are cut in their place, were never evicted and had no bound. | Mended: a summary is doubted instead of cut, and so is any such result once the dropped values exceed their budget. But see [what is left](#what-is-left). |
 | With no fault, the program's own write to the driver's `TMPDIR` got `ENOSPC`. | Spare copies take the disk's last block, and give way only to the store's own writes. | Left. The core would have to know how much is free. |
 
 So the owner's own `put` and `get` do not always come first. And its link sets the job's pace: behind 100 Mbit/s, a job whose 140 MB of doubted results the driver

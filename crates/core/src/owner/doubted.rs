@@ -4,7 +4,9 @@
 //! may be rebuilt differently, or that its worker has had a child which may not repeat. `precautions` acts on it.
 
 use super::books::Books;
-use super::entry::Entry;
+use super::entry::{Entry, Stage};
+use super::lineage;
+use crate::context::Services;
 use crate::{Outcome, Output, Reach, TaskSeq, Template};
 
 /// Whether outputs that have a recipe must not rely on it alone. Inline ones never do.
@@ -21,6 +23,22 @@ pub(super) fn is_doubted(books: &mut Books, seq: TaskSeq, outputs: &[Output], re
         && (task.inputs().iter().any(|&input| results.own(input).is_some_and(Entry::may_change))
             || (reach == Reach::Handles
                 && task.handles().iter().any(|&each| results.may_lead_to_change(each))))
+}
+
+/// Whether a first run's outputs are doubted so that its doubted inputs need not be kept for its recipe. Those would never
+/// be evicted, whereas the outputs' second copies are spares. It is so if the outputs are far smaller, or too much is kept.
+pub(super) fn replaces_inputs(books: &Books, seq: TaskSeq, outputs: &[Output], services: &Services) -> bool {
+    let task = books.tasks.get(seq).expect("it has a run");
+    // One that the program holds and shares among tasks, such as a model, must not send all their results to the owner.
+    let is_for_this_task = |input: &&Entry| {
+        let securing_holds = u32::from(matches!(input.stage, Stage::Securing(_)));
+        input.retains == 1 || input.holds == input.task_holds + securing_holds
+    };
+    let inputs = task.handles().iter().filter_map(|&handle| books.results.own(handle));
+    let inputs = inputs.filter(|input| input.needs_precaution()).filter(is_for_this_task);
+    let freed: u64 = inputs.filter_map(|it| Some(it.stored()?.size / u64::from(it.retains))).sum();
+    let bytes: u64 = outputs.iter().map(Output::stored_bytes).sum();
+    bytes > 0 && freed > 0 && (2 * bytes <= freed || lineage::retains_too_much(books, services))
 }
 
 /// A parent's rebuild runs its children again, whatever has been kept of them. And a worker may cache what a child has

@@ -177,7 +177,9 @@ fn accept(
         nested_reads::record(books, seq, read);
     }
     let must_keep = prospect == Prospect::Keep;
-    let is_doubted = !must_keep && doubted::is_doubted(books, seq, outputs, reach);
+    let is_doubted = !must_keep
+        && (doubted::is_doubted(books, seq, outputs, reach)
+            || (!is_rebuild && doubted::replaces_inputs(books, seq, outputs, services)));
     let run = books.tasks.run(seq);
     (run.gives_up_recipe, run.is_doubted) = (must_keep, is_doubted);
     let mut pending = u32::from(ended.awaits_leader);
@@ -291,7 +293,7 @@ pub(super) fn commit(books: &mut Books, seq: TaskSeq, services: &mut Services) {
             books.tasks.lose_dependent(seq, &mut books.results);
         } else {
             (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);
-            lineage::on_ready(books, result, weight.dropped_bytes, services);
+            lineage::on_ready(books, result, services);
         }
         books.results.release(result);
     }

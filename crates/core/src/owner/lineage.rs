@@ -56,8 +56,6 @@ impl Lineage {
 pub(super) struct Weight {
     pub recipe_bytes: u32,
     pub kept_bytes: u32,
-    /// The doubted values among those that only tasks still hold. They are about to be kept for this recipe's sake.
-    pub dropped_bytes: u32,
 }
 
 pub(super) fn weigh(books: &Books, seq: TaskSeq) -> Weight {
@@ -65,31 +63,21 @@ pub(super) fn weigh(books: &Books, seq: TaskSeq) -> Weight {
     let ancestors =
         task.handles().iter().filter_map(|&handle| Some((handle.seq, books.results.own(handle)?)));
     let inherited: u64 = ancestors.clone().map(|(_, it)| u64::from(it.lineage_bytes / it.retains)).sum();
-    let dropped =
-        ancestors.clone().filter(|(_, it)| it.is_doubted && it.holds == it.task_holds && !task.is_doubted());
-    let dropped = dropped.filter_map(|(_, it)| Some(it.stored()?.size / u64::from(it.retains))).sum();
     let kept = books.results.kept_share(ancestors.map(|(seq, _)| seq), task.is_doubted());
     let for_each_result =
         |bytes: u64| (bytes / u64::from(task.template.returns)).try_into().unwrap_or(u32::MAX);
-    Weight {
-        recipe_bytes: for_each_result(task.bytes() + inherited),
-        kept_bytes: for_each_result(kept),
-        dropped_bytes: for_each_result(dropped),
-    }
+    Weight { recipe_bytes: for_each_result(task.bytes() + inherited), kept_bytes: for_each_result(kept) }
 }
 
 /// Cuts a new result that has a long history. A running total is never held long enough for the scan to
-/// find it, and this also bounds how much one rebuild can replay. It also cuts one that is far smaller than the
-/// doubted values that would be kept for it, whatever the budget.
-pub(super) fn on_ready(books: &mut Books, seq: Seq, dropped_bytes: u32, services: &mut Services) {
+/// find it, and this also bounds how much one rebuild can replay.
+pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
     let long = books.lineage.budget_bytes / if excess(books) > 0 { 1024 } else { 4 };
     let retains_too_much = retains_too_much(books, services);
     let entry = books.results.entry(seq);
     let lineage_bytes = u64::from(entry.lineage_bytes);
     let is_long = lineage_bytes >= long && entry.stored().is_some_and(|stored| stored.size <= lineage_bytes);
-    let is_summary = entry.stored().is_some_and(|stored| 2 * stored.size <= dropped_bytes.into());
     if (retains_too_much && frees_kept_values(entry))
-        || (is_summary && services.store.is_disk_accepting(&services.cx))
         || (is_long && !services.store.is_disk_full(&services.cx))
     {
         cut(books, seq, services);
@@ -122,7 +110,7 @@ pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
 }
 
 /// The budget is well within the store's, so that the values fit there if the disk is small.
-fn retains_too_much(books: &Books, services: &Services) -> bool {
+pub(super) fn retains_too_much(books: &Books, services: &Services) -> bool {
     books.results.retained_bytes() > (books.lineage.budget_bytes / 4).min(services.store.budget_bytes() / 8)
 }
 

@@ -639,7 +639,7 @@ impl Store {
     }
 
     /// Whether the disk has refused nothing lately. It is tried again much sooner for what must have room.
-    pub fn is_disk_accepting(&self, cx: &Context) -> bool {
+    fn is_disk_accepting(&self, cx: &Context) -> bool {
         !self.shelf.has_refused_within(REFUSAL_REMEMBERED_FOR, cx.now)
     }
 
