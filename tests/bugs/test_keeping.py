@@ -108,6 +108,26 @@ def test_plain_result_outlives_its_node_though_its_doubted_input_was_dropped(sit
     assert len(runs.read_text()) == 5
 
 
+@pytest.mark.parametrize("length", [1000, 250_000], ids=["summaries", "over_budget"])
+def test_results_doubted_in_place_of_their_inputs_outlive_their_node(site, start, runs, length):
+    (node,) = site.add_nodes(1)
+    driver = start(f"""
+        tenure.init(object_store_memory=20_000_000)
+        dense = tenure.remote(lambda it: (it[0][:{length}] + 0,))
+        refs = []
+        for n in range(20):
+            refs.append(dense.remote(dense.remote(tenure.remote(make).remote(n, 2_000_000))))
+            tenure.wait(refs[-1:], fetch_local=False)
+        report(firsts(refs))
+        pause()
+        report(firsts(refs))
+        """)
+    assert driver.read() == list(range(20))
+    replace(site, node, driver)
+    assert driver.read() == list(range(20))
+    assert len(runs.read_text()) == 20
+
+
 def test_doubted_result_that_the_owners_disk_damages_falls_back_on_its_recipe(site, start):
     (node,) = site.add_nodes(1)
     driver = start("""
