@@ -18,8 +18,11 @@ A driver had 20 MB of memory and 40 to 60 MB of disk, and its tasks returned spa
 
 ## Fix
 
-FIXTEXT
+The first is mended for that pattern. A result is now doubted in place of its inputs if it is much smaller, or if the dropped values exceed their budget (`replaces_inputs` in `owner/doubted.rs`).
+So it has a spare copy, and they are freed. Nobody else has attacked that. [Dropped values can still have no bound](../doubted-results.md#what-is-left) if their readers were ready before the drop.
+
+For the others none has been tried yet. The second needs the core to know how much of the disk is free, and the third that the owner hands its copies on when its disk refuses.
 
 ## Tests
 
-The cases of R105 in `tests/bugs/open.txt`, from `tests/bugs/test_second_copies.py`.
+The cases of R105 in `tests/bugs/open.txt`, from `tests/bugs/test_second_copies.py`. Those of the first are `dropped_matrices_leave_the_driver_room`, in the same file, and pass.
