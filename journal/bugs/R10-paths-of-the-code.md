@@ -21,4 +21,4 @@ still refused if that copy is missing too, or if the path was compressed or enco
 
 ## Tests
 
-`pytest --runxfail tests/bugs -k "where_a_node_keeps_the_jobs_code or mentions_its_modules_file or text_of_a_traceback_outlasts"` runs its cases.
+The case of R10 in `tests/bugs/open.txt`, from `test_more_lineage.py`. `pytest --runxfail tests/bugs -k "where_a_node_keeps_the_jobs_code or mentions_its_modules_file or text_of_a_traceback_outlasts or encoded_traceback"` runs those and their controls.

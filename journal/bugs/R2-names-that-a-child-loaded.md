@@ -1,6 +1,6 @@
 # R2: a result was lost if its task's child had loaded a pickled handle
 
-Found by the outside tester.
+Found by the outside tester. We reproduced it on the code of e9aff426 first: 12 of 12 results were lost, in one job and across two. No promise leaves it out.
 
 ## How it showed
 

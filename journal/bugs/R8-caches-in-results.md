@@ -1,4 +1,4 @@
-# R8: a result was lost if a task had only read an object like it
+# R8: a result was lost if a task had only read an object like it (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -25,3 +25,8 @@ Only listed types, and classes with no code that runs on a finished instance, re
 ## Review
 
 See [the review of the worker's rule](../trusted-results.md#review), which mended three regressions.
+
+## What is left
+
+A function may add a cache to a module's object from outside a class that has no methods. Such a result is trusted, and its rebuild is refused.
+Nothing in the value shows that, so closing it means doubting every instance. The test is `added_a_cache_to_it` in `tests/bugs/test_more_lineage.py`.
