@@ -1,6 +1,7 @@
 """`site` runs real processes on loopback. `sandboxed` gives them a network that can be cut."""
 
 import os
+import tempfile
 import traceback
 from pathlib import Path
 from typing import NamedTuple
@@ -58,6 +59,14 @@ def pytest_runtest_call(item):
         if case and (case.text in str(error) if case.text else is_comparison):
             raise BugShown(case.bug) from error
         raise
+
+
+@pytest.fixture
+def short_temporary_folder(private_machine):
+    """`multiprocessing` makes sockets there, whose paths may have 107 bytes. The test's own folder may be too deep."""
+    with tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True) as folder:
+        os.environ["TMPDIR"] = folder
+        yield
 
 
 @pytest.fixture

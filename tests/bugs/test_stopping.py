@@ -57,6 +57,7 @@ def use_a_pool(method: str) -> None:
 
 
 @pytest.mark.parametrize("method", ["spawn", "forkserver", pytest.param("fork", id="control")])
+@pytest.mark.usefixtures("short_temporary_folder")
 def test_cancels_leave_no_worker_for_a_process_pool_that_has_ended(cluster, trace, method):
     cluster.start(cpus=1)
 
