@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::demand::DemandEstimate;
 use super::fleet::{Access, Fleet};
 use super::headless::SlowStart;
+use crate::timing::TICK;
 use crate::{AllocationUpdate, ClaimId, DemandReport, Job, JobId, NodeId, NodePool, Resources, Time};
 
 /// A claim that has had no tasks for this long is given up.
@@ -111,6 +112,10 @@ impl Claims {
                 has_borrowed |= claim.grow_without_head(id, fleet, now);
             } else if !claim.demand.has_backlog() {
                 fleet.return_unused(id);
+                let is_working = id.pool == NodePool::Cpu && claim.demand.idle_for(now) <= TICK;
+                if is_working && borrowing == Borrowing::FromHead {
+                    fleet.borrow_room(id);
+                }
             }
         }
         has_borrowed

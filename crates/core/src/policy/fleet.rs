@@ -2,7 +2,7 @@
 //!
 //! A claim's tasks go to the nodes in its *scope*: those that the head has allocated to it, and idle ones that it has
 //! borrowed. A node with a free CPU comes first, and among those always the same few, so that a small job uses few
-//! nodes. The others follow by how full this node's window on them is. Choosing costs no more as the cluster grows.
+//! nodes, until their stores fill. The others follow by how full this node's window on them is. Choosing costs no more as the cluster grows.
 //!
 //! A scope is only a preference. A task that no node in it could run goes outside.
 
@@ -156,6 +156,19 @@ impl Fleet {
             self.scope(claim).filter(|(_, access)| *access == Access::Borrowed).map(|(node, _)| node);
         for node in borrowed.filter(|node| !self.nodes[node].has_lanes()).collect::<Vec<_>>() {
             self.set_access(claim, node, None);
+        }
+    }
+
+    /// A job that needs few CPUs has few nodes, and would spill there while other stores are empty.
+    pub fn borrow_room(&mut self, claim: &ClaimId) {
+        let mut in_scope = self.ranked(claim).map(|(_, seat)| seat).peekable();
+        let is_short_of_room = in_scope.peek().is_some() && in_scope.all(|seat| seat.load.is_filling);
+        drop(in_scope);
+        if is_short_of_room {
+            let mut candidates = self.candidates(claim, &Resources::cpus(1)).into_iter();
+            if let Some(node) = candidates.find(|node| !self.nodes[node].load.is_filling) {
+                self.borrow(claim, node);
+            }
         }
     }
 

@@ -42,6 +42,7 @@ pub(super) struct Demand {
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
     backfill: u64,
+    is_filling: bool,
     closed: Option<Closed>,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
@@ -69,6 +70,7 @@ impl Demand {
             submitters,
             active: 0,
             backfill: 0,
+            is_filling: false,
             closed: None,
             changed,
             warned,
@@ -94,6 +96,13 @@ impl Demand {
     /// See [`Load::backfill`].
     pub fn set_backfill(&mut self, cpu: u64) {
         if std::mem::replace(&mut self.backfill, cpu) != cpu {
+            self.changed.extend(self.submitters.keys());
+        }
+    }
+
+    /// See [`Load::is_filling`].
+    pub fn set_filling(&mut self, is_filling: bool) {
+        if std::mem::replace(&mut self.is_filling, is_filling) != is_filling {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -166,6 +175,7 @@ impl Demand {
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
                 backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
+                is_filling: self.is_filling,
             };
             // A dead submitter gets no message, so if it rejoins it must not count as told.
             let load = if cx.roster.is_dead(node) { Load::default() } else { load };

@@ -66,6 +66,7 @@ struct Owned {
 #[derive(Clone, Debug, Default)]
 struct Share {
     bytes: u64,
+    primary_bytes: u64,
     count: usize,
     /// One for each kind.
     lines: [Line; 5],
@@ -85,6 +86,11 @@ impl Copy {
     pub fn is_orphan(&self) -> bool {
         self.kind == Kind::Orphan
     }
+
+    /// The shared memory that it takes, if it is a primary.
+    fn primary_bytes(&self) -> u64 {
+        if self.kind == Kind::Primary && !self.extent.is_on_disk() { self.extent.len } else { 0 }
+    }
 }
 
 impl Copies {
@@ -102,6 +108,7 @@ impl Copies {
         if !copy.extent.is_on_disk() {
             let share = self.shares.entry(copy.job).or_default();
             share.bytes += copy.extent.len;
+            share.primary_bytes += copy.primary_bytes();
             share.count += 1;
         }
         let owned = self.by_owner.entry(id.result.owner).or_default();
@@ -116,7 +123,13 @@ impl Copies {
     }
 
     pub fn set_kind(&mut self, id: CopyId, kind: Kind) {
-        self.get_mut(id).expect("it is here").kind = kind;
+        let copy = self.get_mut(id).expect("it is here");
+        let before = copy.primary_bytes();
+        copy.kind = kind;
+        let (job, after) = (copy.job, copy.primary_bytes());
+        if let Some(share) = self.shares.get_mut(&job) {
+            share.primary_bytes = share.primary_bytes - before + after;
+        }
         self.enqueue(id);
     }
 
@@ -229,6 +242,10 @@ impl Copies {
         self.shares.values().map(|share| share.bytes).sum()
     }
 
+    pub fn primary_bytes_in_memory(&self) -> u64 {
+        self.shares.values().map(|share| share.primary_bytes).sum()
+    }
+
     /// A cached copy that no search could find would keep its room from values that are held.
     pub fn validate_lines(&self, extents: &Extents) {
         let lines = self.shares.values().map(|share| &share.lines[Kind::Cached as usize]);
@@ -281,6 +298,7 @@ impl Copies {
 fn uncharge(shares: &mut BTreeMap<JobId, Share>, copy: &Copy) {
     if let Some(share) = shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {
         share.bytes -= copy.extent.len;
+        share.primary_bytes -= copy.primary_bytes();
         share.count -= 1;
         if share.count == 0 {
             shares.remove(&copy.job);

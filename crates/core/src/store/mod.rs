@@ -652,6 +652,11 @@ impl Store {
         self.room.budget
     }
 
+    /// See [`Load::is_filling`](crate::Load::is_filling).
+    pub fn is_filling(&self) -> bool {
+        self.shelf.copies.primary_bytes_in_memory() > self.room.budget / 2
+    }
+
     pub fn copies(&self) -> usize {
         self.shelf.copies.len()
     }

@@ -230,7 +230,7 @@ pub enum RunState {
     Stalled { for_ms: u32 },
 }
 
-/// What a submitter cannot work out for itself about a runner's CPUs.
+/// What a submitter cannot work out for itself about a runner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Load {
     /// How much other submitters want.
@@ -242,6 +242,8 @@ pub struct Load {
     pub lacks_named: bool,
     /// How much is free only because the attempts that are queued need more than that.
     pub backfill: u64,
+    /// Half of its store is taken by copies that it could only spill.
+    pub is_filling: bool,
 }
 
 /// Why an owner's node will not list a holder or locate a result.

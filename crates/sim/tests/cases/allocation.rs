@@ -127,3 +127,12 @@ fn a_task_that_needs_a_rare_resource_is_recalled_for_a_node_outside_the_allocati
         script.check(|report| ended_by(8.0, report));
     }
 }
+
+#[test]
+fn a_job_that_needs_one_cpu_does_not_spill_while_other_stores_are_empty() {
+    let quick =
+        |place| [submit(Task::new([], vec![value(LARGE, &[])]), &[], &[]), finish(place), sleep(0.03)];
+    let mut script = Script::new(NODES, (0..100).flat_map(quick).collect::<Vec<_>>());
+    script.0.nodes.iter_mut().for_each(|node| node.store_bytes = 40 * LARGE);
+    script.check(|report| saw(report, "disk: spilled", ..1));
+}
