@@ -1,7 +1,7 @@
 """A worker that imports one of the caller's modules again must not empty a file of the caller's.
 
-That is one that the driver has too and that has changed since the driver's own import began, or one that a
-pool's caller is writing or its imports have written. A forked worker would not run the module at all. So what
+That is one that it shares with the driver, or one that a pool's caller is writing or its imports have
+written. No clock decides that. A forked worker would not run the module at all. So what
 the import does to such a file happens to a scratch file, since the caller has done it already, and later
 writes begin at the real file's end. Until then the import can read back what it wrote.
 """
@@ -10,7 +10,9 @@ import builtins
 import contextlib
 import errno
 import fcntl
+import functools
 import io
+import json
 import os
 import re
 import shutil
@@ -23,13 +25,13 @@ from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple
 
 from tenure import _command_line, _databases
-from tenure._code import cache, questions
+from tenure._code import cache, folders, questions, writes
 from tenure._native import Client
 
 File = tuple[str, int]
-"""Its name and inode. Machines that share a disk number its device differently."""
-Files = dict[File, int]
-"""Each with a time when it was modified. An older file with the same inode is another machine's own."""
+"""Its name and inode. That only finds a candidate: see `questions.is_same_file`."""
+
+KEY = "work_folders"
 
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
 NATIVE_WRITERS = {
@@ -51,18 +53,29 @@ _LOCKS = {"FileLock", "InterProcessLock", "SoftFileLock", "filelock", "flock", "
 """An import that takes one expects other processes to run it too, and to see what it writes."""
 _NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
-_STILL_OPEN = 0
 written_by_imports: set[str] = set()
+_changed: set[str] = set()
+"""What this process's Python code has written, made or removed since it first imported a local module."""
+_work_folders: set[str] = set()
+"""Those in which its imports have removed or renamed something, which may have been a temporary file."""
 
 
 class _Claim(NamedTuple):
     """Why the caller wants a file left alone."""
 
+    path: str
+    identity: str | None
+    """These two are the caller's."""
     is_still_open: bool = False
     is_output: bool = True
     """Otherwise it may be a temporary file of this import's, which must be removed."""
     is_named: bool = False
     """By the command line."""
+    is_seen: bool = True
+    """Otherwise the caller was never seen to touch it, and it may be left over from an earlier worker."""
+
+
+Files = dict[File, _Claim]
 
 
 # The caller's side
@@ -74,25 +87,26 @@ def of_this_process() -> Files:
     for path in written_by_imports.copy():
         with contextlib.suppress(OSError):  # It has been removed.
             if stat.S_ISREG((status := os.stat(path)).st_mode):
-                found[os.path.basename(path), status.st_ino] = status.st_mtime_ns
-    for file, mode in _descriptors():
+                found[os.path.basename(path), status.st_ino] = _Claim(path, folders.identity(path))
+    for file, mode, number in _descriptors():
         if mode == os.O_WRONLY or (mode == os.O_RDWR and file in found):
-            found[file] = _STILL_OPEN
+            with contextlib.suppress(OSError):  # It has been closed.
+                found[file] = _Claim(os.readlink(link := _path_of(number)), folders.identity(link), True)
     return found
 
 
-def _descriptors() -> Iterator[tuple[File, int]]:
+def _descriptors() -> Iterator[tuple[File, int, int]]:
     for number in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It has been closed.
             status, mode = os.fstat(number), fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
             if number > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink:
-                yield (os.path.basename(os.readlink(_path_of(number))), status.st_ino), mode
+                yield (os.path.basename(os.readlink(_path_of(number))), status.st_ino), mode, number
 
 
-def claim_on(path: str, inode: int, since: float | None, names: set[str]) -> _Claim | None:
+def claim_on(path: str, inode: int, was_watched: bool, names: set[str]) -> _Claim | None:
     """The driver's answer to a worker whose import is about to empty or remove this file or folder.
 
-    `since` is when the driver's own import began, if that is known, and `names` are those that it may read.
+    `was_watched` is false if the driver's own import came before tenure's. `names` are those that it may read.
     """
     known = of_this_process().get((os.path.basename(path), inode))
     if known is None and names & (_LOCKS | _REBUILDERS):
@@ -100,17 +114,31 @@ def claim_on(path: str, inode: int, since: float | None, names: set[str]) -> _Cl
     if names & _LOCKS and not sys.argv[1:]:  # With arguments, it may be the output that they name.
         return None
     if (status := _status_of(path)) is None or status.st_ino != inode:
-        return None if known is None else _Claim(known == _STILL_OPEN)  # It may be mounted elsewhere.
-    if known is None and status.st_ctime < (since or _command_line.start_of_process()):
-        return None
+        return known  # It may be mounted elsewhere.
     named = set(map(os.path.realpath, _command_line.named_paths()))
     is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
     is_named = path in named
     if names & NATIVE_WRITERS and known is None and not is_named:
-        is_filled = since is None or _command_line.was_given_to_native_code(path)
+        is_filled = not was_watched or _command_line.was_given_to_native_code(path)
         if is_filled or not is_within:
             return None
-    return _Claim(known == _STILL_OPEN, known is not None or is_within, is_named)
+    is_seen = known is not None or is_named or path in _changed or not was_watched
+    is_still_open, is_output = known is not None and known.is_still_open, known is not None or is_within
+    return _Claim(path, folders.identity(path), is_still_open, is_output, is_named, is_seen)
+
+
+@functools.cache
+def _watch_changes() -> None:
+    def note(path: str, event: str) -> None:
+        _changed.add(path)
+        if event in ("os.remove", "os.rename") and getattr(_importing, "names", None):
+            _work_folders.add(os.path.dirname(path))
+
+    writes.watch_all(note)
+
+
+def work_folders() -> bytes:
+    return json.dumps(sorted(it for it in _work_folders.copy() if not _NOT_DATA.search(f"{it}/"))).encode()
 
 
 def noting() -> contextlib.AbstractContextManager[None]:
@@ -132,7 +160,13 @@ def follow_driver(client: Client) -> None:
 @contextlib.contextmanager
 def protecting_the_drivers(module: str) -> Iterator[None]:
     """The driver is asked only if the import is about to destroy something."""
-    names, start = vars(_importing).setdefault("names", []), _command_line.file_time()
+    names, before = vars(_importing).setdefault("names", []), dict[str, set[str]]()
+    if _client is None:
+        _watch_changes()
+    elif not names and _client.is_open:
+        for folder in json.loads(_client.want(KEY)):
+            with contextlib.suppress(OSError):
+                before[folder] = set(os.listdir(folder))
 
     def ask(path: str, status: os.stat_result) -> _Claim | None:
         is_sent = any(path.startswith(os.path.realpath(it) + "/") for it in cache.roots())
@@ -140,13 +174,17 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
             return None
         if not (answer := questions.ask(_client, "claim", names[-1], path, status.st_ino)):
             return None
-        claim = _Claim(*answer)
-        return claim._replace(is_output=claim.is_output or status.st_ctime < start)
+        if not questions.is_same_file(_client, path, (claim := _Claim(*answer)).path, claim.identity):
+            return None
+        folder, name = os.path.split(path)
+        is_new = folder in before and name not in before[folder]
+        return claim._replace(is_output=claim.is_output or not is_new)
 
     def is_the_drivers(path: str) -> bool:
         if _client is None or not names or (status := _status_of(path)) is None:
             return False
-        return bool(questions.ask(_client, "shares", names[-1], path, status.st_ino))
+        identity = questions.ask(_client, "shares", names[-1], path, status.st_ino)
+        return identity is not None and questions.is_same_file(_client, path, path, identity)
 
     with contextlib.ExitStack() as stack:
         if _client and not names:
@@ -163,8 +201,9 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
 
 def protecting(files: Files) -> contextlib.AbstractContextManager[None]:
     def look_up(path: str, status: os.stat_result) -> _Claim | None:
-        known = files.get((os.path.basename(path), status.st_ino))
-        return None if known is None or status.st_mtime_ns < known else _Claim(known == _STILL_OPEN)
+        if (known := files.get((os.path.basename(path), status.st_ino))) is None or _client is None:
+            return None
+        return known if questions.is_same_file(_client, path, known.path, known.identity) else None
 
     return _standing_in(_Opened(set(), look_up))
 
@@ -203,6 +242,18 @@ def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) ->
         file.flush()
         fcntl.fcntl(file, fcntl.F_SETFL, appends)
         os.dup2(file.fileno(), scratch, inheritable=False)
+
+
+def _replace_unless_begun_alike(path: str, scratch: int) -> None:
+    """The driver's import did not write this file, so tasks may need what the worker's has put there.
+
+    If the file begins with that, as with a heading or with nothing, the rest is what the job has added since.
+    """
+    with contextlib.suppress(FileNotFoundError), open(_path_of(scratch), "rb") as new, open(path, "r+b") as file:
+        if (content := new.read()) != file.read(len(content)):
+            file.seek(0)
+            file.write(content)
+            file.truncate()
 
 
 def _read_on_from(path: str, scratch: int) -> None:
@@ -256,6 +307,8 @@ class _Opened:
         self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
         self._removed: set[str] = set()
+        self._own_folders: set[str] = set()
+        """Those that the import has made. Native code may have filled them."""
         self._gone: dict[str, int] = {}
         """Those that the import has removed and not made again, with the times when they were modified."""
         self._held_back: list[tuple[weakref.ref[Any], str]] = []
@@ -330,6 +383,7 @@ class _Opened:
         self._note_made(real_path)
         if real_path not in self._removed:
             real(path, *args, **options)
+            self._own_folders.add(f"{real_path}/")
 
     def look(self, real: Any, path: Any, **options: Any) -> Any:
         self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
@@ -372,13 +426,16 @@ class _Opened:
 
     def finish(self) -> None:
         held_back, self._held_back, self.thread, self.has_ended = self._held_back, [], None, True
+        for path, scratch in self._scratch_files.items():
+            if (claim := self._claims.get(path)) and not claim.is_seen:
+                _replace_unless_begun_alike(path, scratch.fileno())
         for reference, path in held_back:
             if (opened := reference()) is None:
                 continue
             with contextlib.suppress(ValueError):  # It is closed.
                 opened.flush()
                 if opened.writable():
-                    is_still_open = (self._claims[path] or _Claim()).is_still_open
+                    is_still_open = bool((claim := self._claims[path]) and claim.is_still_open)
                     _move_to(path, opened.fileno(), opened.readable(), is_still_open)
                 else:
                     _read_on_from(path, opened.fileno())
@@ -420,7 +477,8 @@ class _Opened:
     def _claim_on(self, path: str) -> _Claim | None:
         if path not in self._claims and (status := _status_of(path)) is not None:
             is_plain = stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)
-            self._claims[path] = self._find_claim(path, status) if is_plain else None
+            is_own = path.startswith(tuple(self._own_folders))
+            self._claims[path] = self._find_claim(path, status) if is_plain and not is_own else None
         return self._claims.get(path)
 
     def _must_stay(self, path: str) -> bool:

@@ -17,6 +17,7 @@
 | `writes` | a worker | Tells a task's own writes from damage |
 | `questions` | both | What a worker asks about the driver's files |
 | `unsent` | a worker | Refuses to let a task pass over data files that only the driver has |
+| `outputs` | both | Which files in a node's own folders the job's tasks have written |
 | `opens` | a worker | Which files its native code has opened in an old checkout |
 | `importer` | a worker | Imports a module from its parcel |
 

@@ -152,12 +152,17 @@ def is_same(path: str, drivers_identity: str | None) -> bool:
 
 @functools.cache
 def _volume(device: int) -> str:
-    """Each machine gives a network file system a device number of its own, but they agree on its inodes."""
+    """Each machine gives a network file system a device number of its own, but they agree on its export."""
     if os.major(device) == 0:
         with open("/proc/self/mountinfo", errors="replace") as mounts:
             for mount in mounts:
-                kind = mount.partition(" - ")[2].partition(" ")[0]
-                if kind in _NETWORK_FILE_SYSTEMS and mount.split()[2] == f"0:{os.minor(device)}":
-                    return "network"
+                if mount.split()[2] == f"0:{os.minor(device)}" and (export := _export_of(mount)):
+                    return export
     with open("/proc/sys/kernel/random/boot_id") as boot:
         return f"{boot.read().strip()}/{device}"
+
+
+def _export_of(mount: str) -> str | None:
+    """The server and export in a line of `mountinfo`, if it is that of a network file system."""
+    kind, source, *_ = mount.partition(" - ")[2].split(" ")
+    return f"network/{source.rstrip('/')}" if kind in _NETWORK_FILE_SYSTEMS else None

@@ -2,23 +2,24 @@
 
 import contextlib
 import functools
+import io
 import json
 import os
+import posix
 import stat
 import sys
-import time
 from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import Any
 
-from tenure._code import local
+from tenure._code import folders, local
 from tenure._native import Client, file_checksum, note_doubt
 
 PREFIX = "question/"
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"age", "claim", "content", "has_imported", "imported", "shares", "stamp"}
+_SAFE_SUBJECTS = {"claim", "content", "has_imported", "imported", "is_output", "sees", "shares"}
 """Any other answer, such as a listing, changes when the driver writes a new file, so it causes doubt."""
 
 
@@ -31,8 +32,8 @@ def ask(client: Client, subject: str, *arguments: object) -> Any:
     return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))
 
 
-def answer(key: str, job_start: float) -> bytes:
-    """The driver's side. `job_start` is a reading of `time.monotonic`."""
+def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
+    """The driver's side."""
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
@@ -41,14 +42,34 @@ def answer(key: str, job_start: float) -> bytes:
         "claim": _claim,
         "shares": _shares,
         "size": os.path.getsize,
-        "stamp": stamp_of,
-        "age": lambda: time.monotonic() - job_start,
-        "content": lambda path: (content_of(path), time.monotonic() - job_start),
+        "sees": os.path.lexists,
+        "content": content_of,
+        "is_output": is_output,
     }
     with contextlib.suppress(Exception):
         _, subject, arguments = json.loads(key.removeprefix(PREFIX))
         return json.dumps(subjects[subject](*arguments)).encode()
     return b"null"
+
+
+def is_same_file(client: Client, path: str, drivers_path: str, drivers_identity: str | None) -> bool:
+    """For a file with the inode of the driver's, as each one has on a machine cloned from the same image.
+
+    Identities also differ on a shared file system that `folders` does not know, or that has two names. So the
+    driver is asked whether it sees a new file beside this one, or else has the same content.
+    """
+    if folders.is_same(path, drivers_identity):
+        return True
+    name = f".tenure-probe-{os.urandom(8).hex()}"
+    try:
+        io.FileIO(probe := os.path.join(os.path.dirname(path), name), "x").close()
+    except OSError:
+        return (content := content_of(path)) is not None and content == ask(client, "content", drivers_path)
+    try:
+        return bool(ask(client, "sees", os.path.join(os.path.dirname(drivers_path), name)))
+    finally:
+        with contextlib.suppress(OSError):
+            posix.unlink(probe)  # During an import, that of `os` is a stand-in.
 
 
 def _imported(module: str) -> object:
@@ -65,14 +86,14 @@ def _claim(module: str, path: str, inode: int) -> object:
     names = _import_reads.names_read_by(module)
     if b"partition_cols" in record.source():  # A keyword is not among the names.
         names.add("partition_cols")
-    return _open_files.claim_on(path, inode, record.start_time, names)
+    return _open_files.claim_on(path, inode, record.start_time is not None, names)
 
 
-def _shares(module: str, path: str, inode: int) -> bool:
-    """Whether the driver has imported that module, and has that very file."""
+def _shares(module: str, path: str, inode: int) -> str | None:
+    """The file's identity, if the driver has imported that module and its file has that inode."""
     from tenure import _modules  # That module needs this one.
 
-    return module in _modules.records and os.stat(path).st_ino == inode
+    return folders.identity(path) if module in _modules.records and os.stat(path).st_ino == inode else None
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:
@@ -81,12 +102,6 @@ def _data_in(folder: str, pattern: str) -> Iterator[str]:
     for name in glob.iglob(pattern, root_dir=folder, recursive=True):
         if "__pycache__" not in name and (pattern.endswith(".py") or not name.endswith(local.CODE_SUFFIXES)):
             yield name
-
-
-def stamp_of(path: str) -> list[int]:
-    """A copy that has kept its file's time of change has the same."""
-    status = os.stat(path)
-    return [status.st_size, int(status.st_mtime)]
 
 
 def content_of(path: str) -> str | None:

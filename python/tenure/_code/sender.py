@@ -11,9 +11,11 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `folder/...` | The modules in a folder that only a task has on its path, or the `Source` of one |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `command_lines` | Those that the driver's imports had: see `_command_line` |
+| `work_folders` | Those in which the driver's imports removed files: see `_open_files` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
+| `report/output/...` | Nothing. The key names a file that a task has written: see `outputs` |
 | `report/...` | Nothing. The key says which versions differ on a node. |
 """
 
@@ -23,13 +25,12 @@ import json
 import os
 import sys
 import threading
-import time
 import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure import _command_line
-from tenure._code import local, packages, questions, reloads
+from tenure import _command_line, _open_files
+from tenure._code import local, outputs, packages, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -52,7 +53,7 @@ class Sender:
 
     def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
-        self._start = time.monotonic()
+        self._outputs = outputs.Outputs()
         # These names, and the modules in these folders, are left to `runtime_env`.
         self._names_sent = env.module_names() | local.NEVER_SENT
         self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
@@ -70,6 +71,7 @@ class Sender:
             self._offer(archive)
         client.offer("names", b"[]")
         self._command_line, self._command_lines = list(map(str, sys.argv)), b""
+        self._work_folders = b""
         self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
@@ -117,6 +119,9 @@ class Sender:
         if (lines := _command_line.for_workers(self._command_line)) != self._command_lines:
             self._client.offer(_command_line.KEY, lines)
             self._command_lines = lines
+        if (folders := _open_files.work_folders()) != self._work_folders:
+            self._client.offer(_open_files.KEY, folders)
+            self._work_folders = folders
 
     def _check_not_too_late(self, new_names: set[str]) -> None:
         """A worker gives up a module of its node's for the driver's only as it starts."""
@@ -232,7 +237,9 @@ class Sender:
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
             if key.startswith(questions.PREFIX):
-                self._client.offer(key, questions.answer(key, self._start))
+                self._client.offer(key, questions.answer(key, self._outputs.has))
+            elif key.startswith(outputs.PREFIX):
+                self._outputs.note(key)
             elif key.startswith(FOLDER_PREFIX):
                 answer = b"null"
                 with contextlib.suppress(Exception):

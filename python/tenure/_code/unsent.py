@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FrameType
 from typing import Any, cast
 
-from tenure._code import cache, folders, local, questions
+from tenure._code import cache, folders, local, outputs, questions, writes
 from tenure._code.opens import Opens
 from tenure._native import Client
 
@@ -54,7 +54,7 @@ _OF_TOOLS = ("/.", "/__pycache__/", ".egg-info/", ".dist-info/")
 _PATHS_PER_QUESTION = 100
 _MOST_WATCHED_FOLDERS = 500
 _LOCK_WAIT_S = 5
-_LARGE_BYTES = 64 << 20
+_MAKING = {"open", "os.mkdir", "os.rename", "os.symlink", "os.truncate"}
 
 _client: Client | None = None
 _current: tuple[str, str] | None = None
@@ -76,9 +76,11 @@ _opened_by_python: set[str] = set()
 """The base names of the files that the audit hook has judged in the running task."""
 _read_natively: dict[int, tuple[object, str]] = {}
 """By `id`, the functions that have read an old file, which they may have kept."""
+_opened_natively: set[str] = set()
+"""What the kernel has reported in the running task."""
 
-_compared: set[str] = set()
-"""The files of a checkout that the running task may read."""
+_compared: dict[str, object] = {}
+"""The files of a checkout that the running task may read, each with its stamp at that time."""
 missed: dict[str, str] = {}
 """The files that the running task has looked for in vain, each with the path that it has for the driver."""
 missed_by_imports: dict[str, dict[str, str]] = {}
@@ -108,6 +110,7 @@ def watch(
     _checkouts.extend(path for path in _others if path != "/" and folders.has_code(path))
     if _checkouts:
         _opens = Opens(itertools.islice(_folders_of_checkouts(), _MOST_WATCHED_FOLDERS))
+        _watch_writes()
     if _others:
         _hook()
 
@@ -115,7 +118,28 @@ def watch(
 def note_move(drivers: str) -> None:
     global _current, _is_left_behind
     _current, _is_left_behind = (os.getcwd(), drivers), True
+    _watch_writes()
     _hook()
+
+
+@functools.cache
+def _watch_writes() -> None:
+    real_checkouts = list(map(os.path.realpath, _checkouts))
+
+    def note(path: str, event: str) -> None:
+        places = [*real_checkouts, _current[0]] if _current and _is_left_behind else real_checkouts
+        is_judged = event in _MAKING and any(_is_within(path, it) for it in places)
+        if _client and is_judged and not path.startswith(("/dev/", "/proc/", *cache.roots())):
+            outputs.report(_client, path)
+
+    writes.watch_all(note)
+
+
+def _take_native_events() -> None:
+    for path, is_written in _opens.take() if _opens else ():
+        _opened_natively.add(path)
+        if is_written and _client is not None:
+            outputs.report(_client, path)
 
 
 def _folders_of_checkouts() -> Iterator[str]:
@@ -387,11 +411,12 @@ def _check_listing(folder: str | None, pattern: str) -> None:
 
 
 def _is_output_folder(path: str) -> bool:
-    """One within a checkout whose entries have changed since the job began."""
+    """One within a checkout in which the job's tasks have written."""
     assert _client is not None
     if path in _checkouts or not any(_is_within(path, it) for it in _checkouts) or not os.path.isdir(path):
         return False
-    return os.stat(path).st_mtime > time.time() - (questions.ask(_client, "age") or 0)
+    _take_native_events()
+    return outputs.has_any_in(_client, path)
 
 
 def _not_sent() -> str:
@@ -418,44 +443,35 @@ def _check_reading(file: object) -> None:
         return
     if any(_is_within(path, it) for it in cache.roots()) or not os.path.isfile(path):
         return
-    if _is_out_of_date(_client, path):
+    if _differs(_client, path, path):
         raise UnsentDataError(
             f"This task reads {path}, but {os.uname().nodename} has another checkout there, whose file "
             "differs from the driver's. Make the path in the task, from the __file__ of a package that has "
             "the file. Or send it with runtime_env['working_dir'] and use a relative path, or give its "
             "content to the task. If each machine has its own, keep it in a hidden folder such as .cache."
         )
-    _compared.add(path)
+    _compared[path] = outputs.stamp_of(path)
 
 
 def _check_relative_reading(file: object, frame: FrameType) -> None:
-    """An import may have come before the move. A file that is newer than the job may be the task's own."""
+    """An import may have come before the move."""
     if _client is None or _current is None or not (path := _text(file)) or os.path.isabs(path):
         return
     if not os.path.isfile(path) or os.getcwd() != _current[0] or _importing_module(frame) is not None:
         return
-    drivers, age_of_job_s = questions.ask(_client, "content", os.path.join(_current[1], path)) or (None, 0)
-    is_older = os.stat(path).st_ctime < time.time() - age_of_job_s
-    if drivers is not None and is_older and questions.content_of(path) != drivers:
+    if _differs(_client, path, os.path.join(_current[1], path)):
         raise UnsentDataError(
             f"This task reads {path}, but its caller has moved to {_current[1]}, where that is another file. "
             + _not_sent()
         )
 
 
-def _is_out_of_date(client: Client, path: str) -> bool:
-    """The job's own tasks may have written one that is newer than the job."""
-    status = os.stat(path)
-    if status.st_size > _LARGE_BYTES:  # Both sides would take long to read it.
-        if status.st_ctime >= time.time() - (questions.ask(client, "age") or 0):
-            return False
-        if (stamp := questions.ask(client, "stamp", path)) in (None, questions.stamp_of(path)):
-            return False
-        if stamp[0] != status.st_size:
-            return True
-    drivers, age_of_job_s = questions.ask(client, "content", path) or (None, 0)
-    is_older = status.st_ctime < time.time() - age_of_job_s
-    return drivers is not None and is_older and questions.content_of(path) not in (drivers, None)
+def _differs(client: Client, path: str, drivers_path: str) -> bool:
+    """Whether the driver has a file with other content, and this one is no output of the job's."""
+    _take_native_events()
+    if (drivers := questions.ask(client, "content", drivers_path)) is None or outputs.has(client, path):
+        return False
+    return questions.content_of(path) not in (drivers, None)
 
 
 def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:
@@ -468,10 +484,17 @@ def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]
         return function
 
     def call(*args: object, **kwargs: object) -> object:
-        result = function(*args, **kwargs)
-        for value in (*args, *kwargs.values()):
-            if type(value) is str or type(value).__name__ == "PosixPath":
-                _check_reading(value)
+        given = [it for it in (*args, *kwargs.values()) if type(it) is str or type(it).__name__ == "PosixPath"]
+        paths = [os.path.normpath(it) for it in map(str, given) if it.startswith(tuple(_checkouts))]
+        stamps = {it: outputs.stamp_of(it) for it in paths}
+        try:
+            result = function(*args, **kwargs)
+        finally:
+            for path, stamp in (_compared | stamps).items():
+                if _client is not None and outputs.stamp_of(path) != stamp:
+                    outputs.report(_client, path)
+        for path in paths:
+            _check_reading(path)
         _check_native_reads(function)
         return result
 
@@ -479,7 +502,8 @@ def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]
 
 
 def _check_native_reads(function: object) -> None:
-    paths = [it for it in (_opens.take() if _opens else ()) if os.path.basename(it) not in _opened_by_python]
+    _take_native_events()
+    paths = [it for it in _opened_natively if os.path.basename(it) not in _opened_by_python]
     for path in (*_read_natively.get(id(function), ())[1:], *sorted(paths)):
         try:
             _check_reading(path)
@@ -534,8 +558,8 @@ def begin_task() -> None:
     missed.clear()
     _compared.clear()
     _opened_by_python.clear()
-    if _opens is not None:
-        _opens.take()
+    _take_native_events()
+    _opened_natively.clear()
 
 
 def _keep_only_the_drivers(files: dict[str, str]) -> None:

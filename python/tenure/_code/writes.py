@@ -1,4 +1,4 @@
-"""Tells a task's own writes to its working directory from damage, by an audit hook.
+"""Sees which files this process changes, by an audit hook. So a task's own writes are not taken for damage.
 
 Python raises its audit events before the system call, so a file is released before anybody sees it change.
 Native code and subprocesses raise none. Their writes count as damage: see `write_activity` for the blame.
@@ -7,22 +7,26 @@ Native code and subprocesses raise none. Their writes count as damage: see `writ
 import contextlib
 import os
 import resource
-import sys
 from collections.abc import Callable
 from typing import Any
+
+from tenure._native import add_audit_hook
 
 # For each event, the positions among its arguments of each path that it changes, and of that path's `dir_fd`.
 _CHANGED_PATHS: dict[str, list[tuple[int, int | None]]] = {
     "open": [(0, None)],
     "os.chmod": [(0, 2)],
     "os.chown": [(0, 3)],
-    "os.link": [(0, 2)],
+    "os.link": [(0, 2), (1, 3)],
+    "os.mkdir": [(0, 2)],
     "os.remove": [(0, 1)],
     "os.rename": [(0, 2), (1, 3)],
     "os.rmdir": [(0, 1)],
+    "os.symlink": [(1, 2)],
     "os.truncate": [(0, None)],
     "os.utime": [(0, 3)],
 }
+_OF_THE_LINK_ITSELF = ("os.remove", "os.rename", "os.symlink")
 _WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
 
@@ -33,22 +37,32 @@ def watch(folder: str, before_change: Callable[[str, bool], None]) -> None:
     """
     prefix = os.path.join(os.path.realpath(folder), "")
 
+    def on_change(path: str, event: str) -> None:
+        if path.startswith(prefix) and event != "os.mkdir":
+            before_change(path.removeprefix(prefix), event == "os.rename")
+
+    watch_all(on_change)
+
+
+def watch_all(before_change: Callable[[str, str], None]) -> None:
+    """Calls `before_change` with a real path and the audit event, wherever that path is."""
+
     def on_audit_event(event: str, args: tuple[Any, ...]) -> None:
-        if event not in _CHANGED_PATHS or (event == "open" and not args[2] & _WRITING_FLAGS):
-            return
-        for path, dir_fd in _CHANGED_PATHS[event]:
-            real = _real_path(args[path], None if dir_fd is None else args[dir_fd])
-            if real.startswith(prefix):
-                before_change(real.removeprefix(prefix), event == "os.rename")
+        for path, dir_fd in _CHANGED_PATHS[event] if event != "open" or args[2] & _WRITING_FLAGS else ():
+            if real := _real_path(args[path], None if dir_fd is None else args[dir_fd], event):
+                before_change(real, event)
 
-    sys.addaudithook(on_audit_event)
+    add_audit_hook(list(_CHANGED_PATHS), on_audit_event)
 
 
-def _real_path(path: Any, dir_fd: int | None) -> str:
+def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
     """Empty for a descriptor, whose file was released when it was opened, and for what is no valid path."""
     with contextlib.suppress(OSError, TypeError, ValueError):
         base = "" if dir_fd is None or dir_fd < 0 else f"/proc/self/fd/{dir_fd}"
-        return os.path.realpath(os.path.join(base, os.fsdecode(path)))
+        folder, name = os.path.split(whole := os.path.join(base, os.fsdecode(path)))
+        if event in _OF_THE_LINK_ITSELF and os.path.islink(whole):
+            return os.path.join(os.path.realpath(folder), name)
+        return os.path.realpath(whole)
     return ""
 
 
