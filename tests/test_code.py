@@ -199,21 +199,24 @@ def test_the_drivers_version_wins_over_one_that_the_node_has(cluster, project, t
     assert get(attribute("desk", "VERSION")) == 2
 
 
-def test_a_node_unpacks_a_module_once_for_all_workers_and_jobs_and_keeps_it_out_of_the_store(
+def test_a_node_fetches_a_module_once_for_all_jobs_unpacks_it_once_for_each_and_keeps_it_out_of_the_store(
     cluster, project
 ):
     [node] = cluster.start(cpus=4)
     project.write({"bulky.py": f"ANSWER = 42  # {os.urandom(MIB).hex()}"})
 
-    def run_job() -> list[tuple[Path, int]]:
+    def run_job() -> list[set[tuple[Path, int]]]:
         assert get([attribute("bulky", "ANSWER") for _ in range(16)]) == [42] * 16
-        return [(path, path.stat().st_mtime_ns) for path in slots(node) if path.name == "bulky.py"]
+        copies = [path for path in slots(node) if path.name == "bulky.py"]
+        archives = [it for it in node.folder.glob("tenure.code/*/archive") if it.stat().st_size > MIB]
+        return [{(path, path.stat().st_ctime_ns) for path in paths} for paths in (copies, archives)]
 
-    [unpacked] = run_job()
+    [unpacked], [archive] = run_job()
     cluster.wait_until_empty()
     tenure.shutdown()
     tenure.init(cluster.address)
-    assert run_job() == [unpacked]
+    copies, archives = run_job()
+    assert archives == {archive} and len(copies) == 2 and unpacked in copies
     node.process.terminate()
     node.process.wait(PATIENCE_S)
     assert list(node.folder.iterdir()) == []
@@ -323,16 +326,18 @@ def test_the_cache_fetches_once_and_evicts_only_what_is_unused(tmp_path, monkeyp
     monkeypatch.setenv("TENURE_CODE_FOLDER", str(root))
     driver, archive = CountingDriver(), Archive.of_files({"this.py": __file__})
     archive.offer(driver)
-    workers = [threading.Thread(target=Unpacked, args=(archive.parcel, driver)) for _ in range(8)]
+    places = [cache.Slot(str(root), "job", 0) for _ in range(8)]
+    workers = [threading.Thread(target=Unpacked, args=(archive.parcel, driver, it)) for it in places]
     for step in (threading.Thread.start, threading.Thread.join):
         list(map(step, workers))
     assert len(driver.wanted) == 1
 
-    [used] = root.iterdir()
+    used = set(root.iterdir())
+    assert len(used) == 2  # The archive, and the job's copy.
     for age, name in enumerate(["newer", "older"]):
         (root / f"{name}-{MIB}/files").mkdir(parents=True)
         os.utime(root / f"{name}-{MIB}", (100 - age, 100 - age))
-    cache.evict(str(root), 2 * MIB)
-    assert {slot.name for slot in root.iterdir()} == {used.name, f"newer-{MIB}"}
+    cache.evict(str(root), 3 * MIB)
+    assert set(root.iterdir()) == {*used, root / f"newer-{MIB}"}
     cache.evict(str(root), 0)
-    assert list(root.iterdir()) == [used]
+    assert set(root.iterdir()) == used

@@ -26,7 +26,7 @@ class Setup(NamedTuple):
     working_dir: Parcel | None
     py_modules: list[Parcel]
     job_key: str
-    """Names the job's own copy of its working directory on a node."""
+    """Names the job's own copies of its parcels on a node."""
     folder: folders.Current | None
     import_paths: list[tuple[str, str | None]]
     """Each with its `folders.identity`. Those that are relative are within the working directory."""
@@ -84,11 +84,11 @@ class Setup(NamedTuple):
         _open_files.follow_driver(client)
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
-        guard = Guard(client)
+        guard = Guard(client, self.job_key)
         importer = Importer(client, guard, differences)
         sent = [importer.add_py_module(parcel) for parcel in self.py_modules]
         if self.working_dir is not None:
-            sent.insert(0, guard.enter_working_dir(self.working_dir, self.job_key))
+            sent.insert(0, guard.enter_working_dir(self.working_dir))
         else:
             folders.enter(self.folder)
         if sent:

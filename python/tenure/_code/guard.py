@@ -42,8 +42,8 @@ class _Setback(NamedTuple):
 
 
 class Guard:
-    def __init__(self, client: Client) -> None:
-        self._client = client
+    def __init__(self, client: Client, job_key: str) -> None:
+        self._client, self._job_key = client, job_key
         self._copies: list[Unpacked] = []
         self._working_dir: str | None = None
         self._write_activity: object = None
@@ -54,12 +54,12 @@ class Guard:
         sys.path_hooks.insert(0, self._finder_for)
 
     def add(self, parcel: Parcel) -> Unpacked:
-        copy = self._unpack(Unpacked, parcel, parcel.digest)
+        copy = self._unpack(Unpacked, parcel)
         unsent.refuse_to_open(name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD)
         return copy
 
-    def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
-        copy = self._unpack(WorkingDir, parcel, f"{parcel.digest}_{job_key}")
+    def enter_working_dir(self, parcel: Parcel) -> str:
+        copy = self._unpack(WorkingDir, parcel)
         self._working_dir = copy.folder
         writes.watch(copy.folder, copy.release)
         folders.enter_copy(self._working_dir)
@@ -71,7 +71,9 @@ class Guard:
     def _copy_at(self, path: str) -> Unpacked | None:
         return next((copy for copy in self._copies if f"{path}/".startswith(f"{copy.folder}/")), None)
 
-    def _unpack(self, kind: type[Copy], parcel: Parcel, name: str) -> Copy:
+    def _unpack(self, kind: type[Copy], parcel: Parcel) -> Copy:
+        name = f"{parcel.digest}_{kind.__name__}_{self._job_key}"
+
         def unpack(root: str) -> Copy:
             return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))
 

@@ -4,7 +4,6 @@
 manifest is on the disk too, and is verified against the checksum that the driver gave.
 """
 
-import contextlib
 import errno
 import json
 import os
@@ -20,12 +19,15 @@ _LIBRARY = re.compile(r"\.so(\.\d+)*$")
 
 
 class Unpacked:
-    """A copy that all jobs with this parcel share. It has the parcel's files and no others."""
+    """A copy for one job, since its tasks may add files, which must last and which other jobs must not see.
 
-    def __init__(self, parcel: Parcel, client: Client, slot: Slot | None = None) -> None:
+    Jobs with the same parcel share its archive, so the node fetches it once.
+    """
+
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
         self._parcel = parcel
         self._client = client
-        self.slot = slot or Slot(cache.on_disk(), parcel.digest, parcel.unpacked_bytes)
+        self.slot = slot
         self.folder = os.path.join(self.slot.path, "files")
         self._verified: dict[str, tuple[int, int, int]] = {}
         """The inode, size and change time that each file had when its content was last found right."""
@@ -39,7 +41,6 @@ class Unpacked:
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
         self._require_right_to_execute()
-        self._remove_additions()
         self.repair()
         self.changed.clear()
 
@@ -81,7 +82,11 @@ class Unpacked:
                     raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", name)
 
     def _archive(self) -> bytes:
-        return self._parcel.fetch(self._client)
+        shared = Slot(self.slot.root, f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
+        with shared.filling():
+            if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
+                shared.write("archive", archive := self._parcel.fetch(self._client))
+        return archive
 
     def _read_manifest(self) -> Manifest | None:
         data = self.slot.read("manifest")
@@ -139,35 +144,12 @@ class Unpacked:
         self._verified[name] = stamp
         return True
 
-    def _remove_additions(self) -> None:
-        """An added file may hide a module, or be stale bytecode, or change what a task finds."""
-        for name, entry in self.manifest.items():
-            is_withheld = entry[0] == parcels.WITHHELD and self._is_right(name)
-            if is_withheld and not unsent.is_placeholder(self._path(name)):
-                self._make_placeholder(name)
-        for folder in self.folders:
-            for name in self._names_in(folder):
-                if name in self.manifest or name in self.folders:
-                    continue
-                if os.path.basename(name) != "__pycache__":
-                    cache.remove(self._path(name))
-                    continue
-                # Compilers such as Numba keep their work there, and may be writing it now.
-                for file in self._names_in(name):
-                    if file.endswith(".pyc"):
-                        cache.remove(self._path(file))
-
-    def _names_in(self, folder: str) -> list[str]:
-        with contextlib.suppress(OSError):
-            return [os.path.join(folder, entry) for entry in os.listdir(self._path(folder))]
-        return []
-
 
 class WorkingDir(Unpacked):
-    """A copy for one job, since its tasks may add and change files, which other jobs must not see.
+    """A copy whose files the job's tasks may also change.
 
     A file that a task changes is first *released*: a marker in the slot tells all the job's workers here that
-    it is no longer to be verified. Jobs with the same parcel share its archive, so the node fetches it once.
+    it is no longer to be verified.
     """
 
     def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
@@ -225,13 +207,3 @@ class WorkingDir(Unpacked):
             super()._unpack(archive, names)
         finally:
             self._unpacking_threads.discard(thread)
-
-    def _archive(self) -> bytes:
-        shared = Slot(self.slot.root, f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
-        with shared.filling():
-            if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
-                shared.write("archive", archive := super()._archive())
-        return archive
-
-    def _remove_additions(self) -> None:
-        pass
