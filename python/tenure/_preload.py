@@ -54,11 +54,11 @@ class _LocalModule(NamedTuple):
         has_data = bool(withheld) or any(
             not member.endswith((".py", "/")) or "__file__" in _read(path) for member, path in files.items()
         )
-        return cls(archive.parcel.digest, _stamps(files), locations, has_data)
+        return cls(archive.parcel.manifest_checksum, _stamps(files), locations, has_data)
 
     def can_stand_in_for(self, source: Source) -> bool:
         """The paths that it has made from `__file__` lead to the node's checkout, whose data may differ."""
-        is_same_code = source.parcel is not None and source.parcel.digest == self.digest
+        is_same_code = source.parcel is not None and source.parcel.manifest_checksum == self.digest
         return is_same_code and (not self.has_data or self.locations == [source.shared_location()])
 
 

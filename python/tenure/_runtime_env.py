@@ -18,6 +18,7 @@ class RuntimeEnv(NamedTuple):
     working_dir: Archive | None
     working_dir_path: str | None
     py_modules: list[Archive]
+    """The last may have the metadata of editable installs, which tasks need before they import any of those."""
 
     @classmethod
     def pack(cls, fields: object) -> "RuntimeEnv":
@@ -28,11 +29,12 @@ class RuntimeEnv(NamedTuple):
             raise ValueError(f"runtime_env has no field {field!r}. {why}")
         excludes = [str(pattern) for pattern in _list(fields, "excludes")]
         folder = None if fields.get("working_dir") is None else _path("working_dir", fields["working_dir"])
+        metadata = [Archive.of_files(files)] if (files := local.editable_metadata()) else []
         return cls(
             _env_vars(fields.get("env_vars") or {}),
             None if folder is None else _pack_working_dir(folder, excludes),
             folder,
-            [_pack_module(module, excludes) for module in _list(fields, "py_modules")],
+            [_pack_module(module, excludes) for module in _list(fields, "py_modules")] + metadata,
         )
 
     def archives(self) -> list[Archive]:

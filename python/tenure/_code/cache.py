@@ -11,6 +11,7 @@ import fcntl
 import os
 import re
 import stat
+import time
 from collections.abc import Callable, Iterator
 
 from tenure._code import folders
@@ -123,7 +124,7 @@ class Slot:
             return file.read()
         return b""
 
-    def write(self, name: str, content: bytes, mode: int = 0o644) -> None:
+    def write(self, name: str, content: bytes, mode: int = 0o644, modified_ns: int | None = None) -> None:
         """Replaces a file in one step, since other workers may be reading it."""
         path, draft = f"{self.by_descriptor}/{name}", f"{self.by_descriptor}/draft-{os.urandom(8).hex()}"
         os.makedirs(os.path.dirname(path), exist_ok=True)
@@ -131,10 +132,17 @@ class Slot:
             with open(draft, "wb") as file:
                 file.write(content)
                 os.fchmod(file.fileno(), mode)
+            if modified_ns is not None:
+                set_time(draft, modified_ns)
             os.replace(draft, path)
         except BaseException:
             remove(draft)
             raise
+
+
+def set_time(path: str, modified_ns: int) -> None:
+    """The time of access stays new, since cleaners go by that."""
+    os.utime(path, ns=(time.time_ns(), modified_ns))
 
 
 def evict(root: str, limit_bytes: int) -> None:

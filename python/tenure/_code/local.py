@@ -6,7 +6,7 @@ import importlib.util
 import json
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from typing import Any
 
@@ -61,16 +61,31 @@ def _names_in(folder: str) -> set[str]:
 def editable_names(folder: str) -> set[str]:
     """An editable install may use an import hook, so that its source is on no path. PEP 610 marks it."""
     names = set()
+    for distribution, project in _editables_in(folder):
+        names |= {distribution.name, *distribution.read("top_level.txt").split()}
+        names.update(*(_names_in(os.path.join(project, part)) for part in ("", "src", "python")))
+    return names
+
+
+def _editables_in(folder: str) -> Iterator[tuple[packages.Distribution, str]]:
+    """Each with the folder of its project."""
     for distribution in packages.distributions_in(folder):
         with contextlib.suppress(ValueError, KeyError, TypeError):
             origin = json.loads(distribution.read("direct_url.json") or "{}")
             if origin["dir_info"]["editable"]:
                 from urllib.parse import unquote, urlparse
 
-                project = unquote(urlparse(origin["url"]).path)
-                names |= {distribution.name, *distribution.read("top_level.txt").split()}
-                names.update(*(_names_in(os.path.join(project, part)) for part in ("", "src", "python")))
-    return names
+                yield distribution, unquote(urlparse(origin["url"]).path)
+
+
+def editable_metadata() -> dict[str, str]:
+    """The files that `importlib.metadata` reads of the editable installs, by their names in a parcel."""
+    found = {it.name: it for folder in reversed(search_path()) for it, _ in _editables_in(folder)}
+    files: dict[str, str] = {}
+    for folder in (it.metadata for name, it in found.items() if name not in NEVER_SENT):
+        paths = (os.path.join(parent, name) for parent, _, names in os.walk(folder) for name in names)
+        files |= named(filter(os.path.isfile, paths), folder, os.path.basename(folder))
+    return files
 
 
 def module_names(paths: Iterable[str]) -> set[str]:

@@ -10,7 +10,7 @@ import json
 import os
 import re
 from collections.abc import Collection, Container, Iterator, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenure._native import Client, checksum
 
@@ -25,6 +25,12 @@ WITHHELD = "withheld"
 
 # The member of an archive that lists those.
 _WITHHELD_LIST = ".tenure-withheld"
+
+LINK = "link:"
+"""In place of a checksum, before the target of a link to other data in the parcel."""
+
+# The members that have those links' targets, and the time at which each file and folder was modified.
+_LINKS, _TIMES = ".tenure-links", ".tenure-times"
 
 _ESCAPED = ".tenure-escaped-"
 
@@ -58,23 +64,63 @@ class Archive:
 
     @classmethod
     def of_files(cls, files: Mapping[str, str], withheld: Collection[str] = ()) -> "Archive":
-        """Packs each path under its name. Only names, contents and the right to execute count."""
+        """Packs each path under its name. Names, contents, times, inner links and the right to execute count."""
         import zipfile
 
-        data = io.BytesIO()
+        data, links = io.BytesIO(), _inner_links(files)
+        own = {name: path for name, path in files.items() if links.keys().isdisjoint(_with_folders(name))}
+        withheld = [name for name in withheld if links.keys().isdisjoint(_with_folders(name))]
         with zipfile.ZipFile(data, "w") as archive:
-            for name, path in sorted(files.items()):
+            for name, path in sorted(own.items()):
                 member = zipfile.ZipInfo(_member_name(name))
                 member.external_attr = (0o755 if os.stat(path).st_mode & 0o100 else 0o644) << 16
                 archive.writestr(member, _content(path), zipfile.ZIP_DEFLATED, compresslevel=1)
             if withheld:
                 archive.writestr(zipfile.ZipInfo(_WITHHELD_LIST), json.dumps(sorted(withheld)))
-        return cls(data.getvalue(), files)
+            times = {name: os.stat(path).st_mtime_ns for name, path in _with_their_folders(own).items()}
+            for name, table in ((_LINKS, links), (_TIMES, times)):
+                archive.writestr(zipfile.ZipInfo(name), json.dumps(table, sort_keys=True))
+        return cls(data.getvalue(), own)
 
     def offer(self, client: Client) -> None:
         for index in range(self.parcel.pieces):
             piece = self._data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
             client.offer(f"piece/{self.parcel.digest}/{index}", piece)
+
+
+def _with_folders(name: str) -> Iterator[str]:
+    """The name, and each folder above it."""
+    name = name.rstrip("/")
+    while name:
+        yield name
+        name = os.path.dirname(name)
+
+
+def _with_their_folders(files: Mapping[str, str]) -> dict[str, str]:
+    """The path of each file and folder, by its name. A folder's has no slash."""
+    found: dict[str, str] = {}
+    for name, path in files.items():
+        for part, part_path in zip(_with_folders(name), _with_folders(path.lstrip("/")), strict=False):
+            if part in found:
+                break
+            found[part] = f"/{part_path}" if os.path.isabs(path) else part_path
+    return found
+
+
+def _inner_links(files: Mapping[str, str]) -> dict[str, str]:
+    """The links that lead to other data among these files, each with its target. Others are sent as copies."""
+    paths = _with_their_folders(files)
+    if not (candidates := {name for name, path in paths.items() if os.path.islink(path)}):
+        return {}
+    plain = {os.path.realpath(paths[it]): it for it in paths if candidates.isdisjoint(_with_folders(it))}
+    targets = {name: plain.get(os.path.realpath(paths[name])) for name in candidates}
+    for name in files:
+        for link in candidates.intersection(_with_folders(name)):
+            # The importer verifies code by its own name. And the rules for ignoring may differ at the target.
+            if name.endswith((".py", ".so")) or f"{targets[link]}{name.removeprefix(link)}" not in files:
+                targets[link] = None
+    links = {name: os.path.relpath(it, os.path.dirname(name) or ".") for name, it in targets.items() if it}
+    return {name: it for name, it in links.items() if links.keys().isdisjoint(_with_folders(os.path.dirname(name)))}
 
 
 def _member_name(name: str) -> str:
@@ -116,7 +162,20 @@ def describe(data: bytes) -> tuple[Manifest, int]:
     for name, content, is_executable in members(data):
         manifest[name] = WITHHELD if content is None else checksum(content), is_executable
         size += len(content or b"")
+    manifest |= {name: (LINK + target, False) for name, target in _table(data, _LINKS).items()}
     return manifest, size
+
+
+def times_in(data: bytes) -> dict[str, int]:
+    """They are not in the manifest, so that equal checkouts have equal manifests."""
+    return _table(data, _TIMES)
+
+
+def _table(data: bytes, member: str) -> Any:
+    import zipfile
+
+    archive = zipfile.ZipFile(io.BytesIO(data))
+    return json.loads(archive.read(member)) if member in archive.namelist() else {}
 
 
 def encode(manifest: Manifest) -> bytes:
@@ -139,7 +198,7 @@ def members(data: bytes, only: Container[str] | None = None) -> Iterator[tuple[s
         if name == _WITHHELD_LIST:
             withheld = json.loads(archive.read(member))
             yield from ((each, None, False) for each in withheld if only is None or each in only)
-        elif name.strip("/") and (only is None or name in only):
+        elif name.strip("/") not in ("", _LINKS, _TIMES) and (only is None or name in only):
             yield name, archive.read(member), bool(member.external_attr >> 16 & 0o100)
 
 

@@ -4,6 +4,7 @@
 manifest is on the disk too, and is verified against the checksum that the driver gave.
 """
 
+import contextlib
 import errno
 import json
 import os
@@ -103,6 +104,7 @@ class Unpacked:
             return self.manifest
 
     def _unpack(self, archive: bytes, names: set[str]) -> None:
+        times = parcels.times_in(archive)
         for name, content, is_executable in parcels.members(archive, names):
             if name.endswith("/"):
                 os.makedirs(self._path(name), exist_ok=True)
@@ -110,14 +112,26 @@ class Unpacked:
             if os.path.isdir(self._path(name)):
                 cache.remove(self._path(name))
             if content is None:
-                self._make_placeholder(name)
+                self._make_link(name, unsent.PLACEHOLDER)
             else:
-                self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
+                self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644, times.get(name))
+        for name in names:
+            if (target := self._target_of(name)) is not None:
+                if not os.path.islink(self._path(name)):
+                    cache.remove(self._path(name))
+                self._make_link(name, target)
+        for name in times.keys() - self.manifest.keys():  # These are folders.
+            with contextlib.suppress(FileNotFoundError):  # A task has removed it.
+                cache.set_time(self._path(name), times[name])
 
-    def _make_placeholder(self, name: str) -> None:
+    def _target_of(self, name: str) -> str | None:
+        entry = self.manifest[name][0]
+        return entry.removeprefix(parcels.LINK) if entry.startswith(parcels.LINK) else None
+
+    def _make_link(self, name: str, target: str) -> None:
         """In one step, or another worker would take the gap for damage."""
         os.makedirs(os.path.dirname(path := self._path(name)), exist_ok=True)
-        os.symlink(unsent.PLACEHOLDER, link := f"{self.slot.by_descriptor}/link-{os.urandom(8).hex()}")
+        os.symlink(target, link := f"{self.slot.by_descriptor}/link-{os.urandom(8).hex()}")
         os.replace(link, path)
 
     def _damaged(self) -> set[str]:
@@ -127,6 +141,8 @@ class Unpacked:
 
     def _is_right(self, name: str) -> bool:
         try:
+            if (target := self._target_of(name)) is not None:
+                return os.readlink(self._path(name)) == target
             status = os.stat(path := self._path(name))
         except OSError:
             return False
