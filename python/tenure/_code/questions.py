@@ -19,8 +19,8 @@ PREFIX = "question/"
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"claim", "content", "has_imported", "imported", "is_output", "sees", "shares"}
-"""Any other answer, such as a listing, changes when the driver writes a new file, so it causes doubt."""
+_SAFE_SUBJECTS = {"claim", "has_imported", "imported", "sees", "shares"}
+"""Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 
 
 def ask(client: Client, subject: str, *arguments: object) -> Any:
