@@ -5,6 +5,7 @@ One that has no parcel comes from the driver's own files, or its import fails. I
 Python holds its global import lock while it calls `find_spec`, so nothing here may import a new module.
 """
 
+import contextlib
 import itertools
 import json
 import os
@@ -199,6 +200,7 @@ class Importer:
         copy = self._guard.add(source.parcel)
         here, original = copy.folder, source.shared_location()
         if original is not None and not _may_read_all(original, copy.manifest):
+            _link_data_beside(original, here)
             original = None
         self._places[name] = _Place(here, original, source)
         if source.location and original is None:
@@ -225,6 +227,15 @@ def _may_read_all(original: str, members: Iterable[str]) -> bool:
         os.access(path, os.R_OK | os.X_OK if os.path.isdir(path) else os.R_OK) or not os.path.exists(path)
         for path in paths
     )
+
+
+def _link_data_beside(original: str, copy: str) -> None:
+    """`__file__` will be in the copy. What lies beside the driver's package must still be found from there."""
+    with contextlib.suppress(OSError), os.scandir(os.path.dirname(original)) as entries:
+        for entry in entries:
+            if not entry.name.endswith((*local.CODE_SUFFIXES, ".pyc")) and not folders.has_code(entry.path):
+                with contextlib.suppress(FileExistsError):  # It is the package, or another worker was first.
+                    os.symlink(entry.path, os.path.join(copy, entry.name))
 
 
 def _point_at_original(spec: ModuleSpec, place: _Place) -> None:
