@@ -568,7 +568,6 @@ def test_native_code_does_not_read_other_data_in_an_unwatched_checkout(site, lim
     assert driver.read() in ("new", "error")
 
 
-@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
 def test_python_does_not_read_other_data_in_a_large_file_of_the_same_size_and_time(site):
     write_checkouts(site)
     for home, first in (("home", "new"), ("node/home", "old")):

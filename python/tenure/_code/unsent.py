@@ -18,7 +18,7 @@ import os
 import stat
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, cast
 
@@ -67,6 +67,8 @@ _modules: dict[str, str] = {}
 """The driver's location of a module, by the folder that has this worker's copy."""
 _withheld: set[str] = set()
 """The base names of placeholders."""
+_replaced: set[str] = set()
+"""The real paths of those that an earlier worker's task has written. They may lack what the driver's have."""
 _is_hooked = False
 _is_left_behind = False
 """Whether the caller has moved to a folder that this machine lacks."""
@@ -163,9 +165,11 @@ def is_placeholder(path: Any) -> bool:
     return False
 
 
-def refuse_to_open(names: Iterable[str]) -> None:
+def refuse_to_open(folder: str, names: list[str]) -> None:
     """Gives a better error than the kernel's. And a reader might trust a size of 0, and never try to read."""
     _withheld.update(map(os.path.basename, names))
+    paths = (os.path.join(folder, name) for name in names)
+    _replaced.update(os.path.realpath(it) for it in paths if not is_placeholder(it))
     if _withheld:
         _hook()
         if not isinstance(os.scandir, _Scan):
@@ -332,9 +336,10 @@ def _text(path: object) -> str | None:
 
 def _check_opening(path: str, flags: int) -> None:
     """A task may write such a file anew, or add to it, as with a log. That needs none of the driver's."""
-    if not is_placeholder(path):
+    if not is_placeholder(path) and not (_replaced and os.path.realpath(path) in _replaced):
         return
     if flags & os.O_TRUNC or (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
+        _replaced.discard(os.path.realpath(path))
         return _replace_with_empty_file(path)
     raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
 
