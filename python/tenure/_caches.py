@@ -8,7 +8,7 @@ import sys
 import weakref
 from typing import Any
 
-from tenure import _classes
+from tenure import _classes, _modules
 from tenure._wrappers import Cached
 
 Name = tuple[str, str, int]
@@ -36,6 +36,20 @@ class _Clear:
 def watch(cached: Any) -> None:
     if _classes.running is None:
         vars(cached).setdefault("cache_clear", _Clear(cached))
+
+
+def filled() -> list[Any]:
+    """The caches of the job's modules and of their classes that have entries. From now on they are watched."""
+    values = (it for name in list(_modules.records) for _, it in _modules.variables_of(name))
+    inner = (it.__func__ if type(it) in (classmethod, staticmethod) else it for it in values)  # type: ignore[attr-defined]
+    found = [it for it in inner if type(it) is Cached and Cached.cache_info(it).currsize]
+    for it in found:
+        watch(it)
+    return found
+
+
+def times_cleared(cached: Any) -> int:
+    return clearings.get(_name_of(cached), 0)
 
 
 def _name_of(cached: Any) -> Name:

@@ -249,7 +249,11 @@ def _replace_unless_begun_alike(path: str, scratch: int) -> None:
 
     If the file begins with that, as with a heading or with nothing, the rest is what the job has added since.
     """
-    with contextlib.suppress(FileNotFoundError), open(_path_of(scratch), "rb") as new, open(path, "r+b") as file:
+    with (
+        contextlib.suppress(FileNotFoundError),
+        open(_path_of(scratch), "rb") as new,
+        open(path, "r+b") as file,
+    ):
         if (content := new.read()) != file.read(len(content)):
             file.seek(0)
             file.write(content)

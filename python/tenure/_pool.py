@@ -39,6 +39,7 @@ from tenure import (
     _wrappers,
 )
 from tenure._cluster import cluster_resources
+from tenure._code import revisions, sender
 from tenure._native import ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
@@ -74,6 +75,7 @@ class Start(NamedTuple):
     """A `Deferred` of the arguments of `_inherit`."""
     has_one_worker: bool = False
     moving_imports: Any = None
+    data: revisions.History | None = None
 
 
 # The caller's side
@@ -102,6 +104,8 @@ class Pool:
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
         self.backlog = _backlog.Backlog()
+        self._data: revisions.History | None = None
+        """That of its workers, or the latest that the program has been warned of."""
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         script, mentions = self._script, _script.Mentions({}, [])
@@ -109,7 +113,12 @@ class Pool:
             pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reducer)
         else:
             pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reducer)
+        if (code := sender.current) is not None:
+            code.note_call()
         with self._lock:
+            if code is not None and self.start is not None and self._data is not revisions.current:
+                code.warn_of_old_data()
+            self._data = revisions.current
             # First, so that the closures that share its cells are known.
             initializer = self._describe_initializer() if self.start is None else None
             packed = Deferred(call, pickler)
@@ -153,19 +162,22 @@ class Pool:
         is_watched = self._inherits and start.is_stateful
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
         inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
-        start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
+        start = start._replace(
+            load_inheritance=inheritance, has_one_worker=self._has_one_worker, data=self._data
+        )
         if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
             start = start._replace(moving_imports=_call_settings.moving_imports())
         if start.is_stateful or self._inherits:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
         else:
-            self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
+            alike = start.changes, self._data and self._data.key
+            self.group = int(_native.checksum(repr(alike).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
             inheritance is None or not (steps or imported) or inheritance.detach_if_small(_INLINE_START_BYTES)
         )
-        self.start = start if initializer is None and is_small else put(start)
+        self.start = start if initializer is None and is_small and self._data is None else put(start)
 
 
 def _end_group(group: int) -> None:
@@ -242,6 +254,8 @@ def prepare(start: Start, state: State | None) -> None:
     global _started
     if _started is None:
         _become_a_child_process()
+        if start.data is not None:
+            revisions.enter(start.data)
         start.changes.apply()
         if start.moving_imports is not None:
             _call_settings.expect_moves(*start.moving_imports)

@@ -27,7 +27,7 @@ from tenure import (
     _registrations,
     _wrappers,
 )
-from tenure._code import sender
+from tenure._code import revisions, sender
 from tenure._contents import PickleWatch
 from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -91,6 +91,7 @@ class _Surroundings:
         self._values = _assigned.now()
         self.assigned = _assigned.to_send(self._values)
         self.group, self.sent = 0, self.history
+        self.data = revisions.current
 
     def choose(self, code: set[CodeType]) -> _environment.History | None:
         """What to send to tasks that can run this code."""
@@ -100,11 +101,14 @@ class _Surroundings:
             sorted(self.options.items()),
             _registrations.of_modules(self.registered),
             self.assigned,
+            self.data and self.data.key,
         )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
 
     def is_current(self) -> bool:
+        if self.data is not revisions.current:
+            return False
         if self._version != _registrations.version or self.clearings != _caches.clearings:
             return False
         if (values := _assigned.now()) != self._values and repr(values) != repr(self._values):  # As with NaN.
@@ -240,7 +244,7 @@ def _code_reached_by(caller: _changes.Caller | None) -> list[CodeType]:
 
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
-    steps: list[object] = []
+    steps: list[object] = [_Loads(revisions.enter, data)] if (data := sending.surroundings.data) else []
     reach = None
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)

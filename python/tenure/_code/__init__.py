@@ -11,6 +11,7 @@
 | `imports` | the driver | What each local file contained when it was imported |
 | `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
 | `rewrites` | the driver | Hears of writes to package data that it has sent |
+| `revisions` | both | Package data that the script itself has changed since then |
 | `cache` | a worker | Space for parcels on the node's disk |
 | `unpacked` | a worker | One parcel's files there, verified and repaired |
 | `guard` | a worker | Keeps those files right while the worker lives |
@@ -21,5 +22,5 @@
 | `opens` | a worker | Which files its native code has opened in an old checkout |
 | `importer` | a worker | Imports a module from its parcel |
 
-**A job has one version of each module.** The driver packs it once, and never sends another.
+**A job has one version of each module.** The driver packs it once. Only its data can change: see `revisions`.
 """

@@ -45,12 +45,20 @@ class Parcel(NamedTuple):
         return b"".join(client.want(f"piece/{self.digest}/{index}") for index in range(self.pieces))
 
 
+class Revision(NamedTuple):
+    """How a parcel's data has changed since it was sent."""
+
+    archive: bytes
+    """Of the files that are new or different."""
+    removed: list[str]
+
+
 class Archive:
     """A parcel with its bytes."""
 
     def __init__(self, data: bytes, sources: Mapping[str, str] = {}) -> None:
         """`sources` has the path that each member was read from."""
-        self._data = data
+        self.data = data
         manifest, unpacked_bytes = describe(data)
         self.names = list(manifest)
         self.sources = sources
@@ -68,8 +76,8 @@ class Archive:
         import zipfile
 
         data, links = io.BytesIO(), _inner_links(files)
-        own = {name: path for name, path in files.items() if links.keys().isdisjoint(_with_folders(name))}
-        withheld = [name for name in withheld if links.keys().isdisjoint(_with_folders(name))]
+        own = {name: path for name, path in files.items() if links.keys().isdisjoint(with_folders(name))}
+        withheld = [name for name in withheld if links.keys().isdisjoint(with_folders(name))]
         with zipfile.ZipFile(data, "w") as archive:
             for name, path in sorted(own.items()):
                 member = zipfile.ZipInfo(_member_name(name))
@@ -84,11 +92,11 @@ class Archive:
 
     def offer(self, client: Client) -> None:
         for index in range(self.parcel.pieces):
-            piece = self._data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
+            piece = self.data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
             client.offer(f"piece/{self.parcel.digest}/{index}", piece)
 
 
-def _with_folders(name: str) -> Iterator[str]:
+def with_folders(name: str) -> Iterator[str]:
     """The name, and each folder above it."""
     name = name.rstrip("/")
     while name:
@@ -100,11 +108,16 @@ def _with_their_folders(files: Mapping[str, str]) -> dict[str, str]:
     """The path of each file and folder, by its name. A folder's has no slash."""
     found: dict[str, str] = {}
     for name, path in files.items():
-        for part, part_path in zip(_with_folders(name), _with_folders(path.lstrip("/")), strict=False):
+        for part, part_path in zip(with_folders(name), with_folders(path.lstrip("/")), strict=False):
             if part in found:
                 break
             found[part] = f"/{part_path}" if os.path.isabs(path) else part_path
     return found
+
+
+def folders_among(files: Mapping[str, str]) -> set[str]:
+    """The paths of the folders in which these named files are, at any depth."""
+    return {path for name, path in _with_their_folders(files).items() if name not in files}
 
 
 def _inner_links(files: Mapping[str, str]) -> dict[str, str]:
@@ -112,15 +125,17 @@ def _inner_links(files: Mapping[str, str]) -> dict[str, str]:
     paths = _with_their_folders(files)
     if not (candidates := {name for name, path in paths.items() if os.path.islink(path)}):
         return {}
-    plain = {os.path.realpath(paths[it]): it for it in paths if candidates.isdisjoint(_with_folders(it))}
+    plain = {os.path.realpath(paths[it]): it for it in paths if candidates.isdisjoint(with_folders(it))}
     targets = {name: plain.get(os.path.realpath(paths[name])) for name in candidates}
     for name in files:
-        for link in candidates.intersection(_with_folders(name)):
+        for link in candidates.intersection(with_folders(name)):
             # The importer verifies code by its own name. And the rules for ignoring may differ at the target.
             if name.endswith((".py", ".so")) or f"{targets[link]}{name.removeprefix(link)}" not in files:
                 targets[link] = None
     links = {name: os.path.relpath(it, os.path.dirname(name) or ".") for name, it in targets.items() if it}
-    return {name: it for name, it in links.items() if links.keys().isdisjoint(_with_folders(os.path.dirname(name)))}
+    return {
+        name: it for name, it in links.items() if links.keys().isdisjoint(with_folders(os.path.dirname(name)))
+    }
 
 
 def _member_name(name: str) -> str:

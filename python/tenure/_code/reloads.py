@@ -46,6 +46,8 @@ class Reloads:
         """For each module that differs: its checksum in the driver, and what was said of it."""
         self._data: dict[str, tuple[str, object]] = {}
         """For each file of package data: its module, and its status when it was last found as it was sent."""
+        self._differing: set[str] = set()
+        """Those that have been mentioned, and have differed ever since."""
         self._data_due = 0.0
         self._watcher: rewrites.Watcher | None = None
         self._shell: Any = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
@@ -79,6 +81,10 @@ class Reloads:
             if not path.endswith("/"):
                 self._watcher = self._watcher or rewrites.Watcher()
                 self._watcher.add(path)
+
+    def note_revised(self, checksums: dict[str, str]) -> None:
+        """Later calls get these files as they are now."""
+        self._files |= checksums
 
     def is_data_written(self) -> bool:
         """Every submission asks. If so, the next `warnings` compares it."""
@@ -157,13 +163,17 @@ class Reloads:
                 continue
             self._data[path] = module, now
             if file_checksum(path) in (self._files[path], None):
+                self._differing.discard(path)
                 continue
+            if path in self._differing:
+                continue
+            self._differing.add(path)
             if self._watcher is not None:  # A file that keeps changing must not slow every call.
                 self._watcher.paths.discard(path)
             if module not in mentioned:
                 mentioned.add(module)
                 yield (
-                    f"{path} has changed since it was sent with the module {module}. Tasks read its first "
+                    f"{path} has changed since it was sent with the module {module}. Tasks read an earlier "
                     f"version, except through __file__ on a node that shares that folder. {_RESTART}"
                 )
 

@@ -30,7 +30,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
 from tenure import _command_line, _open_files
-from tenure._code import local, outputs, packages, questions, reloads
+from tenure._code import local, outputs, packages, questions, reloads, revisions
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -66,6 +66,7 @@ class Sender:
         self._loaded_by_workers: set[str] = set()
         self._frozen: set[str] = set()
         self._reloads = reloads.Reloads()
+        self._revisions = revisions.Revisions(_MODULE_LIMIT_BYTES, self._reloads.note_revised)
         self._mismatches = packages.Mismatches(installed)
         for archive in reversed(env.archives()):
             self._offer(archive)
@@ -82,6 +83,7 @@ class Sender:
     def stop(self) -> None:
         """Call it once the client is closed."""
         self._reloads.stop()
+        self._revisions.stop()
         if self._thread is not threading.current_thread():
             self._thread.join(_STOP_TIMEOUT_S)
 
@@ -91,8 +93,14 @@ class Sender:
             self.note_function()
 
     def note_call(self) -> None:
-        if self._reloads.is_data_written() or reloads.suspects:
+        if self._reloads.is_data_written() or reloads.suspects or self._revisions.has_news():
             self.note_function()
+
+    def warn_of_old_data(self) -> None:
+        _warn(
+            "Package data has changed since this pool's first call, and its workers keep what they had. "
+            "Make a new pool for calls that need the change."
+        )
 
     def note_function(self) -> None:
         """A function has been pickled, or modules have been loaded since the last submission."""
@@ -101,6 +109,7 @@ class Sender:
         with self._lock:
             # Each step notes its work only once that is done, so that the next call repeats one that
             # Ctrl-C has cut short.
+            self._revisions.update()
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
@@ -112,7 +121,7 @@ class Sender:
                 self._client.offer("names", json.dumps(sorted(self._names)).encode())
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
-            for warning in self._reloads.warnings():
+            for warning in (*self._reloads.warnings(), *self._revisions.warnings()):
                 _warn(warning)
 
     def _offer_command_lines(self) -> None:
@@ -209,6 +218,7 @@ class Sender:
             return self._refuse(location, files, error)
         self._offer(archive)
         self._reloads.watch_data(name, archive)
+        self._revisions.watch(parts, archive)
         return Source.sent(location, archive.parcel)
 
     def _pack_zipped(self, loader: zipimporter) -> Source | None:

@@ -13,7 +13,7 @@ import threading
 
 from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
-from tenure._code.parcels import Manifest, Parcel
+from tenure._code.parcels import Manifest, Parcel, Revision
 from tenure._native import Client, checksum, file_checksum
 
 _LIBRARY = re.compile(r"\.so(\.\d+)*$")
@@ -35,15 +35,18 @@ class Unpacked:
         self.changed: set[str] = set()
         """The files that have not been right at all times since the caller last cleared this."""
         self.manifest = self._read_manifest() or self._fill()
+        self._index()
+        self._require_right_to_execute()
+        self.repair()
+        self.changed.clear()
+
+    def _index(self) -> None:
         self.folders = {""}
         self._by_base_name: dict[str, list[str]] = {}
         for name in self.manifest:
             self._by_base_name.setdefault(os.path.basename(name), []).append(name)
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
-        self._require_right_to_execute()
-        self.repair()
-        self.changed.clear()
 
     def is_unchanged(self, base_names: set[str]) -> bool:
         """Whether the files with these names, in whichever folder, have been right all along."""
@@ -159,6 +162,43 @@ class Unpacked:
             return False
         self._verified[name] = stamp
         return True
+
+
+class Revised(Unpacked):
+    """A copy for one worker, whose data follows the script's changes: see `revisions`."""
+
+    _revision: Revision | None = None
+    _revised: Manifest = {}  # noqa: RUF012 (it is replaced, and never changed)
+
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
+        super().__init__(parcel, client, slot)
+        self._first = self.manifest
+
+    def show(self, revision: Revision | None) -> None:
+        """With `None`, the files are as they were first sent."""
+        if revision is self._revision:
+            return
+        old, old_folders, old_revised = self.manifest, self.folders, self._revised
+        self._revised = {} if revision is None else parcels.describe(revision.archive)[0]
+        removed = set(() if revision is None else revision.removed)
+        self.manifest = {name: it for name, it in self._first.items() if name not in removed} | self._revised
+        self._revision = revision
+        self._index()
+        for name in (old.keys() - self.manifest.keys()) | old_revised.keys() | self._revised.keys():
+            self._verified.pop(name, None)
+            if not name.endswith("/"):
+                cache.remove(self._path(name))
+        for folder in sorted(old_folders - self.folders, reverse=True):
+            with contextlib.suppress(OSError):  # A task has made a file there.
+                os.rmdir(self._path(folder))
+        damaged = self.changed.copy()
+        self.repair()
+        self.changed = damaged | (self.changed & old.keys()) - old_revised.keys() - self._revised.keys()
+
+    def _unpack(self, archive: bytes, names: set[str]) -> None:
+        super()._unpack(archive, names - self._revised.keys())
+        if self._revision is not None:
+            super()._unpack(self._revision.archive, names & self._revised.keys())
 
 
 class WorkingDir(Unpacked):

@@ -489,7 +489,9 @@ def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]
         return function
 
     def call(*args: object, **kwargs: object) -> object:
-        given = [it for it in (*args, *kwargs.values()) if type(it) is str or type(it).__name__ == "PosixPath"]
+        given = [
+            it for it in (*args, *kwargs.values()) if type(it) is str or type(it).__name__ == "PosixPath"
+        ]
         paths = [os.path.normpath(it) for it in map(str, given) if it.startswith(tuple(_checkouts))]
         stamps = {it: outputs.stamp_of(it) for it in paths}
         try:
