@@ -188,6 +188,15 @@ def test_a_task_reads_what_another_worker_has_written_in_its_nodes_checkout(site
     assert driver.read() == "own", driver.output()
 
 
+def test_opening_an_old_checkouts_file_for_update_does_not_make_it_an_output(site):
+    for home in ("home", "node/home"):
+        site.write(f"{home}/job/main.py")
+        site.write(f"{home}/job/rate.txt", home)
+    site.add_nodes()
+    driver = site.start("report(run(lambda here: open(here + '/rate.txt', 'r+').read(), os.getcwd()))")
+    assert driver.read() == "error" and "has another checkout there" in driver.output()
+
+
 def test_a_workers_import_rewrites_a_shared_file_that_the_driver_never_touched(site):
     stale = site.write("shared/of_a_worker.txt", "stale")
     source = f"""

@@ -1,4 +1,4 @@
-# R12: a rebuild is refused because files have changed on the driver's machine (open)
+# R12: a rebuild is refused because files have changed on the driver's machine
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,13 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-A result whose worker has listed the driver's folder is now [doubted](../trusted-results.md), and kept. A rebuild is still judged by the driver's files as they are now, and no fix for that has been tried.
+A result is [doubted](../trusted-results.md), and so has a second copy, if its worker has listed the driver's folder, has looked for a file there, or has compared a file of its own checkout with the driver's.
+So no result relies on a rebuild that the driver's files could refuse. The checks themselves stay: a rebuild after the loss of both copies is still judged by the driver's files as they are then.
 
 ## Tests
 
-The case of R12 in `tests/bugs/open.txt`, from `test_modules.py`. `pytest --runxfail tests/bugs -k "only_the_driver_sees or has_written_its_report"` runs those and their controls.
+`only_the_driver_sees` and `has_written_its_report` in `tests/bugs`.
+
+## Cost
+
+All later results of a worker that has read a file of its node's own checkout are kept.

@@ -1,4 +1,4 @@
-# R33: tasks miss a data file that the script adds or removes (open)
+# R33: tasks miss a data file that the script adds or removes
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,13 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A file that the script's own Python code adds or removes is part of [a new version of the data](W331-data-that-the-script-rewrites.md#fix).
+For any other, the driver compares the package's list of files when it next sends a function, and warns once.
 
 ## Tests
 
-The 2 cases of R33 in `tests/bugs/open.txt`, from `test_modules.py`. `pytest --runxfail tests/bugs -k "packages_data_files_or_the_driver_warns"` runs those and their controls.
+`packages_data_files_or_the_driver_warns` in `tests/bugs/test_modules.py`, and `one_process_does` and `another_process_has_added` in `tests/test_job_files.py`.
+
+## Cost
+
+One `stat` for each folder of a package when a function is sent, and a listing if one has changed.

@@ -1,4 +1,4 @@
-# R34: files are told apart by inode or by the clock (open)
+# R34: files are told apart by inode or by the clock
 
 Found by a tester, in the review of e9aff426.
 
@@ -16,8 +16,27 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- **The same file.** An equal inode only finds a candidate. It is the driver's if `folders.identity` is equal, which now names a network file system by its server and export.
+  Otherwise the worker makes a hidden file beside it, and asks whether the driver sees that (`questions.is_same_file`). So a shared file system of an unknown kind is still protected.
+  Where that file cannot be made, contents are compared. Pools and the guard of databases use the same test.
+- **An output of the job's.** A file in a node's checkout is exempt from the comparison only if a worker saw it being written: by an audit hook, by fanotify, or because a file
+  that the task was given, or had read, changed while it ran. The driver keeps the list (`_code/outputs.py`). A large file no longer passes for equal by its size and time, which closes one case of W23.
+- **What an import may destroy.** A worker's import removes no file that it shares with the driver, unless it has made the file. It knows that from its own calls, or from a listing, taken as it began, of the folders
+  in which the driver's imports removed something. It empties no shared file that the driver's Python code has touched. Any other gets what the import wrote, unless it already begins with that.
 
 ## Tests
 
-The 6 cases of R34 in `tests/bugs/open.txt`, from `test_machines.py`. `pytest --runxfail tests/bugs -k "inode_of_the_drivers or whatever_its_change_time or drivers_clock_is_wrong"` runs those and their controls.
+`inode_of_the_drivers`, `whatever_its_change_time` and `drivers_clock_is_wrong` in `tests/bugs/test_machines.py`, `same_size_and_time`, and the last five cases of `tests/test_job_files.py`.
+No real network file system was tried.
+
+## Cost
+
+- A round trip for each file that a worker writes in a checkout, and one for each outermost import. The driver remembers the path of each file that it writes.
+- Each worker reads a large file of a checkout once, as the driver does, even if sizes and times are equal.
+- A file that only a subprocess has written in a checkout is refused if the driver has another one there, unless its path was an argument of the task.
+- Machines that mount one export under two names no longer share its folders. They are treated as having checkouts of their own.
+
+## Leads
+
+By reading: `note_earlier_import` in `_command_line.py` still orders a file's time against the start of the process, for a module that was imported before tenure and writes a named file in native code.
+Nothing was watching then. And an import no longer removes a shared file that an earlier job's worker left, since that looks like the driver's output.

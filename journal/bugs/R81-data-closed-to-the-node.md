@@ -1,4 +1,4 @@
-# R81: a package's data seemed absent to a node with its own user (open)
+# R81: a package's data seemed absent to a node with its own user
 
 Found by a tester of the operator's tools, at e9aff426.
 
@@ -29,4 +29,7 @@ By reading: the modes are checked once, at the import. And a package that was to
 ## Review
 
 The cost is a regression for a program that worked: one closed file that no task reads makes a readable file beside the package raise `UnsentDataError`
-(`closed_file` in `tests/bugs/test_stopping.py`). The error came even where the task only asked whether the file exists, so no answer was wrong. It is left.
+(`closed_file` in `tests/bugs/test_stopping.py`). The error came even where the task only asked whether the file exists, so no answer was wrong.
+
+The job's copy of such a package now has links to the data files and folders that lie beside the driver's (`_link_data_beside`), and that case passes.
+A file that is made there later, or lies further up or in a folder with code, still raises.

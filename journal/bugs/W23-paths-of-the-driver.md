@@ -51,7 +51,7 @@ The tests are `by_a_path_that_it_has_made` and `may_read_an_equal_file`. By reas
 
 Still open: a subprocess, since the kernel does not say which other process opened a file. The same goes for native code where fanotify is refused, as in most containers
 and beyond 128 workers of one user, and for what another function finds in a module that an earlier task has imported. Nor is a `working_dir` watched that is outside the driver's directory and import paths.
-`subprocess_does_not_read_other_data`, `unwatched_checkout` and `same_size_and_time` are expected to fail.
+`subprocess_does_not_read_other_data` and `unwatched_checkout` are expected to fail. Since [R34](R34-files-known-by-inode-or-clock.md), no file is judged by its times.
 
 ## Review of the comparison
 

@@ -18,15 +18,32 @@ The driver compared it only when it sent a function (`_code/reloads.py`). By rea
 2. The driver watched the data with inotify and `stat`. Each call carried the files that differed when it was made, and failed if it opened one from Python.
    That stopped the wrong number, except in native code. It was undone for the programs under "Review".
 
-What stays is a warning, which is no fix. The driver hears of writes from inotify (`_code/rewrites.py`), so the next call warns even if its function was used before.
-Each file causes that once. Where the kernel refuses inotify, or the write is on another machine, through a memory map or by replacing a folder, the warning still waits for a new function.
+## Fix
 
-**A fix is left to try:** send a changed package as a new version, with workers of its own, and give earlier imports the first version. It was not built.
-It ends the rule that a job has one version of each module: a `git pull` would change a running job's data under its frozen code.
+The third attempt makes a new version of the data (`_code/revisions.py`). An audit hook sees which of a package's files the script's own Python code writes, adds, moves or removes.
+The next call packs those, and each function's pickle carries them. So a call has the data of its submission, and so do its children and its rebuilds.
+Each version has workers of its own, with private copies of the package. While such a worker repeats an import, its copy is as the driver's import found it.
+Code keeps one version, and edits from outside change nothing.
+
+## What is left
+
+In these cases calls have the old data, and the driver warns, once for each file:
+
+- Native code or a subprocess wrote the file. inotify does not say which process did, so it looks like an edit from outside.
+- The script still has the file open for writing, so it may be half written.
+- One of the job's `functools` caches had entries at the change, and has not been cleared since. A worker fills its own, and would get another value than the driver has.
+- The call is a pool's that had been used before the change. Its workers must keep their state, and share their copy with others.
+
+The driver hears of other writes from inotify (`_code/rewrites.py`), so the next call warns even if its function was used before.
+Where the kernel refuses inotify, or the write is on another machine, through a memory map or by replacing a folder, the warning waits for a new function.
+The files of `runtime_env` are as they were at `init`. On a node that shares the driver's folder, `__file__` leads to the files as they are now, as before.
 
 ## Cost
 
 One system call, about 3 µs on a busy machine, for each call of a driver that has sent package data, and one inotify instance, with a watch for each folder. Nothing waits for a worker.
+
+Each version starts new workers, and each of those unpacks the package. So a script that writes in its package between all its calls pays a worker's start for each.
+Every function's pickle holds all the changed files. The first write after a call searches the heap for filled caches.
 
 ## Review
 
@@ -42,5 +59,6 @@ The old bug is worse when it happens, but not likelier, and now has a warning. S
 
 ## Tests
 
-`test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten` is expected to fail. It accepts the new value, or an error.
-`tests/test_rewritten_data.py` has the warning, and programs like those above.
+`script_has_rewritten` in `tests/test_neighbours.py` passes, as do the first cases of `tests/test_job_files.py`. There `however_the_script_has_rewritten_it` has what is left, and is expected to fail.
+`tests/test_rewritten_data.py` has the warnings, and programs like those above. Its first test expected a warning after the script's own write, and was replaced:
+`sees_a_rewrite_or_warns` expects the new value and no warning for a task, and the old value and a warning in the other three cases.

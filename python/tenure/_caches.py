@@ -39,10 +39,9 @@ def watch(cached: Any) -> None:
 
 
 def filled() -> list[Any]:
-    """The caches of the job's modules and of their classes that have entries. From now on they are watched."""
-    values = (it for name in list(_modules.records) for _, it in _modules.variables_of(name))
-    inner = (it.__func__ if type(it) in (classmethod, staticmethod) else it for it in values)  # type: ignore[attr-defined]
-    found = [it for it in inner if type(it) is Cached and Cached.cache_info(it).currsize]
+    """The caches of the job's own functions that have entries. From now on they are watched."""
+    used = (it for it in gc.get_referrers(Cached) if type(it) is Cached and Cached.cache_info(it).currsize)
+    found = [it for it in used if (module := _name_of(it)[0]) == "__main__" or module in _modules.records]
     for it in found:
         watch(it)
     return found

@@ -106,7 +106,7 @@ def _descriptors() -> Iterator[tuple[File, int, int]]:
 def claim_on(path: str, inode: int, was_watched: bool, names: set[str]) -> _Claim | None:
     """The driver's answer to a worker whose import is about to empty or remove this file or folder.
 
-    `was_watched` is false if the driver's own import came before tenure's. `names` are those that it may read.
+    `was_watched` is false if the driver's import came before tenure's. `names` are those that it may read.
     """
     known = of_this_process().get((os.path.basename(path), inode))
     if known is None and names & (_LOCKS | _REBUILDERS):
@@ -122,7 +122,7 @@ def claim_on(path: str, inode: int, was_watched: bool, names: set[str]) -> _Clai
         is_filled = not was_watched or _command_line.was_given_to_native_code(path)
         if is_filled or not is_within:
             return None
-    is_seen = known is not None or is_named or path in _changed or not was_watched
+    is_seen = known is not None or is_named or os.path.realpath(path) in _changed or not was_watched
     is_still_open, is_output = known is not None and known.is_still_open, known is not None or is_within
     return _Claim(path, folders.identity(path), is_still_open, is_output, is_named, is_seen)
 

@@ -18,7 +18,7 @@ class RuntimeEnv(NamedTuple):
     working_dir: Archive | None
     working_dir_path: str | None
     py_modules: list[Archive]
-    """The last may have the metadata of editable installs, which tasks need before they import any of those."""
+    """The last may have the metadata of editable installs, which tasks need before they import any."""
 
     @classmethod
     def pack(cls, fields: object) -> "RuntimeEnv":

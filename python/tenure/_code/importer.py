@@ -236,7 +236,7 @@ def _may_read_all(original: str, members: Iterable[str]) -> bool:
 
 
 def _link_data_beside(original: str, copy: str) -> None:
-    """`__file__` will be in the copy. What lies beside the driver's package must still be found from there."""
+    """`__file__` will be in the copy. What lies beside the driver's package must still be found."""
     with contextlib.suppress(OSError), os.scandir(os.path.dirname(original)) as entries:
         for entry in entries:
             if not entry.name.endswith((*local.CODE_SUFFIXES, ".pyc")) and not folders.has_code(entry.path):

@@ -72,7 +72,7 @@ class Archive:
 
     @classmethod
     def of_files(cls, files: Mapping[str, str], withheld: Collection[str] = ()) -> "Archive":
-        """Packs each path under its name. Names, contents, times, inner links and the right to execute count."""
+        """Packs each path under its name, with its time, inner links and the right to execute."""
         import zipfile
 
         data, links = io.BytesIO(), _inner_links(files)
@@ -121,7 +121,7 @@ def folders_among(files: Mapping[str, str]) -> set[str]:
 
 
 def _inner_links(files: Mapping[str, str]) -> dict[str, str]:
-    """The links that lead to other data among these files, each with its target. Others are sent as copies."""
+    """The links to other data among these files, each with its target. Other links are sent as copies."""
     paths = _with_their_folders(files)
     if not (candidates := {name for name, path in paths.items() if os.path.islink(path)}):
         return {}
@@ -183,7 +183,7 @@ def describe(data: bytes) -> tuple[Manifest, int]:
 
 def times_in(data: bytes) -> dict[str, int]:
     """They are not in the manifest, so that equal checkouts have equal manifests."""
-    return _table(data, _TIMES)
+    return dict(_table(data, _TIMES))
 
 
 def _table(data: bytes, member: str) -> Any:

@@ -1,8 +1,8 @@
 """Package data that the script's own Python code has changed since the package was sent.
 
 **A call carries the data as it was when the call was made**, so later calls see a change, and earlier recipes
-do not. Each version has workers of its own, since a worker may have cached what it has read. Such a worker has
-a private copy of the package. While it repeats an import, that copy is as the driver's own import found it.
+do not. Each version has workers of its own, since a worker may have cached what it has read. Such a worker
+has a private copy of the package. While it repeats an import, that is as the driver's own import found it.
 
 Code never changes, and nor does a file that only another process or native code has written: `reloads` warns.
 """
@@ -53,7 +53,7 @@ class _Package:
             os.path.realpath(it): name for name, it in archive.sources.items() if os.path.islink(it)
         }
         self.touched: set[str] = set()
-        """The names of what the script has changed. That of a folder covers all in it, unless it has a slash."""
+        """The names of what the script has changed. A folder's covers all in it, unless it has a slash."""
         self.revision: Revision | None = None
         self.is_mentioned = False
         self._stamps: dict[str, object] = dict.fromkeys(parcels.folders_among(archive.sources))
@@ -110,6 +110,8 @@ class Revisions:
         self._lock, self._process = threading.RLock(), os.getpid()
         self._pending: dict[str, tuple[_Package, str]] = {}
         """By their real paths, the files that have been changed since the last version, with their names."""
+        self._is_looked_at = True
+        """Whether a call has followed the last of them, and so has sent it or has warned of it."""
         self._open: dict[str, int] = {}
         """Those of them that were still being written, with their descriptors."""
         self._imported: dict[str, object] = {}
@@ -144,9 +146,13 @@ class Revisions:
                     self._imported, self._filled = _imports(), _filled_caches()
                 self._pending[path] = package, name + "/" * is_of_a_folder
                 self._open.pop(path, None)
+                self._is_looked_at = False
 
     def has_news(self) -> bool:
         """Every submission asks."""
+        return not self._is_looked_at or self._can_send()
+
+    def _can_send(self) -> bool:
         if not self._pending or self._is_cached():
             return False
         return any(_path_of(self._open.get(path, -1)) != path for path in self._pending.copy())
@@ -160,8 +166,10 @@ class Revisions:
     def update(self) -> None:
         global current
         with self._lock:
-            if self.has_news():
-                with contextlib.suppress(OSError):  # A file is being changed. The next call tries again.
+            if self._can_send():
+                with contextlib.suppress(
+                    OSError, ValueError
+                ):  # A file is being changed. The next call tries again.
                     self._add_version()
             if not self._versions:
                 return
@@ -176,13 +184,14 @@ class Revisions:
                 current = History(checksum(repr([_summary(it) for it in versions]).encode()), versions)
 
     def warnings(self) -> Iterator[str]:
+        self._is_looked_at = True
         for package in self._packages:
             with contextlib.suppress(OSError):  # Its folder has gone.
                 if not package.is_mentioned and (name := package.unsent_entry()) is not None:
                     package.is_mentioned = True
                     yield (
-                        f"The package's list of files has changed since it was sent: tasks do not know that {name} "
-                        "has been added or removed. Call tenure.shutdown() and tenure.init() to send it again."
+                        f"A package has changed since it was sent, and tasks do not know that {name} has "
+                        "been added or removed. Call tenure.shutdown() and tenure.init() to send it again."
                     )
 
     def _add_version(self) -> None:

@@ -98,8 +98,8 @@ class Sender:
 
     def warn_of_old_data(self) -> None:
         _warn(
-            "Package data has changed since this pool's first call, and its workers keep what they had. "
-            "Make a new pool for calls that need the change."
+            "Package data has changed since this pool's first call, and its workers keep what they had, "
+            "except through __file__ on a node that shares that folder. Make a new pool for the change."
         )
 
     def note_function(self) -> None:

@@ -492,13 +492,13 @@ def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]
         given = [
             it for it in (*args, *kwargs.values()) if type(it) is str or type(it).__name__ == "PosixPath"
         ]
-        paths = [os.path.normpath(it) for it in map(str, given) if it.startswith(tuple(_checkouts))]
-        stamps = {it: outputs.stamp_of(it) for it in paths}
+        paths = [os.path.normpath(it) for it in map(str, given) if it.startswith("/")]
+        stamps = {it: outputs.stamp_of(it) for it in paths if it.startswith(tuple(_checkouts))}
         try:
             result = function(*args, **kwargs)
         finally:
             for path, stamp in (_compared | stamps).items():
-                if _client is not None and outputs.stamp_of(path) != stamp:
+                if _client is not None and outputs.stamp_of(path) != stamp and os.path.isfile(path):
                     outputs.report(_client, path)
         for path in paths:
             _check_reading(path)

@@ -46,12 +46,16 @@ def watch(folder: str, before_change: Callable[[str, bool], None]) -> None:
 
 
 def watch_all(before_change: Callable[[str, str], None]) -> None:
-    """Calls `before_change` with a real path and the audit event, wherever that path is."""
+    """Calls `before_change` with a real path and the audit event, wherever that path is.
+
+    The event is "update" for an `open` that may be only to read, as with "r+".
+    """
 
     def on_audit_event(event: str, args: tuple[Any, ...]) -> None:
         for path, dir_fd in _CHANGED_PATHS[event] if event != "open" or args[2] & _WRITING_FLAGS else ():
             if real := _real_path(args[path], None if dir_fd is None else args[dir_fd], event):
-                before_change(real, event)
+                is_update = event == "open" and not args[2] & (os.O_TRUNC | os.O_APPEND | os.O_EXCL)
+                before_change(real, "update" if is_update and os.path.exists(real) else event)
 
     add_audit_hook(list(_CHANGED_PATHS), on_audit_event)
 
