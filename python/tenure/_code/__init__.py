@@ -11,14 +11,16 @@
 | `imports` | the driver | What each local file contained when it was imported |
 | `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
 | `rewrites` | the driver | Hears of writes to package data that it has sent |
+| `revisions` | both | Package data that the script itself has changed since then |
 | `cache` | a worker | Space for parcels on the node's disk |
 | `unpacked` | a worker | One parcel's files there, verified and repaired |
 | `guard` | a worker | Keeps those files right while the worker lives |
 | `writes` | a worker | Tells a task's own writes from damage |
 | `questions` | both | What a worker asks about the driver's files |
 | `unsent` | a worker | Refuses to let a task pass over data files that only the driver has |
+| `outputs` | both | Which files in a node's own folders the job's tasks have written |
 | `opens` | a worker | Which files its native code has opened in an old checkout |
 | `importer` | a worker | Imports a module from its parcel |
 
-**A job has one version of each module.** The driver packs it once, and never sends another.
+**A job has one version of each module.** The driver packs it once. Only its data can change: see `revisions`.
 """

@@ -21,9 +21,9 @@ from collections.abc import Callable
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
-from tenure._code import cache, folders, parcels, unsent, writes
+from tenure._code import cache, folders, parcels, revisions, unsent, writes
 from tenure._code.parcels import Parcel
-from tenure._code.unpacked import Unpacked, WorkingDir
+from tenure._code.unpacked import Revised, Unpacked, WorkingDir
 from tenure._native import Client, FolderWatch, add_audit_hook, checksum
 
 T = TypeVar("T")
@@ -42,8 +42,8 @@ class _Setback(NamedTuple):
 
 
 class Guard:
-    def __init__(self, client: Client) -> None:
-        self._client = client
+    def __init__(self, client: Client, job_key: str) -> None:
+        self._client, self._job_key = client, job_key
         self._copies: list[Unpacked] = []
         self._working_dir: str | None = None
         self._write_activity: object = None
@@ -54,12 +54,19 @@ class Guard:
         sys.path_hooks.insert(0, self._finder_for)
 
     def add(self, parcel: Parcel) -> Unpacked:
-        copy = self._unpack(Unpacked, parcel, parcel.digest)
-        unsent.refuse_to_open(name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD)
+        copy: Unpacked
+        if revisions.has_changed(parcel.digest):
+            copy = revisions.copies.get(parcel.digest) or self._unpack(Revised, parcel)
+            revisions.copies[parcel.digest] = copy
+            revisions.show()
+        else:
+            copy = self._unpack(Unpacked, parcel)
+        withheld = [name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD]
+        unsent.refuse_to_open(copy.folder, withheld)
         return copy
 
-    def enter_working_dir(self, parcel: Parcel, job_key: str) -> str:
-        copy = self._unpack(WorkingDir, parcel, f"{parcel.digest}_{job_key}")
+    def enter_working_dir(self, parcel: Parcel) -> str:
+        copy = self._unpack(WorkingDir, parcel)
         self._working_dir = copy.folder
         writes.watch(copy.folder, copy.release)
         folders.enter_copy(self._working_dir)
@@ -71,7 +78,9 @@ class Guard:
     def _copy_at(self, path: str) -> Unpacked | None:
         return next((copy for copy in self._copies if f"{path}/".startswith(f"{copy.folder}/")), None)
 
-    def _unpack(self, kind: type[Copy], parcel: Parcel, name: str) -> Copy:
+    def _unpack(self, kind: type[Copy], parcel: Parcel) -> Copy:
+        name = f"{parcel.digest}_{kind.__name__}_{os.urandom(8).hex() if kind is Revised else self._job_key}"
+
         def unpack(root: str) -> Copy:
             return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))
 
