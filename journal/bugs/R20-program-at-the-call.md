@@ -1,21 +1,29 @@
-# R20: a rebuild sees what the driver did after the call (open)
+# R20: a rebuild saw what the driver did after the call
 
 Found by a tester, in the review of e9aff426.
 
 ## How it showed
 
-A rebuild sees what the driver did after the call: 11 for 1.
+The driver went on to a second phase: it added a subclass, a registration, a folder on `sys.path` or an argument. An unread result of the first phase was then rebuilt as 11, for 1.
+[lineage 1](../finds/lineage.md#1-a-rebuild-sees-what-the-driver-did-after-the-call-and-an-unread-result-silently-changes-value) has the cases.
 
 ## Cause
 
-Files and lines are those of e9aff426.
-
-- [lineage 1](../finds/lineage.md#1-a-rebuild-sees-what-the-driver-did-after-the-call-and-an-unread-result-silently-changes-value): a recipe pins its function's pickle, but not these. (a), (b): the old task shares a worker with newer ones, whose subclasses and registrations cannot be taken back and are no part of the worker group (`_sending.py:259`, `_registrations.py:52`). Rebuilt before any newer task has run there, they are right. (c), (d): workers ask the driver for the job's present `names` and `command_lines` (`_code/importer.py:184`, `_command_line.py:244`).
+Old and new tasks shared workers, in which subclasses, registrations and imports cannot be taken back. And workers asked the driver for the job's present modules and command lines.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+All four are in the call, and in the key of its group of workers (`_Surroundings.choose`, `_code/pins.py`).
+
+To put every local name there would start new workers whenever a folder appeared beside the script. So whether a name is local is settled when a worker first asks,
+by the driver's node and with no race (`first/` in `offers.rs`). Only a name that was found absent and is listed later goes into later calls.
+A pool's worker outlasts such changes, so it asks for the latest, as before.
 
 ## Tests
 
-The 8 cases of R20 in `tests/bugs/open.txt`, from `test_lineage.py`. `pytest --runxfail tests/bugs -k "program_as_it_was_at_the_call"` runs those and their controls.
+`test_rebuild_sees_the_program_as_it_was_at_the_call`, whose 8 cases failed, and `tests/test_pinned_program.py`.
+
+## Cost
+
+Each such change starts new workers, which have none of the old ones' caches. If the driver has changed `sys.argv` since `init`, so does each import of a local module.
+A job's first workers ask the driver's node once for each top-level module that they import.

@@ -1,22 +1,26 @@
-# R21: a module in a folder that tasks add is never frozen (open)
+# R21: a module in a folder that tasks add was never frozen
 
 Found by a tester, in the review of e9aff426.
 
 ## How it showed
 
-A module in a folder that tasks add is never frozen, nor is a module's absence. Rebuilds run edited code.
+A task put `lib` on `sys.path` and imported from it, on a node that sees the driver's folder. After an edit, new workers and rebuilds ran the new text.
+A rebuild also imported a module that its first run had found absent. See [lineage 2](../finds/lineage.md#2-a-rebuild-runs-edited-code) and [modules 8](../finds/modules.md#8-a-job-has-two-versions-of-a-module).
 
 ## Cause
 
-Files and lines are those of e9aff426.
-
-- [lineage 2](../finds/lineage.md#2-a-rebuild-runs-edited-code): `_code/importer.py:88,164`. A module in a folder that a task added is imported straight from disk, and never frozen.
-- [modules 8](../finds/modules.md#8-a-job-has-two-versions-of-a-module): _code/importer.py:151,184 freeze only names from the driver's path; absence is not frozen (_code/sender.py, `_list_folders`).
+Only the modules on the driver's own path were frozen, and never an absence.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- A file that a worker finds by itself in the job's folders has the text that its first import had (`_code/first_texts.py`). That is by its path, so two folders may have modules of one name.
+- Any other such module causes [doubt](../doubted-results.md), so what its worker makes is kept: one outside those folders, an extension, or one that a task has written again.
+- An absence from the driver's path is pinned as in [R20](R20-program-at-the-call.md).
 
 ## Tests
 
-The 4 cases of R21 in `tests/bugs/open.txt`, from `test_lineage.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "first_version_of_a_module or one_version_of_a_module or first_run_found_absent"` runs those and their controls.
+`first_version_of_a_module`, `one_version_of_a_module` and `first_run_found_absent` in `tests/bugs`, of which 4 cases failed, and `tests/test_pinned_program.py`.
+
+## Cost
+
+A question to the driver for each such module in each worker. A module that a task's *subprocess* writes again in the job's folders keeps its first text, as one beside the script always has.

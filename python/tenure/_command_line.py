@@ -17,10 +17,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from tenure._code import folders
-from tenure._native import Client, add_audit_hook
-
-KEY = "command_lines"
+from tenure._code import folders, pins
+from tenure._native import add_audit_hook
 
 _CLOCK_REALTIME_COARSE = 5
 _MOST_ARGUMENTS = 100
@@ -105,7 +103,7 @@ def _now() -> list[str]:
 
 def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
     """It came before tenure's, and may have removed arguments that the interpreter was given."""
-    if _client is not None:
+    if _is_worker:
         return
     now, given = _now(), sys.orig_argv
     script = next((at for at, word in enumerate(given) if word in now[:1] or given[at - 1] == "-m"), None)
@@ -217,37 +215,37 @@ def _written_natively(
             yield _Written.of(path, new.st_size)
 
 
-def for_workers(at_start: list[str]) -> bytes:
+def for_workers(at_start: list[str]) -> str:
     """It is empty unless an import needs more than the job's command line."""
-    imports = _imports.copy()
     is_unchanged = _now()[1:] == at_start[1:]  # A pool's worker has the present one.
-    if is_unchanged and all(it.arguments[1:] == at_start[1:] and not any(it[1:]) for it in imports.values()):
-        return b"[[], {}]"
+    imports = {
+        name: it
+        for name, it in _imports.copy().items()
+        if it.arguments[1:] != at_start[1:] or any(it[1:]) or not is_unchanged
+    }
     lines = {id(it.arguments): it.arguments for it in imports.values()}
     numbers = {key: number for number, key in enumerate(lines)}
     entries = {name: (numbers[id(it.arguments)], *it[1:]) for name, it in imports.items()}
-    return json.dumps([list(lines.values()), entries]).encode()
+    return json.dumps([list(lines.values()), entries]) if entries else ""
 
 
 # The worker's side
 
-_client: Client | None = None
-_asked_in: str | None = None
+_is_worker = False
+_known = ""
 
 
-def follow_driver(client: Client) -> None:
-    global _client
-    _client = client
+def follow_driver() -> None:
+    global _is_worker
+    _is_worker = True
     _imports.clear()
 
 
-def _ask_driver(client: Client) -> None:
-    """It offers a module's entry before it submits a task that needs it, so once a task is often enough."""
-    global _asked_in
-    if client.is_open and ((task := client.running_task()) is None or task[0] != _asked_in):
-        lines, entries = json.loads(client.want(KEY))
+def _learn(of_the_driver: str) -> None:
+    global _known
+    if of_the_driver and of_the_driver != _known:
+        lines, entries = json.loads(_known := of_the_driver)
         _imports.update((name, _Import(lines[number], *rest)) for name, (number, *rest) in entries.items())
-        _asked_in = task and task[0]
 
 
 @contextlib.contextmanager
@@ -278,7 +276,7 @@ def around_import(
     name: str, sources: Callable[[], Iterable[bytes]], *, is_first: bool
 ) -> contextlib.AbstractContextManager[None]:
     """`sources` gives what the import may run of the module's own, and then the modules that it uses."""
-    if _client is None:
+    if not _is_worker:
         return _noting(name, sources)
-    _ask_driver(_client)
+    _learn(pins.now().command_lines)
     return _repeating(name, _imports[name]) if is_first and name in _imports else contextlib.nullcontext()

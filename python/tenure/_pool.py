@@ -39,7 +39,7 @@ from tenure import (
     _wrappers,
 )
 from tenure._cluster import cluster_resources
-from tenure._code import revisions, sender
+from tenure._code import pins, revisions, sender
 from tenure._native import ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
@@ -254,6 +254,7 @@ def prepare(start: Start, state: State | None) -> None:
     global _started
     if _started is None:
         _become_a_child_process()
+        pins.follow_driver(_session.client())
         if start.data is not None:
             revisions.enter(start.data)
         start.changes.apply()

@@ -45,16 +45,11 @@ _watch()
 
 def of_this_process() -> Pairs:
     alive = ((base(), cls()) for base, cls in _made.copy())
-    own = [(_name_of(base), _name_of(cls)) for base, cls in alive if base is not None and cls is not None]
+    own = [(name_of(base), name_of(cls)) for base, cls in alive if base is not None and cls is not None]
     return [*_received | dict.fromkeys(own)]
 
 
-def of_modules(pairs: Pairs) -> Pairs:
-    """Tasks that differ in these do not share a worker, since no registration can be taken back."""
-    return [it for it in pairs if it[0][0] and it[1][0]]
-
-
-def _name_of(cls: type) -> Name:
+def name_of(cls: type) -> Name:
     if cloudpickle._should_pickle_by_reference(cls):
         return cls.__module__, cls.__qualname__
     _classes.identify(cls, None)

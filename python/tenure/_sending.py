@@ -27,7 +27,7 @@ from tenure import (
     _registrations,
     _wrappers,
 )
-from tenure._code import revisions, sender
+from tenure._code import pins, revisions, sender
 from tenure._contents import PickleWatch
 from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -91,15 +91,17 @@ class _Surroundings:
         self._values = _assigned.now()
         self.assigned = _assigned.to_send(self._values)
         self.group, self.sent = 0, self.history
-        self.data = revisions.current
+        self.data, self.pins = revisions.current, pins.now()
 
-    def choose(self, code: set[CodeType]) -> _environment.History | None:
-        """What to send to tasks that can run this code."""
+    def choose(self, code: set[CodeType], subclasses: list[type]) -> _environment.History | None:
+        """What to send to tasks that can run this code. Their group has what no worker can take back."""
         history = self.sent = _environment.without_set_ups(self.history, code)
         parts = (
             sorted(history.now.items() if history else ()),
             sorted(self.options.items()),
-            _registrations.of_modules(self.registered),
+            self.registered,
+            sorted(map(repr, map(_registrations.name_of, subclasses))),
+            any(self.pins) and self.pins,
             self.assigned,
             self.data and self.data.key,
         )
@@ -107,7 +109,7 @@ class _Surroundings:
         return history
 
     def is_current(self) -> bool:
-        if self.data is not revisions.current:
+        if self.data is not revisions.current or self.pins != pins.now():
             return False
         if self._version != _registrations.version or self.clearings != _caches.clearings:
             return False
@@ -245,6 +247,8 @@ def _code_reached_by(caller: _changes.Caller | None) -> list[CodeType]:
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
     steps: list[object] = [_Loads(revisions.enter, data)] if (data := sending.surroundings.data) else []
+    if any(sending.surroundings.pins):
+        steps.append(_Loads(pins.enter, sending.surroundings.pins))
     reach = None
     if (caller := _changes.caller) is not None:
         caller.update(is_thorough=True)
@@ -252,7 +256,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     code = {*_code_reached_by(caller), *pickler.script_code}
     if (settings := sending.settings) is not None:
         settings = sending.settings = settings.without_set_ups(code)
-    if (history := sending.surroundings.choose(code)) is not None:
+    subclasses = [] if reach is None else reach.subclasses()
+    if (history := sending.surroundings.choose(code, subclasses)) is not None:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
@@ -267,7 +272,6 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     if (changes := _changes.current()) is not None:
         steps.append(_Loads(_changes.enter_group, *changes))
     sending.changes = changes
-    subclasses = [] if reach is None else reach.subclasses()
     sending.subclasses.update({id(it): it for it in subclasses})
     steps += subclasses
     pickled = pickler.memo.copy() if pickler.script_code and _classes.modules_of_the_job() else {}

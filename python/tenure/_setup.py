@@ -80,7 +80,7 @@ class Setup(NamedTuple):
         """Prepares a worker that has these modules of the job's, and returns the watch on its files."""
         imports.stop_recording()
         sys.argv[:] = self.command_line or sys.argv
-        _command_line.follow_driver(client)
+        _command_line.follow_driver()
         _open_files.follow_driver(client)
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)

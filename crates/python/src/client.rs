@@ -325,13 +325,9 @@ impl Client {
         Ok(Completions::new(&self.open_session()?.channel, fetch))
     }
 
-    /// In a driver: answers the workers that want this key, now and from now on.
-    fn offer(&self, key: String, blob: &[u8]) {
-        if let Role::Driver(embedded) = &self.role
-            && self.is_open()
-        {
-            embedded.offers.add(key, blob.into());
-        }
+    /// In a driver: answers the workers that want this key, now and from now on. False if it is too late for that.
+    fn offer(&self, key: String, blob: &[u8]) -> bool {
+        matches!(&self.role, Role::Driver(embedded) if self.is_open() && embedded.offers.add(key, blob.into()))
     }
 
     /// In a driver: waits for a key that is wanted and must be offered. `None` if the session is over.

@@ -13,6 +13,8 @@ use tenure_node::Requests;
 const REPORT_PREFIX: &str = "report/";
 /// A key with this prefix is wanted only once, so its answer is not kept.
 const QUESTION_PREFIX: &str = "question/";
+/// A key with this prefix has one answer for good, which is empty if it is wanted before it is offered.
+const FIRST_PREFIX: &str = "first/";
 
 #[derive(Default)]
 pub struct Offers {
@@ -31,9 +33,12 @@ impl Offers {
         self.requests.get_or_init(|| requests);
     }
 
-    /// Replaces whatever was offered under this key.
-    pub fn add(&self, key: String, blob: Blob) {
+    /// Replaces whatever was offered under this key. False if the key has another answer for good.
+    pub fn add(&self, key: String, blob: Blob) -> bool {
         let mut entries = self.entries.lock();
+        if let Some(Entry::Offered(first)) = entries.get(&key).filter(|_| key.starts_with(FIRST_PREFIX)) {
+            return *first == blob;
+        }
         let before = if key.starts_with(QUESTION_PREFIX) {
             entries.remove(&key)
         } else {
@@ -42,6 +47,7 @@ impl Offers {
         if let Some(Entry::Wanted(wanters)) = before {
             wanters.into_iter().for_each(|wanter| self.supply(wanter, &blob));
         }
+        true
     }
 
     /// Answers now, or once the key is offered. False if nobody has been told yet that it is wanted.
@@ -50,7 +56,7 @@ impl Offers {
         match entries.get_mut(key) {
             Some(Entry::Offered(blob)) => self.supply(wanter, blob),
             Some(Entry::Wanted(wanters)) => wanters.push(wanter),
-            None if key.starts_with(REPORT_PREFIX) => {
+            None if key.starts_with(REPORT_PREFIX) || key.starts_with(FIRST_PREFIX) => {
                 entries.insert(key.to_owned(), Entry::Offered(Blob::default()));
                 self.supply(wanter, &Blob::default());
                 return false;

@@ -12,6 +12,8 @@
 | `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
 | `rewrites` | the driver | Hears of writes to package data that it has sent |
 | `revisions` | both | Package data that the script itself has changed since then |
+| `pins` | both | What imports learn from the driver, as it was at each call |
+| `first_texts` | both | Freezes a module that a worker finds in a folder that a task has added |
 | `cache` | a worker | Space for parcels on the node's disk |
 | `unpacked` | a worker | One parcel's files there, verified and repaired |
 | `guard` | a worker | Keeps those files right while the worker lives |

@@ -15,7 +15,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._code import folders, local, questions, revisions, unsent
+from tenure._code import first_texts, folders, local, pins, questions, revisions, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
@@ -35,8 +35,8 @@ class Importer:
         self._client = client
         self._guard = guard
         self._differences = differences
-        self._names: frozenset[str] = frozenset()
-        self._names_asked_in: str | None = None
+        self._is_listed = dict.fromkeys(json.loads(client.want(pins.MISSED_KEY)), False)
+        self._found_by_itself: set[str] = set()
         self._places: dict[str, _Place] = {}
         self._unsent: dict[str, Source] = {}
         self._py_module_names: set[str] = set()
@@ -101,13 +101,29 @@ class Importer:
         if top in self._unsent:
             return self._find_unsent(name, list(sys.path if path is None else path), target)
         if top not in self._places and top not in self._py_module_names:
-            return None
+            return self._find_edited(name, path)
         if name != top and top in self._places and (own := self._find_tasks_own(name)) is not None:
-            return own
+            return first_texts.freeze(self._client, own) or own
         spec = self._find_in_parcels(name, list(sys.path if path is None else path), target)
         if spec is not None and (place := self._places.get(top)) is not None:
             _point_at_original(spec, place)
         return spec
+
+    def _find_edited(self, name: str, path: Sequence[str] | None) -> ModuleSpec | None:
+        """See `first_texts`."""
+        if path is None:
+            entries = (it for it in sys.path if isinstance(it, str) and it not in self._first_path)
+            added = [it for it in entries if not self._guard.is_sent(it) and local.is_local(it)]
+            own = PathFinder.find_spec(name, added) if added and self._first_path else None
+            if own is None or (spec := PathFinder.find_spec(name)) is None or spec.origin != own.origin:
+                return None
+            self._found_by_itself.add(name)
+        elif name.partition(".")[0] in self._found_by_itself:
+            spec = PathFinder.find_spec(name, path)
+        else:
+            return None
+        is_local = spec and spec.origin and local.is_local(os.path.dirname(spec.origin))
+        return first_texts.freeze(self._client, spec) if spec and is_local else None
 
     def _find_unsent(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
         source = self._unsent[top := name.partition(".")[0]]
@@ -148,6 +164,7 @@ class Importer:
 
     def note_start(self) -> None:
         self._first_path = frozenset(sys.path)
+        first_texts.watch_writes(self._client)
 
     def _added_entries(self) -> list[str]:
         """Those that a task has put first on `sys.path`. Python ignores one that is no string."""
@@ -190,12 +207,9 @@ class Importer:
         return None if is_imported else spec
 
     def _may_be_local(self, name: str) -> bool:
-        # The driver lists a name before it submits a task that needs it, so once a task is often enough.
-        task = self._client.running_task()
-        if task is None or task[0] != self._names_asked_in:
-            self._names = frozenset(json.loads(self._client.want("names")))
-            self._names_asked_in = None if task is None else task[0]
-        return name in self._names
+        if name not in self._is_listed:
+            self._is_listed[name] = bool(self._client.want(pins.LISTED_PREFIX + name))
+        return self._is_listed[name] or name in pins.now().late_names
 
     def _fetch(self, name: str, key: str = "") -> None:
         if (source := Source.decode(self._client.want(key or f"module/{name}"))) is None:

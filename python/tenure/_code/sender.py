@@ -10,7 +10,8 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
 | `folder/...` | The modules in a folder that only a task has on its path, or the `Source` of one |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
-| `command_lines` | Those that the driver's imports had: see `_command_line` |
+| `text/...` | A file that a worker has found by itself: see `first_texts` |
+| `pins`, `missed`, `first/NAME` | What has changed since earlier calls: see `pins` |
 | `work_folders` | Those in which the driver's imports removed files: see `_open_files` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
@@ -30,7 +31,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
 from tenure import _command_line, _open_files
-from tenure._code import local, outputs, packages, questions, reloads, revisions
+from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads, revisions
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -71,7 +72,10 @@ class Sender:
         for archive in reversed(env.archives()):
             self._offer(archive)
         client.offer("names", b"[]")
-        self._command_line, self._command_lines = list(map(str, sys.argv)), b""
+        client.offer(pins.MISSED_KEY, b"[]")
+        self._command_line = list(map(str, sys.argv))
+        self._missed: list[str] = []
+        self._pin(pins.Pins())
         self._work_folders = b""
         self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
@@ -117,17 +121,25 @@ class Sender:
             elif reloads.suspects:  # A reload adds no module, but may have had another command line.
                 self._offer_command_lines()
             if len(self._names) != len(self._names_offered):
-                self._check_not_too_late(self._names - self._names_offered)
-                self._client.offer("names", json.dumps(sorted(self._names)).encode())
+                self._offer_names(self._names - self._names_offered)
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
             for warning in (*self._reloads.warnings(), *self._revisions.warnings()):
                 _warn(warning)
 
+    def _pin(self, latest: pins.Pins) -> None:
+        self._client.offer(pins.KEY, latest.encode())
+        pins.enter(latest)
+
+    def _offer_names(self, new: set[str]) -> None:
+        self._check_not_too_late(new)
+        if late := {it for it in new if not self._client.offer(pins.LISTED_PREFIX + it, b"listed")}:
+            self._pin(pins.now()._replace(late_names=tuple(sorted(late.union(pins.now().late_names)))))
+        self._client.offer("names", json.dumps(sorted(self._names)).encode())
+
     def _offer_command_lines(self) -> None:
-        if (lines := _command_line.for_workers(self._command_line)) != self._command_lines:
-            self._client.offer(_command_line.KEY, lines)
-            self._command_lines = lines
+        if (lines := _command_line.for_workers(self._command_line)) != pins.now().command_lines:
+            self._pin(pins.now()._replace(command_lines=lines))
         if (folders := _open_files.work_folders()) != self._work_folders:
             self._client.offer(_open_files.KEY, folders)
             self._work_folders = folders
@@ -250,6 +262,11 @@ class Sender:
                 self._client.offer(key, questions.answer(key, self._outputs.has))
             elif key.startswith(outputs.PREFIX):
                 self._outputs.note(key)
+            elif key.startswith(pins.LISTED_PREFIX):
+                self._missed.append(key.removeprefix(pins.LISTED_PREFIX))
+                self._client.offer(pins.MISSED_KEY, json.dumps(self._missed).encode())
+            elif key.startswith(first_texts.PREFIX):
+                self._client.offer(key, first_texts.answer(key))
             elif key.startswith(FOLDER_PREFIX):
                 answer = b"null"
                 with contextlib.suppress(Exception):

@@ -1,0 +1,61 @@
+"""A module that a worker finds by itself, in a folder that a task has put on `sys.path`.
+
+If the file is the driver's very own and in the job's folders, the job has the text that its first import had,
+unless a task writes it. Nothing keeps any other from changing before a rebuild, so it causes doubt.
+"""
+
+import contextlib
+import functools
+import json
+import os
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from types import CodeType
+
+from tenure._code import folders, local, outputs, writes
+from tenure._native import Client, note_doubt
+
+PREFIX = "text/"
+_FOUND = b"+"
+
+
+def answer(key: str) -> bytes:
+    """The driver's side. It is asked once."""
+    with contextlib.suppress(OSError, ValueError):
+        folder, path = json.loads(key.removeprefix(PREFIX))
+        roots = tuple(os.path.join(os.path.realpath(it), "") for it in local.import_paths())
+        if path.startswith(roots) and folders.is_same(os.path.dirname(path), folder):
+            with open(path, "rb") as file:
+                return _FOUND + file.read()
+    return b""
+
+
+class _FirstText(SourceFileLoader):
+    def __init__(self, name: str, path: str, text: bytes) -> None:
+        super().__init__(name, path)
+        self._text = text
+
+    def get_data(self, path: str) -> bytes:
+        return self._text if path == self.path else super().get_data(path)
+
+    def get_code(self, fullname: str) -> CodeType:
+        return self.source_to_code(self._text, self.path)
+
+
+@functools.cache
+def watch_writes(client: Client) -> None:
+    writes.watch_all(lambda path, event: outputs.report(client, path) if path.endswith(".py") else None)
+
+
+def freeze(client: Client, spec: ModuleSpec) -> ModuleSpec | None:
+    """What to load in its place, if it has been edited."""
+    path, reply = os.path.realpath(spec.origin or ""), b""
+    if client.is_open and type(spec.loader) is SourceFileLoader:
+        reply = client.want(PREFIX + json.dumps([folders.identity(os.path.dirname(path)), path]))
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        if reply and _FOUND + file.read() == reply:
+            return None
+    if not reply or outputs.has(client, path):
+        note_doubt("its worker has imported a module that the job has no copy of")
+        return None
+    spec.loader = _FirstText(spec.name, spec.origin or "", reply.removeprefix(_FOUND))
+    return spec

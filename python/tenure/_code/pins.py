@@ -1,0 +1,54 @@
+"""What an import may find out from the driver, and which the driver may change after a call.
+
+**A call carries these, and each version has workers of its own**, since no import can be taken back. So a
+rebuild imports what its first run did. A pool's worker lasts through such changes, and asks for the latest.
+
+Whether a module is local is settled when a worker first asks. If it was not, and the driver has it later,
+it is *late*: only the calls made after that can import it.
+"""
+
+import json
+from typing import NamedTuple
+
+from tenure._native import Client
+
+KEY = "pins"
+LISTED_PREFIX = "first/"
+"""With a module's name. The answer is empty for good, unless the driver offers one before it is asked."""
+MISSED_KEY = "missed"
+"""Some of the names whose answers are empty. It spares each worker the questions."""
+
+
+class Pins(NamedTuple):
+    late_names: tuple[str, ...] = ()
+    command_lines: str = ""
+    """See `_command_line.for_workers`."""
+
+    def encode(self) -> bytes:
+        return json.dumps(self).encode()
+
+
+_current = Pins()
+_driver: Client | None = None
+_asked_in: str | None = None
+
+
+def enter(pins: Pins) -> None:
+    """The driver's calls carry these from now on, or this worker's task has brought them."""
+    global _current
+    _current = pins
+
+
+def follow_driver(client: Client) -> None:
+    global _driver
+    _driver = client
+
+
+def now() -> Pins:
+    """The driver offers them before it submits a call that needs them, so once a task is often enough."""
+    global _asked_in
+    if _driver and _driver.is_open and ((task := _driver.running_task()) is None or task[0] != _asked_in):
+        late_names, command_lines = json.loads(_driver.want(KEY))
+        enter(Pins(tuple(late_names), command_lines))
+        _asked_in = task and task[0]
+    return _current
