@@ -20,4 +20,5 @@ The oracle could look at the node that a task has just left, but that change was
 
 ## Tests
 
-`a_task_that_is_turned_away_by_a_slow_full_disk_has_not_starved`, in the simulator's `cases`, has 50 timings, and is expected to panic. They first pass with a faster disk.
+`a_task_that_is_turned_away_by_a_slow_full_disk_has_not_starved`, in the simulator's `cases`, has 600 timings, and is expected to panic. They first pass with a faster disk.
+It had 50 of them until the fix to [R106](R106-one-store-takes-all.md) moved the failing moments out of that range.

@@ -350,8 +350,10 @@ fn a_task_that_is_turned_away_by_a_slow_full_disk_has_not_starved() {
         (script.0.pace.link, script.0.pace.disk) = (Duration::from_millis(20), Duration::from_millis(disk));
         script.at(1.5, Fault::FillDisk(1, seconds(40)))
     };
-    assert!((0..50).all(|at| tenure_sim::run(&script(100, at).0).violation.is_none()));
-    (0..50).for_each(|at| drop(passes(&script(2500, at).0)));
+    assert!((0..200).all(|at| tenure_sim::run(&script(100, at).0).violation.is_none()));
+    for disk in [2500, 2600, 2800] {
+        (0..200).for_each(|at| drop(passes(&script(disk, at).0)));
+    }
 }
 
 /// Open: K96. The job's long tasks take its whole share, and beside them it has a sliver of the node that another job keeps busy.
