@@ -127,6 +127,11 @@ def reduce(cls: type, is_dated: bool) -> Any:
     return find_or_make, (make, *arguments), state, None, None, set_state
 
 
+def reduce_to_id(cls: type) -> Any:
+    """For a reader that has the class already."""
+    return (find, (_IDS[cls],)) if cls in _IDS else NotImplemented
+
+
 class _FirstMethods:
     """Gives a new class the methods that loading its instances calls, before its other attributes are loaded.
 
@@ -312,6 +317,12 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
     if cls is None:
         _empty.add(cls := _make_copy(make, arguments))
         _announce()
+    return cls
+
+
+def find(tracking_id: str) -> type:
+    """Raises if this process has not got it."""
+    cls: type = _find_in_module(tracking_id) or _BY_ID[tracking_id]
     return cls
 
 

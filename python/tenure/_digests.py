@@ -20,7 +20,15 @@ from cloudpickle import cloudpickle
 
 from tenure import _canonical, _circles, _classes, _mappings, _native, _trust, _wrappers
 from tenure._native import ObjectRef
-from tenure._pickling import GENERATOR_TYPES, Pickled, ValuePickler, dump_value, is_pipe
+from tenure._pickling import (
+    GENERATOR_TYPES,
+    Pickled,
+    ValuePickler,
+    attributes_that_travel,
+    dump_value,
+    is_jobs_array,
+    is_pipe,
+)
 
 T = TypeVar("T")
 
@@ -224,8 +232,9 @@ class _CanonicalPickler(_ResultPickler):
         if reduce is _ResultPickler.reduce_array and not _canonical.has_padding(obj.dtype):
             return self._reduce_in_c_order(obj)
         if reduce in (_ResultPickler.reduce_array, _ResultPickler.reduce_with_layout):
+            form = _canonical.form_for(type(obj))(obj)  # type: ignore[misc]
             # As a state rather than as arguments, so that it may refer back to the object.
-            return type(obj), (), _canonical.form_for(type(obj))(obj)  # type: ignore[misc]
+            return type(obj), (), (form, attributes_that_travel(obj)) if is_jobs_array(obj) else form
         return super().reducer_override(obj)
 
     def _reduce_in_c_order(self, array: Any) -> Any:

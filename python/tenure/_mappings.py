@@ -5,6 +5,7 @@ Pickle would store each entry through that method, so one that converts values w
 
 import copyreg
 from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
@@ -13,6 +14,8 @@ from tenure import _classes
 _BASES = dict, OrderedDict, defaultdict, object
 _MIXINS = {"abc", "collections.abc", "typing"}
 _PICKLING = {"__getstate__", "__reduce__", "__reduce_ex__", "__setstate__"}
+
+Items = list[tuple[object, object]]
 
 
 def is_converting(kind: type) -> bool:
@@ -26,11 +29,30 @@ def is_converting(kind: type) -> bool:
     )
 
 
-def reduce(mapping: Any) -> Any:
-    make, arguments, state, *_ = mapping.__reduce_ex__(5)
+def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
+    make, arguments, state, _, items = mapping.__reduce_ex__(5)
     base = _base_of(mapping)
     entries = {key: dict.__getitem__(mapping, key) for key in base.__iter__(mapping)}
-    return make, arguments, (state, entries, _links_to(mapping, entries)), None, None, set_state
+    if isinstance(mapping, defaultdict):
+        # Its pickle has no attributes, and runs `__init__`. What that makes anew, such as a lock, may stay.
+        parts = _attributes_and_slots(object.__getstate__(mapping))
+        state = tuple(
+            part if part is mapping else {name: it for name, it in part.items() if can_travel(it)}
+            for part in parts
+        )
+    whole = state, entries, _links_to(mapping, entries), _items_unlike(entries, list(items))
+    return make, arguments, whole, None, None, set_state
+
+
+def _items_unlike(entries: dict[object, object], items: Items) -> Items | None:
+    """Its class may say that its items are not what it stores, as one does that files them by `id`."""
+    stored = {(id(key), id(value)) for key, value in entries.items()}
+    return None if stored == {(id(key), id(value)) for key, value in items} else items
+
+
+def _attributes_and_slots(state: Any) -> tuple[Any, Any]:
+    attributes, slots = state if type(state) is tuple else (state, {})
+    return {} if attributes is None else attributes, slots
 
 
 def _links_to(mapping: object, entries: dict[object, object]) -> list[tuple[object, str]]:
@@ -46,21 +68,33 @@ def _pickles_itself(kind: type) -> bool:
     )
 
 
-def set_state(mapping: Any, whole: tuple[Any, dict[object, object], list[tuple[object, str]]]) -> None:
-    state, entries, links = whole
+def set_state(mapping: Any, whole: tuple[Any, dict[object, object], list[tuple[object, str]], Any]) -> None:
+    state, entries, links, items = whole
     for value, name in links:
         vars(value)[name] = mapping
-    attributes, slots = state if type(state) is tuple else (state, {})
+    attributes, slots = _attributes_and_slots(state)
     base = _base_of(mapping)
     base.clear(mapping)  # Its `__init__` may have run.
-    for key, value in entries.items():
-        base.__setitem__(mapping, key, value)
+    if items is None or not _store_as_pickle_does(mapping, items):
+        base.clear(mapping)
+        for key, value in entries.items():
+            base.__setitem__(mapping, key, value)
     if attributes is mapping:  # As after `self.__dict__ = self`.
         object.__setattr__(mapping, "__dict__", mapping)
     elif attributes:
         vars(mapping).update(attributes)
     for name, value in slots.items():
         object.__setattr__(mapping, name, value)
+
+
+def _store_as_pickle_does(mapping: Any, items: Items) -> bool:
+    """False if its `__setitem__` needs its attributes, which come later."""
+    try:
+        for key, value in items:
+            mapping[key] = value
+    except AttributeError:
+        return False
+    return True
 
 
 def _base_of(mapping: object) -> Any:

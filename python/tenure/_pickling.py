@@ -23,11 +23,14 @@ import cloudpickle
 
 from tenure import (
     _arguments,
+    _builtin_values,
     _circles,
     _classes,
+    _exception_values,
     _globals,
     _mappings,
     _originals,
+    _private_memory,
     _quoted,
     _torch,
     _ufuncs,
@@ -62,7 +65,12 @@ reach: Reach | None = None
 
 
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    dispatch_table = _builtin_values.DISPATCH_TABLE
     handles: dict[ObjectRef[Any], int]
+    wants_private_memory = False
+    """Whether it has met a class whose instances may not work with read-only arrays."""
+    adds_attributes = True
+    """Those that the pickles of NumPy and `defaultdict` leave out of an instance of the job's own class."""
     dates_classes = True
     skips_new = False
     """It does for arguments too. A result is new to its reader, whose `__new__` is to count it."""
@@ -79,6 +87,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(type(obj), _CODE):
             is_class = issubclass(type(obj), type)
             reduced = _classes.reduce(obj, self.dates_classes) if is_class else super().reducer_override(obj)
+            if is_class and _private_memory.is_wanted_by(obj):
+                self.wants_private_memory = True
             if reach is not None:
                 reach.note(obj, is_by_value=reduced is not NotImplemented)
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
@@ -92,12 +102,14 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "MISSING",
             )  # A copy would pass for a field's default.
         if issubclass(type(obj), BaseException):
-            return _reduce_exception(obj)
+            return _exception_values.reduce(obj)
         if is_pipe(type(obj)):
             # Its pickle is a descriptor's bare number, which in another process is some other file.
             raise TypeError("cannot pickle an end of a multiprocessing pipe")
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
-            return _mappings.reduce(obj)
+            return _mappings.reduce(obj, _can_travel if self.adds_attributes else lambda _: False)
+        if self.adds_attributes and (array := reduce_with_attributes(obj)) is not None:
+            return array
         if (
             type(type(obj).__new__) is FunctionType
             and (self.skips_new or type(self) is ValuePickler)
@@ -139,14 +151,6 @@ def _is_librarys_own_kind_of_module(value: Any) -> bool:
     return _classes.is_importable(value) and sys.modules.get(value.__name__) is value
 
 
-def _reduce_exception(error: BaseException) -> Any:
-    """Importing Dask registers tblib's reducer for every exception, and with it some lose their fields."""
-    registered = copyreg.dispatch_table.get(type(error))
-    if getattr(registered, "__module__", None) == "tblib.pickling_support":
-        return error.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    return NotImplemented
-
-
 def _reduce_global_generator(generator: object) -> Any:
     """A library's global random generator belongs to the process, so the reader gets its own.
 
@@ -177,7 +181,9 @@ MakePickler = Callable[..., ValuePickler]
 def dump_value(value: object, pickler: MakePickler = ValuePickler) -> Pickled:
     file = io.BytesIO()
     buffers: list[pickle.PickleBuffer] = []
-    handles = dump(pickler(file, protocol=5, buffer_callback=buffers.append), value)
+    handles = dump(writer := pickler(file, protocol=5, buffer_callback=buffers.append), value)
+    if buffers and writer.wants_private_memory:
+        file.write(_private_memory.MARK)
     if (code := sender.current) is not None:
         code.note_value()
     return file.getvalue(), [buffer.raw() for buffer in buffers], handles
@@ -188,28 +194,28 @@ def is_generator(value: object) -> bool:
 
 
 class _PicklerOfVariables(FunctionPickler):
-    """NumPy's pickle leaves out the attributes of an array of the job's own class, such as its unit."""
-
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
-        self.attributes: list[dict[str, object]] | None = []
-        """Those that it has added. With `None` it adds none."""
+        self.attributes: list[dict[str, object]] = []
+        """Those that it has added to arrays."""
 
     def reducer_override(self, obj: Any) -> Any:
-        if self.attributes is None or not is_jobs_array(obj):
-            return super().reducer_override(obj)
-        reduced = reduce_with_attributes(obj)
-        self.attributes.append(reduced[2][1])
+        reduced = super().reducer_override(obj)
+        if self.adds_attributes and is_jobs_array(obj):
+            self.attributes.append(reduced[2][1])
         return reduced
 
 
 def reduce_with_attributes(array: Any) -> Any:
-    """`None` unless `is_jobs_array`."""
+    """NumPy's pickle leaves out an array's attributes, such as its unit. `None` unless `is_jobs_array`."""
     if not is_jobs_array(array):
         return None
     make, arguments, state = array.__reduce__()
-    attributes = {name: it for name, it in vars(array).items() if _can_travel(it)}
-    return make, arguments, (state, attributes), None, None, _set_state_of_array
+    return make, arguments, (state, attributes_that_travel(array)), None, None, _set_state_of_array
+
+
+def attributes_that_travel(array: object) -> dict[str, object]:
+    return {name: it for name, it in vars(array).items() if _can_travel(it)}
 
 
 def is_jobs_array(value: object) -> bool:
@@ -227,7 +233,7 @@ def is_jobs_array(value: object) -> bool:
 def _can_travel(attribute: object) -> bool:
     """A lock or a generator must not hold back the numbers."""
     pickler = _PicklerWithoutGenerators(io.BytesIO(), protocol=5)
-    pickler.attributes = None
+    pickler.adds_attributes = False
     with contextlib.suppress(Exception):
         dump(pickler, attribute)
         return True
@@ -240,7 +246,6 @@ def _set_state_of_array(array: Any, state: tuple[object, dict[str, object]]) -> 
 
 
 def attributes_of_arrays_in(value: object) -> object:
-    """A digest does not see them."""
     pickler = _PicklerOfVariables(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
     with contextlib.suppress(Exception):
         dump(pickler, value)

@@ -6,6 +6,7 @@ A small report rides in the task's failure. One that is large, or has handles in
 and the failure has an abridged one, for readers that cannot get that value.
 """
 
+import abc
 import contextlib
 import errno
 import io
@@ -16,12 +17,14 @@ import traceback
 import types
 from collections import deque
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
 from tblib import Traceback
 
+from tenure import _classes, _exception_values
 from tenure._code import cache
+from tenure._exception_values import ARGS, blank, fields_of, members_of
 from tenure._native import ObjectRef, unpickle
 from tenure._pickling import ValuePickler
 from tenure.exceptions import TaskError
@@ -39,8 +42,10 @@ _SUMMARY_BYTES = 8192
 # Frames are nested, so pickling them recurses. The text of the traceback has all of them.
 _INNERMOST_FRAMES = 64
 
-# What the interpreter itself keeps in an exception. A subclass may hide either behind a property that raises.
-_ARGS, _TRACEBACK = vars(BaseException)["args"], vars(BaseException)["__traceback__"]
+# A subclass may hide it behind a property that raises.
+_TRACEBACK = vars(BaseException)["__traceback__"]
+
+_OF_A_TASK_ERROR = {"cause", "function_name", "traceback_str", "_tenure_message", "_tenure_origin"}
 
 _task_error_classes: WeakValueDictionary[type[BaseException], type[TaskError]] = WeakValueDictionary()
 
@@ -70,11 +75,19 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
     traceback.clear_frames(trace)
     # An error that passes down through nested tasks keeps the class that it began with.
     if isinstance(error, TaskError) and (cause := vars(error).get("cause")) is not None:
+        _exception_values.set_state(cause, _state_of(error))  # This task may have added to it.
         error = cause
     kind, message = type(error), _summary(error)[:_HEADLINE_LENGTH]
-    bare: object = (kind, (message,), {})
-    forms = [error, (kind, _ARGS.__get__(error), vars(error)), bare]
-    report = _Report(os.getpid(), text, frames, *_pickle_each(forms))
+    bare = _Assembled(kind, (), ((message,), {}, {}))
+    handles: dict[ObjectRef[Any], int] = {}
+    whole_error, left_out = _pickle(error, handles), list[str]()
+    parts = _pickle(_parts_that_travel(error, left_out), handles)
+    if left_out and whole_error is None:
+        text += (
+            f"\nThese parts of the exception could not be pickled, and are left out: {', '.join(left_out)}."
+        )
+    pickles = [it for it in (whole_error, parts, _pickle(bare, handles)) if it is not None]
+    report = _Report(os.getpid(), text, frames, pickles, list(handles))
     headline = " ".join(f"{kind.__name__}: {message}".split()).encode(errors="replace") + b"\n"
     if not report.handles and len(whole := pickle.dumps(report)) <= _SUMMARY_BYTES:
         return headline + whole, None
@@ -94,8 +107,29 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskEr
         message += "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
     # The original's class may be frozen, or have a property of one of these names.
     vars(error).update(function_name=task, traceback_str=report.text, cause=cause)
-    vars(error).update(_origin=(packed, task, result, node), _message=message)
+    vars(error).update(_tenure_origin=(packed, task, result, node), _tenure_message=message)
     return error
+
+
+def reduce(error: TaskError) -> tuple[Any, ...]:
+    """The facts that it was made from, and the attributes that its reader has given it."""
+    given = {} if vars(error)["cause"] is None else vars(vars(error)["cause"])
+    attributes = _state_of(error)[1].items()
+    # A note is added to the list that both have.
+    added = {name: it for name, it in attributes if name == "__notes__" or given.get(name, given) is not it}
+    return unpack, vars(error)["_tenure_origin"], added or None, None, None, _add_attributes
+
+
+def _add_attributes(error: TaskError, attributes: dict[str, object]) -> None:
+    vars(error).update(attributes)
+
+
+def _state_of(error: TaskError) -> tuple[tuple[object, ...], dict[str, object], dict[str, object]]:
+    """That of the exception that it imitates. A plain `TaskError` has no arguments of that one's."""
+    attributes = {name: it for name, it in vars(error).items() if name not in _OF_A_TASK_ERROR}
+    cause = vars(error)["cause"]
+    source = error if cause is None or isinstance(error, type(cause)) else cause
+    return ARGS.__get__(source), attributes, fields_of(source)
 
 
 class RemoteTraceback(Exception):
@@ -122,17 +156,61 @@ def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | Non
     return None
 
 
-def _pickle_each(forms: list[object]) -> tuple[list[bytes], list[ObjectRef[Any]]]:
-    """The pickles of those that can be pickled, and the handles that they mention."""
-    pickles: list[bytes] = []
-    handles: dict[ObjectRef[Any], int] = {}
-    for form in forms:
+class _PicklerOfKnownClasses(ValuePickler):
+    """A class brings its methods' globals along, and in a worker one of those may be a connection."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = _classes.reduce_to_id(obj) if issubclass(type(obj), type) else NotImplemented
+        return super().reducer_override(obj) if reduced is NotImplemented else reduced
+
+
+def _pickle(form: object, handles: dict[ObjectRef[Any], int]) -> bytes | None:
+    """`None` if it cannot be pickled. It adds the handles that it mentions."""
+    for kind in (ValuePickler, _PicklerOfKnownClasses):
         with contextlib.suppress(Exception):
-            pickler = ValuePickler(file := io.BytesIO())
-            pickler.handles = handles
+            pickler = kind(file := io.BytesIO())
+            pickler.handles = handles.copy()
             pickler.dump(form)
-            pickles.append(file.getvalue())
-    return pickles, list(handles)
+            handles.update(pickler.handles)
+            return file.getvalue()
+    return None
+
+
+class _Assembled(NamedTuple):
+    """Is loaded as an exception with these parts."""
+
+    kind: type[BaseException]
+    members: tuple[Any, ...]
+    state: tuple[Any, ...]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return blank, (self.kind, self.members), self.state, None, None, _exception_values.set_state
+
+
+def _parts_that_travel(error: BaseException, left_out: list[str]) -> _Assembled:
+    """One part that cannot be pickled must not take the others with it. It adds the names of such parts."""
+
+    def travels(name: str, part: object) -> bool:
+        if _pickle(part, {}) is None:
+            left_out.append(name)
+            return False
+        return True
+
+    members: Any = members_of(error)
+    args = ARGS.__get__(error)
+    if members:
+        args = members = members[0], [_member_that_travels(it, left_out) for it in members[1]]
+    elif not travels("args", args):
+        args = (_summary(error)[:_HEADLINE_LENGTH],)
+    named = (
+        {name: it for name, it in each.items() if travels(name, it)}
+        for each in (vars(error), fields_of(error))
+    )
+    return _Assembled(type(error), members, (args, *named))
+
+
+def _member_that_travels(error: BaseException, left_out: list[str]) -> object:
+    return error if isinstance(error, TaskError) else _parts_that_travel(error, left_out)
 
 
 def _abridge(report: _Report, bare: object) -> _Report:
@@ -141,9 +219,11 @@ def _abridge(report: _Report, bare: object) -> _Report:
     if len(text) > 2 * end_length:
         text = f"{text[:end_length]}\n...\n{text[-end_length:]}"
     text = f"{text.rstrip()}\n\nThis is abridged: the exception's arguments and attributes are not available."
-    pickles, handles = _pickle_each([bare])
-    is_small = not handles and sum(map(len, pickles)) <= _SUMMARY_BYTES
-    return _Report(report.pid, text, None, pickles if is_small else [], [])
+    handles: dict[ObjectRef[Any], int] = {}
+    data = _pickle(bare, handles)
+    return _Report(
+        report.pid, text, None, [data] if data and len(data) <= _SUMMARY_BYTES and not handles else [], []
+    )
 
 
 def _format(error: BaseException) -> str:
@@ -181,8 +261,9 @@ def _summary(error: BaseException) -> str:
 def _load_cause(report: _Report) -> BaseException | None:
     for data in report.pickles:
         with contextlib.suppress(Exception):
-            form = unpickle(data, None, report.handles)
-            cause = form if isinstance(form, BaseException) else _assemble(*form)
+            cause = unpickle(data, None, report.handles)
+            if not isinstance(cause, BaseException):  # Its `__reduce__` made something else.
+                continue
             with contextlib.suppress(Exception):
                 cause.__traceback__ = next(_detached_traceback(report.frames))
             return cause
@@ -198,41 +279,32 @@ def _detached_traceback(frames: dict[str, Any] | None) -> Iterator[types.Traceba
     yield Traceback.from_dict(frames).as_traceback()
 
 
-def _assemble(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> BaseException:
-    """Makes an exception without its `__init__`, which need not accept its own `args`."""
-    error = kind.__new__(kind, *args)
-    _ARGS.__set__(error, args)
-    vars(error).update(attributes)
-    return error
+class _Unregistered(TaskError):
+    """As a first base, it keeps a class from the `__init_subclass__` of the others, which may register it."""
+
+    def __init_subclass__(cls) -> None:
+        pass
 
 
-def _new(kind: type[BaseException], both: type[TaskError], args: tuple[Any, ...]) -> Any:
-    if issubclass(kind, MemoryError):  # Its `__new__` refuses a class whose first base is another.
-        with contextlib.suppress(TypeError):  # It has a base with fields of its own, such as `OSError`.
-            return BaseException.__new__(both)
-    return kind.__new__(both, *args)
+def _class_for(kind: type[BaseException]) -> type[TaskError]:
+    """It is made without the code of a metaclass of the program's, which may register it too."""
+    if (both := _task_error_classes.get(kind)) is None:
+        maker: Any = abc.ABCMeta if isinstance(kind, abc.ABCMeta) else type
+        name, body = f"TaskError({kind.__name__})", {"__module__": TaskError.__module__}
+        both = _task_error_classes[kind] = maker.__new__(type(kind), name, (_Unregistered, kind), body)
+    return both
 
 
 def _imitate(cause: BaseException) -> TaskError:
     """A `TaskError` with the class and the attributes of `cause`, or a plain one if that class refuses."""
-    kind, args = type(cause), _ARGS.__get__(cause)
+    kind, args = type(cause), ARGS.__get__(cause)
     try:
-        both = _task_error_classes.get(kind)
-        if both is None:
-            both = type(
-                f"TaskError({kind.__name__})", (TaskError, kind), {"__module__": TaskError.__module__}
-            )
-            _task_error_classes[kind] = both
-        error: Any = _new(kind, both, args)
-        _ARGS.__set__(error, args)
+        both = _class_for(kind)
+        try:
+            error: TaskError = blank(both, members_of(cause))
+        except TypeError:  # An extension's class has a `__new__` of its own.
+            error = cast(Any, kind).__new__(both, *args)
+        _exception_values.set_state(error, (args, vars(cause), fields_of(cause)))
     except Exception:
         return TaskError()
-    vars(error).update(vars(cause))
-    # Attributes such as `errno` live in slots.
-    for base in kind.__mro__:
-        for name, member in vars(base).items():
-            if isinstance(member, types.MemberDescriptorType):
-                with contextlib.suppress(AttributeError, TypeError):
-                    setattr(error, name, getattr(cause, name))
-    assert isinstance(error, TaskError)
     return error

@@ -14,11 +14,12 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterable
 from types import GeneratorType
-from typing import Any
+from typing import Any, cast
 
 from tenure import _modules
 from tenure._summaries import is_data_of
 
+_READERS = io.BufferedReader, io.TextIOWrapper
 _MOST_PARTS = 1000
 """They are looked at before and after every call."""
 _LARGEST_DATABASE_BYTES = 16 << 20
@@ -47,7 +48,7 @@ def mark_of(obj: Any) -> object:
 
 def contents_of(obj: Any) -> object:
     """Raises if they cannot be moved."""
-    if mark_of(obj) is None or type(obj) is io.BufferedReader:
+    if mark_of(obj) is None or type(obj) in _READERS:
         return mark_of(obj)
     if _marker_of(obj) is _mark_of_database:
         return _contents_of_database(obj)
@@ -56,7 +57,7 @@ def contents_of(obj: Any) -> object:
 
 def put_contents(obj: Any, contents: Any) -> None:
     if contents is not None:
-        obj.seek(contents) if type(obj) is io.BufferedReader else _fill_database(obj, *contents)
+        obj.seek(contents) if type(obj) in _READERS else _fill_database(obj, *contents)
 
 
 def _marker_of(obj: object) -> Callable[[Any], object] | None:
@@ -69,6 +70,8 @@ def _marker_of(obj: object) -> Callable[[Any], object] | None:
         return lambda it: it.digest(32) if it.name.startswith("shake") else it.digest()
     if _module_of(kind) == "zlib" and hasattr(kind, "copy"):
         return lambda it: (hash(it.copy().flush()), getattr(it, "eof", None))
+    if kind is io.TextIOWrapper and type(cast(Any, obj).buffer) is io.BufferedReader:
+        return io.TextIOWrapper.tell
     return io.BufferedReader.tell if kind is io.BufferedReader else None
 
 

@@ -40,11 +40,11 @@ class TaskError(TenureError):
     cause: BaseException | None
     """The original exception, unless it could not be carried to this process."""
 
-    _message: str
-    _origin: tuple[Any, str, str, str]
+    _tenure_message: str
+    _tenure_origin: tuple[Any, str, str, str]
 
     def __str__(self) -> str:
-        return vars(self).get("_message") or super().__str__()
+        return vars(self).get("_tenure_message") or super().__str__()
 
     def __bool__(self) -> bool:
         # The original's class may have a length, and a `Future` gives `None` for an error that is false.
@@ -54,7 +54,7 @@ class TaskError(TenureError):
         # Its class is made on the spot, so it is pickled as the facts that it was made from.
         from tenure import _task_errors
 
-        return (_task_errors.unpack, self._origin) if "_origin" in vars(self) else super().__reduce__()
+        return _task_errors.reduce(self) if "_tenure_origin" in vars(self) else super().__reduce__()
 
 
 class ObjectLostError(TenureError):

@@ -26,7 +26,7 @@ pub use filler::Filler;
 pub use heap::trim_heap;
 pub use trusted::{Team, Trusted};
 pub use turnstile::Turnstile;
-pub use views::UserView;
+pub use views::{PrivateMapping, UserView};
 pub use write_back::WriteBack;
 
 use tenure_core::Checksum;

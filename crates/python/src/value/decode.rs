@@ -1,17 +1,22 @@
 //! Turns bytes back into a value. Its handles are made first, by the caller, who knows their cover.
 
 use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
 
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyList, PyMemoryView, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyList, PyMemoryView, PySlice, PyTuple};
 use tenure_codec::{Header, Parts};
 
 use super::{Source, plain};
 use crate::errors;
 use crate::handle::{Mention, ObjectRef};
+
+/// What `_pickling.py` writes after a pickle's last opcode, where neither `pickle` nor the digest reads.
+const WANTS_PRIVATE_MEMORY: &[u8] = b"private";
 
 thread_local! {
     /// The handles of the pickle that this thread is loading.
@@ -34,15 +39,37 @@ pub fn decode(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> Py
             let arguments = (PyTuple::new(py, shape)?, dtype, buffer, 0, py.None(), order);
             NDARRAY.import(py, "numpy", "ndarray")?.call1(arguments)
         }
-        Parts::Pickle { pickle, buffers } => {
-            let source = source.share();
-            let views = PyList::empty(py);
-            for buffer in buffers {
-                views.append(PyMemoryView::from(Bound::new(py, source.buffer(buffer))?.as_any())?)?;
-            }
-            unpickle(Bound::new(py, source.buffer(pickle))?.as_any(), Some(views), handles)
+        Parts::Pickle { pickle, buffers } => load_pickle(py, &source.share(), pickle, &buffers, handles),
+    }
+}
+
+/// Gives it read-only buffers, unless the pickler asked for private ones or it cannot be loaded from those.
+fn load_pickle<'py>(
+    py: Python<'py>,
+    source: &Arc<Source>,
+    pickle: Range<usize>,
+    buffers: &[Range<usize>],
+    handles: Vec<Py<ObjectRef>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let wants_private_memory = source.bytes()[pickle.clone()].ends_with(WANTS_PRIVATE_MEMORY);
+    let pickle = Bound::new(py, source.buffer(pickle))?.into_any();
+    if !wants_private_memory {
+        let views = PyList::empty(py);
+        for buffer in buffers {
+            views.append(PyMemoryView::from(Bound::new(py, source.buffer(buffer.clone()))?.as_any())?)?;
+        }
+        match unpickle(&pickle, Some(views), handles.iter().map(|handle| handle.clone_ref(py)).collect()) {
+            // Libraries refuse a read-only buffer with errors of many classes.
+            Err(error) if !buffers.is_empty() && error.is_instance_of::<PyException>(py) => {}
+            loaded => return loaded,
         }
     }
+    let whole = PyMemoryView::from(Bound::new(py, source.private_buffer())?.as_any())?;
+    let views = PyList::empty(py);
+    for buffer in buffers {
+        views.append(whole.get_item(PySlice::new(py, buffer.start as isize, buffer.end as isize, 1))?)?;
+    }
+    unpickle(&pickle, Some(views), handles)
 }
 
 /// Loads what the runtime's pickler made.

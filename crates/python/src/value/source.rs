@@ -1,4 +1,4 @@
-//! A value's bytes in this process, and the read-only buffers through which Python sees them in place.
+//! A value's bytes in this process, and the buffers through which Python sees them in place.
 //!
 //! An extent stays pinned, and the store mapped, until the last buffer over it is gone.
 #![allow(unsafe_code)]
@@ -6,21 +6,25 @@
 use std::ffi::c_int;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, Ordering};
 
 use pyo3::ffi;
 use pyo3::prelude::*;
 use tenure_codec::Parts;
 use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
-use tenure_store::{Arena, Loaded, UserView};
+use tenure_store::{Arena, Loaded, PrivateMapping, UserView};
 
 use crate::channel::{Channel, Pin};
+
+/// A smaller value is copied at once, which is quicker and uses up none of the process's mappings.
+const SMALLEST_MAPPED_BYTES: usize = 1 << 20;
 
 pub struct Source(Bytes);
 
 enum Bytes {
     Inline(Blob),
     /// A copy that starts on the same boundary as an extent.
-    Aligned(Box<[u8]>, Range<usize>),
+    Aligned(Vec<u8>, Range<usize>),
     Pinned {
         view: UserView,
         _pin: Pin,
@@ -77,14 +81,34 @@ impl Source {
         assert!(range.end <= self.bytes().len(), "a buffer runs past the end of its value");
         Buffer { source: Arc::clone(self), range }
     }
+
+    pub(super) fn private_buffer(self: &Arc<Self>) -> PrivateBuffer {
+        let len = self.bytes().len();
+        if let Bytes::Pinned { view, .. } = &self.0
+            && len >= SMALLEST_MAPPED_BYTES
+            && let Ok(mut mapping) = view.map_privately()
+        {
+            let start = AtomicPtr::new(mapping.bytes_mut().as_mut_ptr());
+            let _memory = PrivateMemory::Mapped { _mapping: mapping, _pinned: Arc::clone(self) };
+            return PrivateBuffer { start, len, _memory };
+        }
+        let (mut storage, range) = copy_to_boundary(self.bytes());
+        let start = AtomicPtr::new(storage[range].as_mut_ptr());
+        PrivateBuffer { start, len, _memory: PrivateMemory::Copied { _storage: storage } }
+    }
 }
 
 fn aligned_copy(bytes: &[u8]) -> Bytes {
-    let mut storage = vec![0; bytes.len() + ALIGNMENT_BYTES as usize].into_boxed_slice();
+    let (storage, range) = copy_to_boundary(bytes);
+    Bytes::Aligned(storage, range)
+}
+
+fn copy_to_boundary(bytes: &[u8]) -> (Vec<u8>, Range<usize>) {
+    let mut storage = vec![0; bytes.len() + ALIGNMENT_BYTES as usize];
     let start = storage.as_ptr().align_offset(ALIGNMENT_BYTES as usize);
     let range = start..start + bytes.len();
     storage[range.clone()].copy_from_slice(bytes);
-    Bytes::Aligned(storage, range)
+    (storage, range)
 }
 
 /// Part of a result's value, read-only and in place.
@@ -109,6 +133,32 @@ impl Buffer {
         // SAFETY: Python passes a view to fill. It is marked read-only, and takes a reference to `slf`,
         // which keeps the bytes where they are.
         match unsafe { ffi::PyBuffer_FillInfo(view, slf.as_ptr(), start, len, 1, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(slf.py())),
+        }
+    }
+}
+
+/// All of a value's bytes, writable. No other read of the value sees what is written.
+#[pyclass(frozen, module = "tenure._native")]
+pub struct PrivateBuffer {
+    start: AtomicPtr<u8>,
+    len: usize,
+    _memory: PrivateMemory,
+}
+
+enum PrivateMemory {
+    Mapped { _mapping: PrivateMapping, _pinned: Arc<Source> },
+    Copied { _storage: Vec<u8> },
+}
+
+#[pymethods]
+impl PrivateBuffer {
+    unsafe fn __getbuffer__(slf: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let (start, len) = (slf.get().start.load(Ordering::Relaxed), slf.get().len as ffi::Py_ssize_t);
+        // SAFETY: Python passes a view to fill. It takes a reference to `slf`, which keeps the bytes where
+        // they are. Rust never reads or writes them.
+        match unsafe { ffi::PyBuffer_FillInfo(view, slf.as_ptr(), start.cast(), len, 0, flags) } {
             0 => Ok(()),
             _ => Err(PyErr::fetch(slf.py())),
         }

@@ -65,6 +65,10 @@ impl Backing {
 }
 
 impl Share {
+    pub(super) fn location(&self) -> (&File, u64) {
+        (&self.backing.file, self.offset)
+    }
+
     pub(super) fn new(backing: &Arc<Backing>, extent: Extent) -> Self {
         Self { backing: Arc::clone(backing), offset: extent.offset, forks: forks() }
     }

@@ -19,7 +19,7 @@ use tenure_core::Extent;
 
 pub(crate) use self::backing::Backing;
 use self::backing::Share;
-use self::private::PrivateMapping;
+pub use self::private::PrivateMapping;
 use self::shared::SharedMapping;
 use crate::Arena;
 
@@ -27,7 +27,7 @@ use crate::Arena;
 pub struct UserView {
     memory: Memory,
     /// It keeps none of the arena's own mappings, or a few dozen ended sessions would use up the address space.
-    _share: Share,
+    share: Share,
 }
 
 enum Memory {
@@ -45,7 +45,13 @@ impl UserView {
             Some(mapping) => Memory::Shared(mapping, extent),
             None => Memory::Private(PrivateMapping::new(file, offset, extent.len as usize)?),
         };
-        Ok(Self { memory, _share: Share::new(arena.backing(), extent) })
+        Ok(Self { memory, share: Share::new(arena.backing(), extent) })
+    }
+
+    /// The same bytes, copied page by page as they are written to. This view must outlive them.
+    pub fn map_privately(&self) -> io::Result<PrivateMapping> {
+        let (file, offset) = self.share.location();
+        PrivateMapping::new(file, offset, self.len())
     }
 
     /// Whether it is certain that nothing has written through it. Only the shared mapping can tell.

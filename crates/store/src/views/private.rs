@@ -12,7 +12,7 @@ const MAX_MAPPINGS: usize = 32 * 1024;
 
 static MAPPINGS: AtomicUsize = AtomicUsize::new(0);
 
-pub(super) struct PrivateMapping(MmapMut);
+pub struct PrivateMapping(MmapMut);
 
 impl PrivateMapping {
     pub(super) fn new(file: &File, offset: u64, len: usize) -> io::Result<Self> {
@@ -27,6 +27,10 @@ impl PrivateMapping {
 
     pub(super) fn bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.0
     }
 }
 

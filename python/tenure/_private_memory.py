@@ -1,0 +1,41 @@
+"""Which values are read from private, writable memory rather than from read-only views of the store.
+
+A library may ask for writable arrays, or tidy them up in place, in a call that changes no value: SciPy's
+sparse matrices do so in `sum`. Its user cannot know that, so only what is known to cope is read-only.
+"""
+
+import sys
+
+from tenure import _classes
+
+MARK = b"private"
+"""Follows the pickle of such a value. `value/decode.rs` looks for it."""
+
+_READ_ONLY_PACKAGES = {
+    *(
+        "__main__",
+        "cloudpickle",
+        "dask",
+        "dateutil",
+        "numpy",
+        "pandas",
+        "polars",
+        "pyarrow",
+        "pytz",
+        "tenure",
+    ),
+    *sys.stdlib_module_names,
+}
+_WRITING_ARRAYS_OF_PANDAS = {"BooleanArray", "FloatingArray", "IntegerArray", "SparseArray"}
+
+
+def is_wanted_by(cls: type) -> bool:
+    """The job's own code can copy an array before it writes, but not that of a library's base class."""
+    return any(map(_may_write, cls.__mro__))
+
+
+def _may_write(cls: type) -> bool:
+    package = (module := str(getattr(cls, "__module__", "builtins"))).partition(".")[0]
+    if package == "pandas":
+        return cls.__name__ in _WRITING_ARRAYS_OF_PANDAS
+    return package not in _READ_ONLY_PACKAGES and not _classes.is_of_the_job(module)
