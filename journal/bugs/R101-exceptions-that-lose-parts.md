@@ -1,4 +1,4 @@
-# R101: an exception loses its class or its contents (open)
+# R101: an exception loses its class or its contents
 
 Found by a tester of the clients, at e9aff426.
 
@@ -14,8 +14,17 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+An exception of a class written in Python is pickled as its arguments, attributes and slots, and made without its `__init__` (`_exception_values.py`). A class that says how to pickle it, or has a `__new__`, is left to `pickle`.
+
+If a task's exception cannot be pickled, it is tried with its class as a bare id, and then without the parts that cannot be, which its text names. The class that is both a `TaskError` and the original's is made without
+`__init_subclass__` or the metaclass's code. The runtime's private attributes have a prefix, so they replace none of the class's. An attribute named `cause`, `function_name` or `traceback_str` is on `error.cause`.
 
 ## Tests
 
-The 7 cases of R101 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. `pytest --runxfail tests/bugs -k "mentions_a_workers_connection or base_takes_keywords or registry_of_exceptions or arguments_that_it_was_raised_with or attributes_that_can_be_pickled"` runs those and their controls.
+The tester's cases are in `test_calls_and_pools.py`. `pytest tests/bugs -k "mentions_a_workers_connection or base_takes_keywords or registry_of_exceptions or arguments_that_it_was_raised_with or attributes_that_can_be_pickled"` runs them and their controls.
+
+`test_exceptions` in `tests/test_value_fuzzer.py`.
+
+## Cost
+
+By reasoning: the attributes of a task's exception are pickled three times instead of twice.

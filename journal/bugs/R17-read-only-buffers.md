@@ -1,4 +1,4 @@
-# R17: a value that needs a writable buffer can never be loaded (open)
+# R17: a value that needs a writable buffer can never be loaded
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,18 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A value that has an object of a library which is not known to cope with read-only arrays gets private memory (`_private_memory.py`). Its pickler writes a mark after the pickle, where the digest does not read.
+From 1 MiB that memory is a copy-on-write mapping of the store, so the value is still read in place. A smaller value, or one from the disk, is copied.
+
+Any other value is loaded from read-only buffers. If that raises `ValueError`, `TypeError` or `BufferError`, it is loaded once more, from private memory (`value/decode.rs`).
 
 ## Tests
 
-The 6 cases of R17 in `tests/bugs/open.txt`, from `test_values.py`. `pytest --runxfail tests/bugs -k "asks_for_a_writable_buffer or changes_no_value_works"` runs those and their controls.
+The tester's cases are in `test_values.py`. `pytest tests/bugs -k "asks_for_a_writable_buffer or changes_no_value_works"` runs them and their controls.
+
+The last two tests of `tests/test_value_fuzzer.py` show that a write reaches no other read, and that a large value stays in place. The cases for statsmodels are skipped unless it is installed.
+
+## Cost
+
+All arrays in such a value are writable, also those beside the library's object. Reading a sparse matrix of 80 MB took 0.3 ms instead of 0.2, and each reader takes its own page faults.
+A value that is loaded twice runs the `__setstate__` of its first objects twice.

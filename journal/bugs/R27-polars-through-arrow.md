@@ -1,4 +1,4 @@
-# R27: a Polars frame arrives changed (open)
+# R27: a Polars frame arrives changed
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,19 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Each column is written in Arrow's stream format, with its sorted flag (`_polars.py`). A reader maps it in place, or has Polars copy it if it lacks pyarrow.
+A column in which a list, an array or a struct is null is left to Polars's own pickle, as are the types that were before. That is now decided for each column, and not for the frame.
+
+Polars's own pickle was not used for all, because it cannot be read in place, and splits a long column into chunks, whose floats add up to another sum.
 
 ## Tests
 
-The 7 cases of R27 in `tests/bugs/open.txt`, from `test_values.py`. `pytest --runxfail tests/bugs -k "set_to_null or known_to_be_sorted or without_pyarrow"` runs those and their controls.
+The tester's cases are in `test_values.py`. `pytest tests/bugs -k "set_to_null or known_to_be_sorted or without_pyarrow"` runs them and their controls.
+
+`test_polars_frames` in `tests/test_value_fuzzer.py` compares random frames with their originals, by what `explode`, `arg_max` and others give.
+
+## Cost
+
+Storing a column takes one more copy. On a busy machine, a `put` of 2,000,000 rows (125 MB) took 85 ms instead of 31, and its `get` 0.8 ms instead of 0.5.
+With 1,000 short columns, `put` took 33 ms instead of 23, and `get` 20 instead of 10. A column with a null list is copied when it is read.
+The sorted flag is no part of the digest, as it was not for the frames that Polars pickled.

@@ -1,4 +1,4 @@
-# R28: a few rows of a Polars frame carry their parent's buffers (open)
+# R28: a few rows of a Polars frame carry their parent's buffers
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,15 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+The stream of [R27](R27-polars-through-arrow.md) has only a slice's own rows. Strings whose buffers are over twice their size, and those inside lists and structs, are written in Arrow's older layout, which copies their text.
+A column that is left to Polars's own pickle has whatever that has, which for strings inside a list or a struct can be the parent's text.
 
 ## Tests
 
-The 4 cases of R28 in `tests/bugs/open.txt`, from `test_values.py`. `pytest --runxfail tests/bugs -k "ten_rows_of_a_polars_frame or ten_polars_rows_each"` runs those and their controls.
+The tester's cases are in `test_values.py`. `pytest tests/bugs -k "ten_rows_of_a_polars_frame or ten_polars_rows_each"` runs them and their controls.
+
+`test_a_few_polars_rows_leave_their_parent_behind` in `tests/test_value_fuzzer.py`.
+
+## Cost
+
+The text of such strings is read in place, but each reader builds 16 bytes of its own for each.

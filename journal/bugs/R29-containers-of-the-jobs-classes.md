@@ -1,4 +1,4 @@
-# R29: a dict or an array of the job's own class loses its attributes (open)
+# R29: a dict or an array of the job's own class loses its attributes
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,18 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A `defaultdict` of the job's class that has a `__setitem__` is sent with its attributes (`_mappings.py`). If a dict's `items` are not what it stores, they go through its `__setitem__`, as in `pickle`.
+If that needs attributes that come later, so that `pickle` would fail, the stored entries are used.
+
+Every pickler now sends the attributes of an array of the job's class, as that of modules' variables did. They count in its digest.
+In both cases an attribute that cannot be pickled or has a random generator stays behind, as all do with `pickle`.
 
 ## Tests
 
-The 7 cases of R29 in `tests/bugs/open.txt`, from `test_client.py` and `test_values.py`. `pytest --runxfail tests/bugs -k "its_own_setitem_keeps or scripts_class_keeps_its_attributes"` runs those and their controls.
+The tester's cases are in `test_client.py` and `test_values.py`. `pytest tests/bugs -k "its_own_setitem_keeps or scripts_class_keeps_its_attributes"` runs them and their controls.
+
+`test_dicts`, `test_arrays` and `test_the_attributes_of_an_array_are_in_its_digest` in `tests/test_value_fuzzer.py`.
+
+## Cost
+
+By reasoning: each such attribute is pickled once more, as a trial.

@@ -1,4 +1,4 @@
-# R30: open files and memoryviews silently become something else (open)
+# R30: open files and memoryviews silently become something else
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,17 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+`_builtin_values.py` names the reducers that are taken from cloudpickle: those for code, and for the views of dicts. Those for `memoryview` and loggers are gone, and a text file is refused unless it is `sys.stdout` or `sys.stderr`.
+A `MappingProxyType` is sent with the mapping behind it, and not a plain copy. A `WeakSet` holds the members that it arrived with, where it used to arrive empty.
+
+The checkpoints of an executor with one worker move a text file's position, as they do a binary one's, since its copy no longer does (`_unpicklable.py`).
 
 ## Tests
 
-The 5 cases of R30 in `tests/bugs/open.txt`, from `test_values.py`. `pytest --runxfail tests/bugs -k "open_text_file_is_read_on or writes_to_an_open_file or memoryview_of_floats"` runs those and their controls.
+The tester's cases are in `test_values.py`. `pytest tests/bugs -k "open_text_file_is_read_on or writes_to_an_open_file or memoryview_of_floats"` runs them and their controls.
+
+`test_views_and_proxies`, `test_a_weak_set_has_its_members` and `test_what_no_copy_could_stand_for_is_refused` in `tests/test_value_fuzzer.py`.
+
+## Cost
+
+A call that passes an open text file or a `memoryview`, or whose function mentions one, now raises. The members that a `WeakSet` arrived with live as long as it does.

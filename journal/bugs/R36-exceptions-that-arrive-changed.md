@@ -1,4 +1,4 @@
-# R36: an exception loses what a parent added, or its class inside a group (open)
+# R36: an exception loses what a parent added, or its class inside a group
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,15 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A task that raises a `TaskError` again sends the original exception with the arguments and attributes that the `TaskError` has by then. A `TaskError` inside a value brings its added attributes too.
+A group's members are pickled as [any exception now is](R101-exceptions-that-lose-parts.md).
 
 ## Tests
 
-The 2 cases of R36 in `tests/bugs/open.txt`, from `test_client.py`. `pytest --runxfail tests/bugs -k "raised_it_again or init_takes_other_arguments"` runs those and their controls.
+The tester's cases are in `test_client.py`. `pytest tests/bugs -k "raised_it_again or init_takes_other_arguments"` runs them and their controls.
+
+`test_exceptions` in `tests/test_value_fuzzer.py`.
+
+## Cost
+
+None was measured.

@@ -17,7 +17,8 @@ def get(refs: ObjectRef[Any] | Sequence[ObjectRef[Any]], /, timeout: float | Non
     """Waits for a result, or for a list of them, and returns the values.
 
     NumPy and Arrow buffers in them are read-only views of shared memory, which stay valid for as long as
-    they live. A task that waits here gives its CPU back.
+    they live. A value with another library's objects has private memory instead. A task that waits here
+    gives its CPU back.
 
     Raises:
         GetTimeoutError: They were not all ready within `timeout` seconds.

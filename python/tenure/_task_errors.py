@@ -45,7 +45,10 @@ _INNERMOST_FRAMES = 64
 # A subclass may hide it behind a property that raises.
 _TRACEBACK = vars(BaseException)["__traceback__"]
 
-_OF_A_TASK_ERROR = {"cause", "function_name", "traceback_str", "_tenure_message", "_tenure_origin"}
+_OF_A_TASK_ERROR = {
+    *("cause", "function_name", "traceback_str"),
+    *("_tenure_given", "_tenure_message", "_tenure_origin"),
+}
 
 _task_error_classes: WeakValueDictionary[type[BaseException], type[TaskError]] = WeakValueDictionary()
 
@@ -75,13 +78,16 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
     traceback.clear_frames(trace)
     # An error that passes down through nested tasks keeps the class that it began with.
     if isinstance(error, TaskError) and (cause := vars(error).get("cause")) is not None:
-        _exception_values.set_state(cause, _state_of(error))  # This task may have added to it.
+        with contextlib.suppress(Exception):  # This task may have added to it.
+            _exception_values.set_state(cause, _state_of(error))
         error = cause
     kind, message = type(error), _summary(error)[:_HEADLINE_LENGTH]
     bare = _Assembled(kind, (), ((message,), {}, {}))
     handles: dict[ObjectRef[Any], int] = {}
     whole_error, left_out = _pickle(error, handles), list[str]()
-    parts = _pickle(_parts_that_travel(error, left_out), handles)
+    parts = None
+    with contextlib.suppress(Exception):  # Its groups may be nested too deeply.
+        parts = _pickle(_parts_that_travel(error, left_out), handles)
     if left_out and whole_error is None:
         text += (
             f"\nThese parts of the exception could not be pickled, and are left out: {', '.join(left_out)}."
@@ -106,15 +112,16 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskEr
     if cause is None:
         message += "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
     # The original's class may be frozen, or have a property of one of these names.
-    vars(error).update(function_name=task, traceback_str=report.text, cause=cause)
+    vars(error).update(
+        _tenure_given=vars(error).copy(), function_name=task, traceback_str=report.text, cause=cause
+    )
     vars(error).update(_tenure_origin=(packed, task, result, node), _tenure_message=message)
     return error
 
 
 def reduce(error: TaskError) -> tuple[Any, ...]:
     """The facts that it was made from, and the attributes that its reader has given it."""
-    given = {} if vars(error)["cause"] is None else vars(vars(error)["cause"])
-    attributes = _state_of(error)[1].items()
+    given, attributes = vars(error)["_tenure_given"], _state_of(error)[1].items()
     # A note is added to the list that both have.
     added = {name: it for name, it in attributes if name == "__notes__" or given.get(name, given) is not it}
     return unpack, vars(error)["_tenure_origin"], added or None, None, None, _add_attributes

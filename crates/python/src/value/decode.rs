@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pyo3::exceptions::{PyException, PyValueError};
+use pyo3::exceptions::{PyBufferError, PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -59,8 +59,7 @@ fn load_pickle<'py>(
             views.append(PyMemoryView::from(Bound::new(py, source.buffer(buffer.clone()))?.as_any())?)?;
         }
         match unpickle(&pickle, Some(views), handles.iter().map(|handle| handle.clone_ref(py)).collect()) {
-            // Libraries refuse a read-only buffer with errors of many classes.
-            Err(error) if !buffers.is_empty() && error.is_instance_of::<PyException>(py) => {}
+            Err(error) if !buffers.is_empty() && may_refuse_read_only_memory(py, &error) => {}
             loaded => return loaded,
         }
     }
@@ -70,6 +69,13 @@ fn load_pickle<'py>(
         views.append(whole.get_item(PySlice::new(py, buffer.start as isize, buffer.end as isize, 1))?)?;
     }
     unpickle(&pickle, Some(views), handles)
+}
+
+/// As NumPy, Cython, `ctypes` and `memoryview` do. Another error may be a signal handler's, which comes only once.
+fn may_refuse_read_only_memory(py: Python<'_>, error: &PyErr) -> bool {
+    error.is_instance_of::<PyValueError>(py)
+        || error.is_instance_of::<PyTypeError>(py)
+        || error.is_instance_of::<PyBufferError>(py)
 }
 
 /// Loads what the runtime's pickler made.
