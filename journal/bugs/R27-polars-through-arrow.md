@@ -16,7 +16,8 @@ Files and lines are those of e9aff426.
 ## Fix
 
 Each column is written in Arrow's stream format, with its sorted flag (`_polars.py`). A reader maps it in place, or has Polars copy it if it lacks pyarrow.
-A column in which a list, an array or a struct is null is left to Polars's own pickle, as are the types that were before. That is now decided for each column, and not for the frame.
+A column in which a list, an array or a struct is null, or that has no elements at some level, is left to Polars's own pickle, as are the types that were before. That is now decided for each column, and not for the frame.
+So are all lists and structs before Polars 1.44, since the fuzzer crashed 1.31 with them.
 
 Polars's own pickle was not used for all, because it cannot be read in place, and splits a long column into chunks, whose floats add up to another sum.
 

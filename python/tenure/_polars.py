@@ -5,6 +5,7 @@ The form is Arrow's stream format, which Polars can also read without pyarrow, b
 
 import io
 import pickle
+import re
 import sys
 from typing import Any
 
@@ -13,6 +14,8 @@ _FLAT_TYPES = {
     *("Boolean", "Date", "Datetime", "Duration", "Float32", "Float64", "Time", *_TEXT_TYPES),
     *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)),
 }
+_NESTS_EXACTLY_FROM = (1, 44)
+"""The oldest version whose lists and structs have passed the fuzzer. From Arrow's, 1.31 reads garbage."""
 _VIEW_BYTES = 16
 """What each string takes besides its text."""
 
@@ -31,7 +34,7 @@ def reduce_series(series: Any) -> Any:
     except ImportError:
         return None
     array = _to_arrow(series)
-    if _has_null_containers(array):
+    if not _survives_arrow(array):
         return None
     batch, sink = pyarrow.record_batch([array], ["column"]), pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(sink, batch.schema) as writer:  # It writes only a slice's own rows.
@@ -57,8 +60,10 @@ def load_series(name: str, stream: Any, is_ascending: bool, is_descending: bool)
 
 
 def _leaves_of(dtype: Any) -> set[str]:
-    """The names of the types that it is made of."""
+    """The names of the types that it is made of, as far as Arrow can be trusted with its nesting."""
     polars = sys.modules["polars"]
+    if tuple(map(int, re.findall(r"\d+", polars.__version__))) < _NESTS_EXACTLY_FROM:
+        return {type(dtype).__name__}
     if isinstance(dtype, polars.List | polars.Array):
         return _leaves_of(dtype.inner)
     # Arrow's interface for C ends a name at a NUL.
@@ -79,10 +84,13 @@ def _to_arrow(series: Any) -> Any:
     return series.to_arrow(compat_level=levels.oldest())
 
 
-def _has_null_containers(array: Any) -> bool:
-    """Arrow keeps the elements of a list that was set to null, and Polars would take them for real ones."""
+def _survives_arrow(array: Any) -> bool:
+    """Arrow keeps the elements of a list that was set to null, and Polars would take them for real ones.
+
+    An empty array may start past the end of its buffer, and pyarrow then writes a damaged stream.
+    """
     types = sys.modules["pyarrow"].types
     if not types.is_nested(array.type):
-        return False
+        return len(array) > 0
     parts = array.flatten() if types.is_struct(array.type) else [array.flatten()]
-    return bool(array.null_count) or any(map(_has_null_containers, parts))
+    return not array.null_count and all(map(_survives_arrow, parts))
