@@ -22,7 +22,9 @@ _PARTS_OF_CODE = {
     *(types.CellType, types.CodeType, types.GetSetDescriptorType, types.MethodType, types.ModuleType),
     *(vars(abc)[f"abstract{kind}"] for kind in ("classmethod", "staticmethod", "property")),
 }
-_VIEWS = {type(view) for it in ({}, OrderedDict[str, str]()) for view in (it.keys(), it.values(), it.items())}
+_VIEWS = {
+    type(getattr(kind(), name)()) for kind in (dict, OrderedDict) for name in ("keys", "values", "items")
+}
 
 
 def _reduce_text_file(file: object) -> Any:
@@ -62,4 +64,4 @@ _REDUCERS: dict[Any, Any] = {
     weakref.WeakSet: _reduce_weak_set,
 }
 
-DISPATCH_TABLE = ChainMap(_REDUCERS, copyreg.dispatch_table)
+DISPATCH_TABLE: ChainMap[Any, Any] = ChainMap(_REDUCERS, copyreg.dispatch_table)

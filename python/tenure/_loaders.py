@@ -200,7 +200,7 @@ def _may_be_filled(value: object) -> bool:
 
 
 def is_output_or_input(value: object) -> bool:
-    """Loggers and open files can be pickled, but a logger loses its handlers, and a file becomes its text.
+    """A logger can be pickled, but loses its handlers. An open text file is refused.
 
     A temporary directory is on the caller's machine.
     """
