@@ -202,3 +202,10 @@ def test_another_version_of_a_library_is_another_platform(cluster, tmp_path):
 def test_describing_a_platform_does_not_load_numpy():
     script = "import sys, tenure._platform as it; it.describe(); sys.exit('numpy' in sys.modules)"
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_another_version_of_any_package_is_another_platform(cluster, tmp_path):
+    (tmp_path / "pricers-0.1.dist-info").mkdir()
+    start(cluster)
+    start(cluster, f"PYTHONPATH={tmp_path}")
+    assert len({member["platform"] for member in cluster.members() if member["cpus"]}) == 2

@@ -1,22 +1,27 @@
-# R14: machines with different cores or packages count as one platform (open)
+# R14: machines with different cores or packages counted as one platform
 
 Found by a tester, in the review of e9aff426.
 
 ## How it showed
 
-Machines with different numbers of cores, or half-upgraded packages, count as one platform.
+A seeded task used scikit-learn with `n_jobs=-1`, or Numba's `prange`. Its rebuild went to a smaller machine and raised `NondeterministicTaskError`, though a machine like the first was up.
+A half-done upgrade of a package did the same. See [operating 6](../finds/operating.md#6-machines-with-different-numbers-of-cores-count-as-one-platform-so-finished-results-are-lost).
 
 ## Cause
 
-Files and lines are those of e9aff426.
-
-- [operating 6](../finds/operating.md#6-machines-with-different-numbers-of-cores-count-as-one-platform-so-finished-results-are-lost): python/tenure/_platform.py:41-56 has no count of cores, and no NUMBA_NUM_THREADS. crates/core/src/owner/verifying.rs:81 takes one differing run on the "same" kind as final.
-- [lineage 8](../finds/lineage.md#8-smaller-ones-each-lost-data-each-with-a-test-and-a-control-3-of-3-runs) has the cases and their causes.
+A platform named only 15 packages, and said nothing of cores. One differing run on the same kind is final.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+It now has a checksum of all packages' versions, the cores that the node may use and that the machine has, a container's quota, and three more variables that set a number of threads.
+Other kinds are still tried if none of its own is left.
+
+A node describes itself as it starts, so an upgrade of packages needs a restart of the node. And a task that differs once on its own kind is not tried on that kind's other nodes.
 
 ## Tests
 
-The case of R14 in `tests/bugs/open.txt`, from `test_operating.py`. `pytest --runxfail tests/bugs -k "as_many_cores or different_numbers_of_cores"` runs those and their controls.
+`test_a_result_is_rebuilt_on_a_machine_with_as_many_cores_as_made_it`, and `test_another_version_of_any_package_is_another_platform`.
+
+## Cost
+
+A mixed fleet has more kinds. A rebuild has fewer nodes to prefer, and more tasks with children on another kind have their results kept.

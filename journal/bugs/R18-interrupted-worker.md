@@ -19,7 +19,8 @@ or a `put` with no room, left the same half table. That task failed or ran again
 ## Fix
 
 One flag for the process (`crates/python/src/disruption.rs`). An interrupt sets it, and so does each error of the runtime's own, also one that has escaped from a child.
-A child's own exception does not, and nor does a time limit that the program has set, since one process would have met those too.
+So does any exception of a child whose worker has the flag, since it may be that fault in the child's own words (`in_its_own_words`).
+Otherwise a child's own exception does not, and nor does a time limit that the program has set, since one process would have met those too.
 
 A worker with that flag claims no more assignments, and answers each with `Decline`. The worker decides, because only it knows in time:
 the next tasks may be in its line already. Its node takes that line back, and retires the worker.
@@ -39,8 +40,8 @@ Making new workers wait for them would hang a job whose threads never end.
 
 `test_a_final_error_leaves_no_half_filled_table_beside_a_thread` shows it. The rest are in `tests/bugs/test_retired_workers.py`:
 
-- A fault can still reach a task as an exception that counts as the program's own: a `get(timeout=)` that a paused node makes expire, or a child's exception that wraps
-  a `WorkerCrashedError`. Half a table stays (`leaves_no_half_table`). No fix has been tried. One is to send a child's disruption along with its exception.
+- A fault can still reach a task as an exception that counts as the program's own: a `get(timeout=)` that a paused node makes expire.
+  Half a table stays (`makes_time_out`). To retire the worker would start a new one for each task that polls with a timeout, and a task that asks for one must expect it.
 - A worker that has declined stays until its job ends if it has a thread that never ends, or holds a result that has been pickled. So each cancel in such a job leaves a process
   (`each_leave_a_process`). That is a regression, which is kept because a wrong number is worse. Ending such a worker would end a daemon thread's work, or free a value behind a name.
 
@@ -75,8 +76,8 @@ A second review attacked the mends. 11,000 cancels among 37,000 checked results,
 
 - Mended: a cancel still killed what an earlier task had started with `sh -c "job &"` (`background_job`). A worker now waits for its whole process group, since that is what its node kills.
   That takes a scan of `/proc`, and a cancelled task's own leftover processes keep its worker too.
-- Left: `multiprocessing`'s resource tracker and fork server count as work, though they only wait for the worker to exit. So once a task has used a `spawn` or `forkserver` pool,
-  each cancel leaves a worker, and a final error leaves half a table (`process_pool`).
+- Mended later: `multiprocessing`'s resource tracker and fork server counted as work, though they only wait for the worker to exit. So once a task had used a `spawn` or `forkserver` pool,
+  each cancel left a worker, and a final error left half a table (`process_pool`).
 
 ## Cost
 

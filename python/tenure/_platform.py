@@ -35,7 +35,8 @@ _CPU_LEVELS = {
 _OVERRIDES = (
     "NPY_DISABLE_CPU_FEATURES", "NPY_ENABLE_CPU_FEATURES", "OPENBLAS_CORETYPE", "MKL_CBWR",
     "MKL_ENABLE_INSTRUCTIONS", "ATEN_CPU_CAPABILITY", "ONEDNN_MAX_CPU_ISA", "NUMBA_CPU_NAME",
-    "NUMBA_CPU_FEATURES", "XLA_FLAGS", "GLIBC_TUNABLES",
+    "NUMBA_CPU_FEATURES", "XLA_FLAGS", "GLIBC_TUNABLES", "NUMBA_NUM_THREADS", "NUMEXPR_NUM_THREADS",
+    "LOKY_MAX_CPU_COUNT",
 )  # fmt: skip
 # The order of a parallel sum depends on the number of threads. A worker has one unless these say otherwise.
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "POLARS_MAX_THREADS")
@@ -47,8 +48,9 @@ _LIBRARIES = (
 
 def describe() -> str:
     """Words of the form `name=value`, such as `cpu=AVX2 vendor=GenuineIntel glibc=2.36 numpy=2.4.6`."""
-    installed = Inventory.of_this_process().distributions
-    traits = _processor() | _c_library()
+    inventory = Inventory.of_this_process()
+    installed = inventory.distributions
+    traits = _processor() | _cores() | _c_library() | {"packages": inventory.checksum()[:8]}
     traits |= {name: installed[name].version for name in _LIBRARIES if name in installed}
     traits |= {name: os.environ.get(name, "") for name in _OVERRIDES}
     traits |= {name: os.environ[name] for name in _THREAD_COUNTS if os.environ.get(name, "1") != "1"}
@@ -65,6 +67,17 @@ def _processor() -> dict[str, str]:
     return {
         "cpu": next((level for level, flag in _CPU_LEVELS.items() if flag in flags), os.uname().machine),
         "vendor": fields.get("vendor_id", fields.get("CPU implementer", "")),
+    }
+
+
+def _cores() -> dict[str, str]:
+    """Libraries divide their work by one or another: those that it may use, all, or its container's quota."""
+    quota = ""
+    with contextlib.suppress(OSError), open("/sys/fs/cgroup/cpu.max") as file:
+        quota = file.read()
+    return {
+        "cores": f"{len(os.sched_getaffinity(0))}/{os.cpu_count()}",
+        "quota": "" if "max" in quota else quota,
     }
 
 

@@ -25,7 +25,7 @@ from tblib import Traceback
 from tenure import _classes, _exception_values
 from tenure._code import cache
 from tenure._exception_values import ARGS, blank, fields_of, members_of
-from tenure._native import ObjectRef, unpickle
+from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickle
 from tenure._pickling import ValuePickler
 from tenure.exceptions import TaskError
 
@@ -61,6 +61,7 @@ class _Report(NamedTuple):
     """The exception, then its parts with less and less detail. The first that loads is used."""
     handles: list[ObjectRef[Any]]
     """Those that the pickles mention."""
+    is_after_a_fault: bool
 
 
 def pack(error: BaseException) -> tuple[bytes, _Report | None]:
@@ -93,7 +94,7 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
             f"\nThese parts of the exception could not be pickled, and are left out: {', '.join(left_out)}."
         )
     pickles = [it for it in (whole_error, parts, _pickle(bare, handles)) if it is not None]
-    report = _Report(os.getpid(), text, frames, pickles, list(handles))
+    report = _Report(os.getpid(), text, frames, pickles, list(handles), is_disrupted())
     headline = " ".join(f"{kind.__name__}: {message}".split()).encode(errors="replace") + b"\n"
     if not report.handles and len(whole := pickle.dumps(report)) <= _SUMMARY_BYTES:
         return headline + whole, None
@@ -103,6 +104,8 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
 def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskError:
     """The reader's side, from a summary or a whole report."""
     report: _Report = pickle.loads(packed.partition(b"\n")[2]) if isinstance(packed, bytes) else packed
+    if report.is_after_a_fault:
+        note_disrupted_task()
     cause = _load_cause(report)
     error = TaskError() if cause is None else _imitate(cause)
     message = (
@@ -228,9 +231,8 @@ def _abridge(report: _Report, bare: object) -> _Report:
     text = f"{text.rstrip()}\n\nThis is abridged: the exception's arguments and attributes are not available."
     handles: dict[ObjectRef[Any], int] = {}
     data = _pickle(bare, handles)
-    return _Report(
-        report.pid, text, None, [data] if data and len(data) <= _SUMMARY_BYTES and not handles else [], []
-    )
+    pickles = [data] if data and len(data) <= _SUMMARY_BYTES and not handles else []
+    return report._replace(text=text, frames=None, pickles=pickles, handles=[])
 
 
 def _format(error: BaseException) -> str:

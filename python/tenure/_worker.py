@@ -270,12 +270,15 @@ def _has_work(is_disrupted: bool) -> bool:
 def _has_live_processes() -> bool:
     """Its children, and the rest of its process group, which the node kills when the worker has exited.
 
-    It reaps none, since a task may yet ask how one has ended.
+    It reaps none, since a task may yet ask how one has ended. The two helpers of `multiprocessing` only wait
+    for this process to exit, and the fork server's children are in the group.
     """
     pid = os.getpid()
+    tracker, server = (sys.modules.get(f"multiprocessing.{it}") for it in ("resource_tracker", "forkserver"))
+    idle = (pid, tracker and tracker._resource_tracker._pid, server and server._forkserver._forkserver_pid)
     for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, ValueError), open(f"/proc/{process}/stat", "rb") as status:
             state, parent, group, *_ = status.read().rpartition(b")")[2].split()
-            if int(process) != pid and pid in (int(parent), int(group)) and state != b"Z":
+            if int(process) not in idle and pid in (int(parent), int(group)) and state != b"Z":
                 return True
     return False

@@ -21,6 +21,17 @@ pub fn note(disruption: Disruption) {
     WORST.fetch_max(disruption as u8, Ordering::Relaxed);
 }
 
+/// A task's exception takes this to its readers, since it may be a fault in the task's own words.
+#[pyfunction]
+pub fn is_disrupted() -> bool {
+    WORST.load(Ordering::Relaxed) > 0
+}
+
+#[pyfunction]
+pub fn note_disrupted_task() {
+    note(Disruption::Final);
+}
+
 /// After a final error, a worker serves on if it `is_needed`: it is a pool's own, whose state its calls rely on, or it
 /// cannot exit yet. Every task of a job may meet the same such error, and a node would need a process for each.
 pub fn forbids_tasks(is_needed: impl FnOnce() -> PyResult<bool>) -> PyResult<bool> {
