@@ -41,6 +41,9 @@ _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__s
 
 _SIMPLE = {ModuleType, bool, float, int, str, type(None)}
 
+_NATIVE_METHODS = {type(str.__str__), type(str.join)}
+_OF_THE_SKELETON = {"__dict__", "__doc__", "__module__", "__slots__", "__weakref__"}
+
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
 _empty: WeakSet[type] = WeakSet()
@@ -110,6 +113,7 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if reduced is NotImplemented or len(reduced) == 2:
         return reduced
     make, arguments, (body, _), *_ = reduced
+    body = _whole_body(cls, body)
     is_plain = all(it.__module__ in ("__main__", "abc", "builtins") for it in inspect.getmro(type(cls)))
     if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
@@ -125,6 +129,28 @@ def reduce(cls: type, is_dated: bool) -> Any:
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def _whole_body(cls: type, body: Attributes) -> Attributes:
+    """Cloudpickle sorts the attributes, and leaves out each that is the same object as a base's."""
+    own = vars(cls).copy()
+    left_out = {name: it for name, it in own.items() if name not in body and _is_repeated(cls, name, it)}
+    whole = body | left_out
+    return {name: whole[name] for name in own if name in whole} | body
+
+
+def _is_repeated(cls: type, name: str, value: object) -> bool:
+    """Not if it is a module's object, since a copy would no longer be the one that the base has."""
+    bases = [it for it in cls.__bases__ if vars(it).get(name, cls) is value]
+    if not bases or name in _OF_THE_SKELETON or (issubclass(cls, enum.Enum) and _is_enums_own(name)):
+        return False
+    is_named = type(value) in (type, FunctionType) and cloudpickle._should_pickle_by_reference(value)
+    has_no_identity = type(value) in _SIMPLE or type(value) in _NATIVE_METHODS
+    return is_named or has_no_identity or not any(map(cloudpickle._should_pickle_by_reference, bases))
+
+
+def _is_enums_own(name: str) -> bool:
+    return name == "__new__" or (name[0] == name[-1] == "_" and not name.startswith("__"))
 
 
 def reduce_to_id(cls: type) -> Any:
@@ -365,22 +391,28 @@ def _find_in_module(tracking_id: str) -> type | None:
     return None
 
 
-def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
+def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> list[str]:
+    """Returns the names that it has added, but for special methods, which must not be absent for a moment."""
+    added = [it for it in attributes if it not in vars(cls) and it[:2] != "__"] if cls in _empty else []
     if cls in _empty:
         if type(real := attributes.get("__hash__")) is FunctionType:
             is_set = type(early := vars(cls).get("__hash__")) is _keys.EarlyHash
             attributes = attributes | {"__hash__": early if is_set else _keys.EarlyHash(real)}
         _set_attributes(cls, attributes, members)
+    return added
 
 
-def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> None:
-    _, body, extras = state
+def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any]]) -> None:
+    first_names, body, extras = state
     task, time = running, extras.get("time", 0)
     if cls not in _empty:
         if task is None or not _may_replace(task, cls, time):
             return
         _delete_all_but(cls, body)
     early = vars(cls).get("__hash__")
+    for name in itertools.chain(*first_names):  # Each is to have its own place in the order.
+        with contextlib.suppress(AttributeError):  # Another thread is loading it too.
+            type.__delattr__(cls, name)
     _set_attributes(cls, body, extras.get("members", {}))
     if type(early) is _keys.EarlyHash:
         early.file_again(body)
@@ -391,9 +423,21 @@ def set_state(cls: type, state: tuple[object, Attributes, dict[str, Any]]) -> No
 
 
 def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
-    cloudpickle._class_setstate(cls, (attributes, {}))
+    for name, value in attributes.items():
+        assign(cls, name, value)
     for name, own in members.items():
         set_member(vars(cls)["_member_map_"][name], own)
+
+
+def assign(cls: type, name: str, value: Any) -> None:
+    """Like a `class` statement, it does not go through a `__setattr__` of the job's own metaclass."""
+    kinds: Any = inspect.getmro(type(cls))
+    if name == "_abc_impl":  # Cloudpickle's name for the classes that are registered with it.
+        cloudpickle._class_setstate(cls, ({name: value}, {}))
+    else:
+        named = (it for it in kinds if it not in _copies and it not in _kept)
+        installed = (it for it in named if not is_of_the_job(str(it.__module__)))
+        next(it for it in installed if "__setattr__" in vars(it)).__setattr__(cls, name, value)
 
 
 def set_member(member: enum.Enum, attributes: Attributes) -> None:
@@ -433,7 +477,8 @@ def _may_replace(task: Task, cls: type, time: int) -> bool:
 def _delete_all_but(cls: type, sent: Attributes) -> None:
     get_state = cloudpickle._enum_getstate if issubclass(cls, enum.Enum) else cloudpickle._class_getstate
     # A pickle leaves out a `__module__` that is its base's too. Deleting it would change the class's digest.
-    for name in get_state(cls)[0].keys() - sent.keys() - {"__module__", *vars(cls).get("_member_map_", ())}:
+    present = _whole_body(cls, get_state(cls)[0])
+    for name in present.keys() - sent.keys() - {"__module__", *vars(cls).get("_member_map_", ())}:
         with contextlib.suppress(AttributeError, TypeError):
             type.__delattr__(cls, name)
 

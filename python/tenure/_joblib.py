@@ -16,12 +16,14 @@ from tenure import _pool
 from tenure._executor import Executor
 from tenure._exit import CallFuture
 from tenure._native import ObjectRef
+from tenure._options import Options
 from tenure._results import cancel, get, put
 from tenure._writable import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
 _INITIALIZER_OPTIONS = {"initializer", "initargs"}
+_TASK_OPTIONS = set(Options._fields)
 
 _Shared = dict[int, tuple[weakref.ref[Any], ObjectRef[Any]]]
 """The large arrays that have been put, by `id`. An entry goes with its array."""
@@ -104,13 +106,14 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         return n_jobs if n_jobs > 0 else max(_pool.count_cpus() + 1 + n_jobs, 2)
 
     def configure(self, n_jobs: int | None = -1, parallel: Any = None, **options: Any) -> int:
-        """The options are those of `Parallel`. All but the initializer concern joblib's own processes."""
+        """The options are those of `Parallel`. The rest concern joblib's own processes."""
         given = {name: options[name] for name in options.keys() & _INITIALIZER_OPTIONS}
         effective = self.effective_n_jobs(n_jobs)
         # joblib gives one backend to every `Parallel` under a configuration, and they may run at once.
         own = parallel._backend = copy.copy(self)
         own.parallel, own._batches = parallel, None
         own._pool = _pool.Pool(**self._initializer | given)
+        own._options = self._options | {name: options[name] for name in options.keys() & _TASK_OPTIONS}
         own._max_workers = None if n_jobs in (None, -1) else effective
         return effective
 

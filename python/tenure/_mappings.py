@@ -1,6 +1,7 @@
-"""Dicts of the job's own classes that have a `__setitem__`.
+"""Dicts of the job's own classes that have a `__setitem__`, or attributes.
 
-Pickle would store each entry through that method, so one that converts values would convert them twice.
+Pickle would store each entry through that method, so one that converts values would convert them twice. And
+it would make two tables of a dict that is its own `__dict__`.
 """
 
 import copyreg
@@ -20,10 +21,12 @@ Items = list[tuple[object, object]]
 
 def is_converting(kind: type) -> bool:
     """Not if it says how to pickle it, since it may then count on that method."""
-    if not issubclass(kind, dict) or type(kind.__setitem__) is not FunctionType:
+    if not issubclass(kind, dict) or not (type(kind.__setitem__) is FunctionType or kind.__dictoffset__):
         return False
     own = [it for it in kind.__mro__ if it not in _BASES and it.__module__ not in _MIXINS]
-    is_jobs = all(it.__module__ == "__main__" or _classes.is_of_the_job(str(it.__module__)) for it in own)
+    is_jobs = bool(own) and all(
+        it.__module__ == "__main__" or _classes.is_of_the_job(str(it.__module__)) for it in own
+    )
     return (
         is_jobs and all(_PICKLING.isdisjoint(vars(it)) for it in own) and kind not in copyreg.dispatch_table
     )

@@ -85,7 +85,7 @@ class _Function:
         code, sending, templates = self._pickle_if_needed()
         if (template := templates.get(options)) is not None:
             return template, sending
-        if options.num_returns == 1 and inspect.isgeneratorfunction(self.function):
+        if options.num_returns <= 1 and inspect.isgeneratorfunction(self.function):
             raise TypeError(f"{self.name} yields, and {_lacking.GENERATORS}")
         if len(templates) >= _TEMPLATES_PER_FUNCTION:
             templates.clear()

@@ -70,7 +70,9 @@ class _Piece:
         self.slices: list[int] = []
         """The positions of those slices."""
         self.is_stale = False
-        self.is_constant = type(value) in _ATOMS or isinstance(value, (*_CONSTANTS, _Recipe))
+        self.is_constant = type(value) in _ATOMS or (
+            isinstance(value, (*_CONSTANTS, _Recipe)) and not _is_bound(value)
+        )
         self.fingerprint = None if self.is_constant else fingerprint(value)
         # The list is filled while the value is pickled, and is pickled after it.
         pickler = functools.partial(_PiecePickler, script, self)
@@ -233,6 +235,11 @@ class _Walk:
                 self.visit_piece(needed)
             for holder in piece.mentions.values():
                 self.visit_holder(holder)
+
+
+def _is_bound(value: object) -> bool:
+    """As `rows.append` is. Its pickle has that object."""
+    return isinstance(value, BuiltinFunctionType) and not isinstance(value.__self__, ModuleType | type | None)
 
 
 def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:

@@ -22,8 +22,6 @@ from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
-from cloudpickle import cloudpickle
-
 from tenure import (
     _classes,
     _inheritance,
@@ -376,7 +374,7 @@ def _write(holder: Any, name: str, value: object) -> None:
     elif isinstance(holder, dict):
         holder[name] = value
     elif isinstance(holder, type):
-        cloudpickle._class_setstate(holder, ({name: value}, {}))
+        _classes.assign(holder, name, value)
     else:
         setattr(holder, name, value)
 
