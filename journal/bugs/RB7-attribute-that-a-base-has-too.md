@@ -1,0 +1,23 @@
+# RB7: A class of the script loses an attribute that is the same object as its base's (open)
+
+Found by a tester, in the review of fb957a63.
+
+## How it showed
+
+The script's class repeats a value or a method of a base, and tasks lack that attribute. A subclass's `made = 0` follows its base's count, a class with two bases gets the other's flag, and an enum with `__str__ = str.__str__` prints `Currency.EUR` for `eur`.
+
+No fault is needed. It shows in tasks and in all three connectors. `ProcessPoolExecutor` is right.
+
+## Cause
+
+Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+
+`_classes.reduce` (`_classes.py:109`) takes the body from cloudpickle, whose `_extract_class_dict` leaves out each attribute that `is` a direct base's.
+
+## Fix
+
+Proposed, and not tried. Put those attributes back from `vars(cls)`.
+
+## Tests
+
+The cases of RB7 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "that_its_base_has_too"` runs those and their controls.

@@ -1,0 +1,23 @@
+# RB8: An Executor's worker keeps a variable that the script has deleted or set back to its base's value (open)
+
+Found by a tester, in the review of fb957a63.
+
+## How it showed
+
+The script bumps `Swap.shock`, and then deletes it or sets it back to the value of the base class. An Executor's later calls still have the bump: 101 for 100. A deleted global stays too.
+
+No fault is needed. `remote` sees the value that was set back. So does the Executor if it is another object than the base's, such as `0.0`.
+
+## Cause
+
+Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+
+`Copy.update` in `_script_copy.py` only assigns the variables that a call brings, and never removes one. A value that is the base's own is not brought, as in [RB7](RB7-attribute-that-a-base-has-too.md).
+
+## Fix
+
+Proposed, and not tried. Have `Script` list the variables that it has sent and that are now gone, and have the worker delete those that it has not changed.
+
+## Tests
+
+The cases of RB8 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "has_undone_a_bump"` runs those and their controls.
