@@ -1,4 +1,4 @@
-# RB10: A class of the script is filled through its metaclass's `__setattr__` (open)
+# RB10: A class of the script is filled through its metaclass's `__setattr__`
 
 Found by a tester, in the review of fb957a63.
 
@@ -10,14 +10,14 @@ No fault is needed. `ProcessPoolExecutor` is right.
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 `_classes.py:383` and `_script_copy.py:379` fill the class by cloudpickle's `_class_setstate`, which calls `setattr`. A `class` statement does not.
 
 ## Fix
 
-Proposed, and not tried. Assign with `type.__setattr__` if the metaclass is the job's own.
+`_classes.assign` skips the `__setattr__` of the job's own metaclasses, as a `class` statement does. An installed one's still runs, since libraries such as `ctypes` rely on it.
 
 ## Tests
 
-The cases of RB10 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "metaclass_forbids_assignments"` runs those and their controls.
+In `test_client_programs.py`. `pytest tests/bugs -k "metaclass_forbids_assignments"` runs the cases, which failed before, and their controls.

@@ -1,4 +1,4 @@
-# RB2: A class of the script has its attributes in the order of the alphabet (open)
+# RB2: A class of the script has its attributes in the order of the alphabet
 
 Found by a tester, in the review of fb957a63.
 
@@ -10,14 +10,15 @@ No fault is needed. `ProcessPoolExecutor` keeps the order. loky has the same bug
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 `_classes.reduce` (`_classes.py:109`) takes the body from cloudpickle, whose `_extract_class_dict` sorts the names.
 
 ## Fix
 
-Proposed, and not tried. Build the body in the order of `vars(cls)`, and assign in that order, also the methods that `_first_methods` sets early.
+The body is sent and assigned in the order of `vars(cls)` (`_classes._whole_body`). Special methods that loading needs early keep their early place.
+An Executor's worker assigns methods before data, and has each of those in order.
 
 ## Tests
 
-The cases of RB2 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "attributes_in_their_order"` runs those and their controls.
+In `test_client_programs.py`. `pytest tests/bugs -k "attributes_in_their_order"` runs the cases, which failed before, and their controls.

@@ -1,4 +1,4 @@
-# RB3: An Executor parts a bound built-in method from its object (open)
+# RB3: An Executor parts a bound built-in method from its object
 
 Found by a tester, in the review of fb957a63.
 
@@ -10,14 +10,14 @@ No fault is needed. It takes a call that mentions the method before the object. 
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 `_CONSTANTS` has `BuiltinFunctionType` (`_script.py:40`), which is also the type of such a method. A constant piece owns no objects (`_script.py:183`), so the object is pickled a second time for its own name. Nor is a constant piece checked for the script's later changes (`_script.py:174`).
 
 ## Fix
 
-Proposed, and not tried. Count a built-in as a constant only if its `__self__` is a module, a class or `None`.
+A built-in method that is bound to an object is no constant (`_script._is_bound`).
 
 ## Tests
 
-The cases of RB3 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "bound_method_in_a_global or bound_append_in_a_global"` runs those and their controls.
+In `test_client_programs.py`. `pytest tests/bugs -k "bound_method_in_a_global or bound_append_in_a_global"` runs the cases, which failed before, and their controls.

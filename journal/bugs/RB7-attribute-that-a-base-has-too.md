@@ -1,4 +1,4 @@
-# RB7: A class of the script loses an attribute that is the same object as its base's (open)
+# RB7: A class of the script loses an attribute that is the same object as its base's
 
 Found by a tester, in the review of fb957a63.
 
@@ -10,14 +10,14 @@ No fault is needed. It shows in tasks and in all three connectors. `ProcessPoolE
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 `_classes.reduce` (`_classes.py:109`) takes the body from cloudpickle, whose `_extract_class_dict` leaves out each attribute that `is` a direct base's.
 
 ## Fix
 
-Proposed, and not tried. Put those attributes back from `vars(cls)`.
+`_classes._whole_body` puts them back. It leaves out only an object with an identity that a module's base has too, since a copy of that would no longer be the base's.
 
 ## Tests
 
-The cases of RB7 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "that_its_base_has_too"` runs those and their controls.
+In `test_client_programs.py`. `pytest tests/bugs -k "that_its_base_has_too"` runs the cases, which failed before, and their controls.

@@ -10,13 +10,15 @@ No fault is needed. `ProcessPoolExecutor` is right. W171 is only about arguments
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 `pickle` writes a float by value. `_mappings.set_state` restores `self.__dict__ = self`, but is used only for a class with its own `__setitem__` (`_mappings.py:20`).
 
 ## Fix
 
-Proposed, and not tried. Send `numpy.nan` and `math.nan` by name, which takes a `persistent_id`. Use `_mappings.reduce` whenever `vars(obj) is obj`.
+The dict is fixed: `_mappings.reduce` now takes every dict of the job's class that can have attributes.
+
+None has been tried for `numpy.nan`. `pickle` asks no reducer about a float, so it takes a `persistent_id`, which would be called for every object.
 
 ## Tests
 
