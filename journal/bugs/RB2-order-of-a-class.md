@@ -17,7 +17,7 @@ Files and lines are those of fb957a63.
 ## Fix
 
 The body is sent and assigned in the order of `vars(cls)` (`_classes._whole_body`). Special methods that loading needs early keep their early place.
-An Executor's worker assigns methods before data, and has each of those in order.
+An Executor's worker assigns methods before data, and special names before others, and has each of those in order.
 
 ## Tests
 

@@ -257,7 +257,9 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
             yield from _variables_of_members(holder)
         attributes = _classes.reduce(holder, False)[2][1]
-        yield from ((holder, name, value) for name, value in attributes.items() if name != "__slotnames__")
+        # Loading an instance may need the special ones, and any other may lead to an instance.
+        names = sorted(attributes, key=lambda name: not name.startswith("__"))
+        yield from ((holder, name, attributes[name]) for name in names if name != "__slotnames__")
 
 
 def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:
