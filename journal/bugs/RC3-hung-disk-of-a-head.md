@@ -1,0 +1,26 @@
+# RC3: a hung disk stops a head (open)
+
+Found by a tester, in the review of fb957a63.
+
+## How it showed
+
+Syncs in a single head's `--dir` stopped returning, and a node was then killed. The head announced nothing, and `tenure status` failed, for as long as
+the disk hung. A head whose disk is full or failing carries on, since the nodes remember the roster too. The test holds `fdatasync` up with a
+preloaded library.
+
+It breaks F4 ("Nothing hangs ... for a hung disk"), and so B3.
+
+## Cause
+
+Files and lines are those of fb957a63.
+
+The head's only loop saves each line before it tells anybody (crates/head/src/shell.rs:139), and waits for `sync_data` with no limit
+(crates/head/src/folder.rs:59).
+
+## Fix
+
+None has been tried yet. Write on another thread. If that takes over a second, warn and carry on, as after an error.
+
+## Tests
+
+`test_a_head_whose_disk_hangs_still_says_that_a_node_has_died` in `tests/bugs/test_operators_procedures.py`.

@@ -1,0 +1,25 @@
+# RC5: a shutdown that also sends SIGHUP kills a node with no drain (open)
+
+Found by a tester, in the review of fb957a63.
+
+## How it showed
+
+Every process of a node got SIGTERM and then SIGHUP at once, as from systemd with `SendSIGHUP=yes`, which it sets for login sessions. The signals were
+sent by hand. The node died of SIGHUP, and its results were computed again. When four nodes in a row were stopped so under one long task, that task
+failed with `NodeCrashedError`. With SIGTERM or Ctrl-C alone it survived ten.
+
+It breaks F3 and O3. It is arguable, since SIGHUP could count as the second signal.
+
+## Cause
+
+Files and lines are those of fb957a63.
+
+The node does not catch SIGHUP (crates/cli/src/serve.rs:151), and nor do workers (python/tenure/_worker.py:43). So it neither drains nor says goodbye.
+
+## Fix
+
+None has been tried yet. Unless SIGHUP is ignored, take it as a request to drain that does not count as a second one, and let workers survive it.
+
+## Tests
+
+`test_a_node_drains_when_a_shutdown_ends_its_login_session` in `tests/bugs/test_operators_procedures.py`.

@@ -1,0 +1,24 @@
+# RC8: etcd's key does not say which head leads (open)
+
+Found by a tester, in the review of fb957a63.
+
+## How it showed
+
+With `--host 0.0.0.0`, as in deploy/tenure-head.service, the key has `0.0.0.0:7411` whichever head leads. An earlier tester saw this once, and left no
+test.
+
+It breaks operating.md's "its address is in etcd's key `/tenure/leader`".
+
+## Cause
+
+Files and lines are those of fb957a63.
+
+`Keys::leader` (crates/head/src/etcd/keys.rs:105) writes the address that the head listens on.
+
+## Fix
+
+None has been tried yet. For an unspecified address, write the hostname, or the address of the interface that reaches etcd.
+
+## Tests
+
+`test_etcds_key_says_which_head_leads` in `tests/bugs/test_operators_procedures.py`.

@@ -1,0 +1,24 @@
+# RC9: `tenure down` does not find its cluster after a cleaner has emptied the temporary folder (open)
+
+Found by a tester, in the review of fb957a63.
+
+## How it showed
+
+`tenure down` said `No cluster was up.` and exited with 0, and the cluster ran on.
+
+It breaks O1.
+
+## Cause
+
+Files and lines are those of fb957a63.
+
+The only record of the processes is a file in the temporary folder (crates/cli/src/local/record.rs:88), which nothing touches or locks after `up`. R63
+has the same result from another trigger.
+
+## Fix
+
+None has been tried yet. Also look among this user's processes for those whose `--dir` is in that folder.
+
+## Tests
+
+`test_down_stops_the_cluster_of_up_after_a_cleaner_has_emptied_the_temporary_folder` in `tests/bugs/test_operators_procedures.py`.
