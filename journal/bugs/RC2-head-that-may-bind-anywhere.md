@@ -1,4 +1,4 @@
-# RC2: on a head with `ip_nonlocal_bind`, a live driver has no grace period (open)
+# RC2: on a head with `ip_nonlocal_bind`, a live driver has no grace period
 
 Found by a tester, in the review of fb957a63.
 
@@ -20,7 +20,7 @@ Files and lines are those of fb957a63.
 
 ## Fix
 
-None has been tried yet. Connect a UDP socket to the address and compare its local address with that one, or list the interfaces.
+An address is this machine's only if the kernel also routes from it (`is_this_machine`). Any error now counts as another machine, which costs at most the wait for a verdict on silence.
 
 ## Tests
 

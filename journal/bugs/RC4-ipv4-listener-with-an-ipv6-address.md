@@ -1,4 +1,4 @@
-# RC4: a node with `--host 0.0.0.0` advertises an IPv6 address on which it does not listen (open)
+# RC4: a node with `--host 0.0.0.0` advertises an IPv6 address on which it does not listen
 
 Found by a tester, in the review of fb957a63.
 
@@ -18,7 +18,7 @@ that was given. Only drivers check that they can be called.
 
 ## Fix
 
-None has been tried yet. Listen on every interface of the advertised address's family, or stop with an error.
+Such a node listens on the address that it advertises, as it does with no `--host`.
 
 ## Tests
 

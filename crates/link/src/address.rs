@@ -25,8 +25,10 @@ impl Heads {
 
 /// Whether no firewall between machines can stand in the way to this host.
 pub(crate) fn is_this_machine(host: IpAddr) -> bool {
-    host.is_loopback()
-        || !UdpSocket::bind((host, 0)).is_err_and(|it| it.kind() == io::ErrorKind::AddrNotAvailable)
+    // With `ip_nonlocal_bind` any address can be bound. But IPv4 routes nothing from another machine's, and IPv6 calls
+    // an address of its own from that very one.
+    let from = if host.is_ipv4() { host } else { Ipv6Addr::UNSPECIFIED.into() };
+    host.is_loopback() || source(from, (host, 1).into()).is_ok_and(|it| host.is_unspecified() || it == host)
 }
 
 fn host_facing(head: &str) -> io::Result<IpAddr> {
@@ -34,8 +36,12 @@ fn host_facing(head: &str) -> io::Result<IpAddr> {
     let head = head.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
     let any: IpAddr =
         if head.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0))?;
-    socket.connect(head)?;
+    source(any, head)
+}
+
+fn source(from: IpAddr, to: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind((from, 0))?;
+    socket.connect(to)?;
     Ok(socket.local_addr()?.ip())
 }
 

@@ -113,6 +113,8 @@ impl Network {
         background.handle().spawn_blocking(move || released.blocking_recv());
         let listener = {
             let _within = background.handle().enter();
+            // All the interfaces of IPv4 would not include the address that reaches a head on IPv6.
+            let host = host.filter(|host| host.is_ipv6() || advertised.is_ipv4());
             Listener::bind(host.unwrap_or(advertised), port)?
         };
         let address = SocketAddr::new(advertised, listener.address().port());
