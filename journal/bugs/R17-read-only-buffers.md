@@ -28,5 +28,5 @@ The last two tests of `tests/test_value_fuzzer.py` show that a write reaches no 
 
 ## Cost
 
-All arrays in such a value are writable, also those beside the library's object. Reading a sparse matrix of 80 MB took 0.3 ms instead of 0.2, and each reader takes its own page faults.
+All arrays in such a value are writable, also those beside the library's object. A call's arguments count as one value, apart from its handles. Reading a sparse matrix of 80 MB took 0.3 ms instead of 0.2, and each reader takes its own page faults.
 A value that is loaded twice runs the `__setstate__` of its first objects twice.
