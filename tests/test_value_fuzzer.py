@@ -3,6 +3,7 @@
 What arrives must behave as the original does in every respect in which pickle's copy does.
 """
 
+import builtins
 import collections
 import datetime
 import gc
@@ -405,6 +406,18 @@ def test_exceptions():
         first.add_note("passed on")
         for second in (raised(first), delivered(first)):
             assert isinstance(second, type(error)) and facts(second) == facts(first), seed
+
+
+def test_a_subclass_of_each_built_in_exception():
+    for base in vars(builtins).values():
+        if isinstance(base, type) and issubclass(base, Exception) and base is not ExceptionGroup:
+            for bases in {(base,), (PrivateError, base), (base, OSError), (base, MemoryError)}:
+                try:
+                    kind = type("Derived", bases, {"__init__": PrivateError.__init__})
+                except TypeError:  # Their layouts or their orders conflict.
+                    continue
+                check(error := kind("7"), [type, str, facts])
+                assert isinstance(first := raised(error), kind) and facts(first) == facts(error), bases
 
 
 def test_an_error_says_which_of_its_parts_were_left_out():

@@ -62,9 +62,7 @@ def members_of(error: BaseException) -> tuple[object, ...]:
 
 def blank(kind: type[BaseException], members: tuple[object, ...]) -> Any:
     """Makes one without running any code of its class."""
-    base = _native_base(kind)
-    # The `__new__` of `MemoryError` refuses a class whose first base is another.
-    return (BaseException if base is MemoryError else base).__new__(kind, *members)
+    return _native_base(kind).__new__(kind, *members)
 
 
 def _slots_of(kind: type) -> dict[str, Any]:

@@ -17,7 +17,7 @@ import traceback
 import types
 from collections import deque
 from collections.abc import Iterator
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from tblib import Traceback
@@ -191,7 +191,16 @@ class _Assembled(NamedTuple):
     state: tuple[Any, ...]
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return blank, (self.kind, self.members), self.state, None, None, _exception_values.set_state
+        arguments = self.kind, self.kind, self.members, self.state[0]
+        return _new, arguments, self.state, None, None, _exception_values.set_state
+
+
+def _new(cls: type[BaseException], kind: Any, members: tuple[Any, ...], args: tuple[Any, ...]) -> Any:
+    """An instance of `cls`, which is `kind` or derives from it."""
+    try:
+        return blank(cls, members)
+    except TypeError:  # An extension's class has a `__new__` of its own.
+        return kind.__new__(cls, *args)
 
 
 def _parts_that_travel(error: BaseException, left_out: list[str]) -> _Assembled:
@@ -306,11 +315,7 @@ def _imitate(cause: BaseException) -> TaskError:
     """A `TaskError` with the class and the attributes of `cause`, or a plain one if that class refuses."""
     kind, args = type(cause), ARGS.__get__(cause)
     try:
-        both = _class_for(kind)
-        try:
-            error: TaskError = blank(both, members_of(cause))
-        except TypeError:  # An extension's class has a `__new__` of its own.
-            error = cast(Any, kind).__new__(both, *args)
+        error: TaskError = _new(_class_for(kind), kind, members_of(cause), args)
         _exception_values.set_state(error, (args, vars(cause), fields_of(cause)))
     except Exception:
         return TaskError()
