@@ -1,0 +1,21 @@
+# RA1: a drain leaves a doubted result with one copy (open)
+
+A loss. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+
+## How it showed
+
+A driver had no room for its copies of doubted results, so their second copies were on another node. One of the two nodes was drained, beside a third that was empty.
+Later the other was killed, and every such result raised `NondeterministicTaskError`. If the first node is killed instead of drained, nothing is lost.
+
+## Cause
+
+`find_heir` (`owner/copies.rs`) makes the node that has the other copy the heir, and `on_adopted` (`copies.rs:99`) then frees the draining node's. Only `on_dropped` and
+`on_node_lost` call `precautions::on_copy_lost`, so nobody asks for a new second copy. The mend for drains covers only a second copy that is on the owner's node.
+
+## Proposed fix
+
+For a result that needs its precaution, choose an heir that has no copy yet, if there is one. Otherwise call `precautions::take` after the draining node's copy is freed.
+
+## Tests
+
+`test_a_doubted_result_has_two_copies_again_after_one_of_their_nodes_has_left`, in `tests/bugs/test_core_under_faults.py`.

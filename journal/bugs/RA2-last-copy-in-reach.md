@@ -1,0 +1,22 @@
+# RA2: an owner drops the last copy in reach (open)
+
+A loss. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+
+## How it showed
+
+A driver with a small disk held 20 doubted results. Their node was paused until its verdict, or was killed while there was no head. Meanwhile the driver made
+some `put`s, which filled its disk. The results then raised `NondeterministicTaskError`: all 20, or 19. The same `put`s after the verdict lose nothing.
+With no head the window has no end: it was the same 10 s after the kill.
+
+## Cause
+
+The owner's copy is a spare until the verdict, since only `on_node_lost` promotes it (`owner/copies.rs:152`). A full disk drops spares (`store/shelf.rs:263`, `store/room.rs:211`)
+without asking whether another copy can be reached. The owner then looks for a new second copy, and has no source.
+
+## Proposed fix
+
+Keep the owner's spares of a node's results for as long as that node is suspected, or its copy is stuck. Better still, drop a doubted result's spare only once another node has adopted one.
+
+## Tests
+
+`test_an_owner_keeps_the_last_copy_in_reach_when_its_disk_fills`, in `tests/bugs/test_core_under_faults.py`.

@@ -1,0 +1,20 @@
+# RA8: `shutdown` and a drain never end on a disk that hangs (open)
+
+A hang. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+
+## How it showed
+
+A driver's temporary folder was on a frozen file system, and its store had written nothing there. `tenure.shutdown()` did not return until the thaw.
+A node on such a folder logged "drained" 0.1 s after `SIGTERM`. After 30 s it logged "stopping before it has drained", and after 45 s it had still not exited.
+
+## Cause
+
+`RunningNode::stop` (`crates/node/src/running.rs`) joins the node's thread with no limit, and that thread removes the folder before it says that it has stopped (`drop(folder)`, and `folder.rs:181`).
+
+## Proposed fix
+
+Say that the node has stopped first, and wait only a few seconds for the removal. Leave it to a detached process, since a thread that waits in the kernel keeps its process from exiting.
+
+## Tests
+
+`test_shutdown_returns_while_the_drivers_disk_hangs`, in `tests/bugs/test_core_under_faults.py`.
