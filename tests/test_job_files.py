@@ -83,6 +83,28 @@ def test_a_call_that_waits_has_the_data_of_its_submission(site):
     assert driver.read() == [2, 3, 4], driver.output()
 
 
+def test_a_rebuild_has_the_data_of_its_first_run(site):
+    site.write("home/job/model/factor.txt", "2")
+    site.write("home/job/model/__init__.py", MODEL)
+    [node] = site.add_nodes()
+    driver = site.start("""
+        import model
+        large, found = tenure.remote(lambda: bytes([model.factor()]) * 300_000), []
+        for number in "34":
+            found.append(large.remote())
+            tenure.wait(found[-1:])
+            (model.HERE / "factor.txt").write_text(number)
+        report(run(model.factor))
+        pause()
+        report([it[0] for it in tenure.get(found)])
+        """)
+    assert driver.read() == 4
+    node.kill()
+    node.start()
+    driver.go_on()
+    assert driver.read() == [2, 3], driver.output()
+
+
 def test_an_edit_from_outside_does_not_come_along_with_the_scripts(site):
     driver = start(
         site,

@@ -34,9 +34,9 @@ No real network file system was tried.
 - A round trip for each file that a worker writes in a checkout, and one for each outermost import. The driver remembers the path of each file that it writes.
 - Each worker reads a large file of a checkout once, as the driver does, even if sizes and times are equal.
 - A file that only a subprocess has written in a checkout is refused if the driver has another one there, unless its path was an argument of the task.
+- A module that was imported before tenure, and may write a named file in native code, is refused once that file has grown, however old the file was.
 - Machines that mount one export under two names no longer share its folders. They are treated as having checkouts of their own.
 
 ## Leads
 
-By reading: `note_earlier_import` in `_command_line.py` still orders a file's time against the start of the process, for a module that was imported before tenure and writes a named file in native code.
-Nothing was watching then. And an import no longer removes a shared file that an earlier job's worker left, since that looks like the driver's output.
+By reading: an import no longer removes a shared file that an earlier job's worker left, since that looks like the driver's output.

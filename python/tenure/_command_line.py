@@ -81,12 +81,6 @@ def file_time() -> float:
     return time.clock_gettime(_CLOCK_REALTIME_COARSE)
 
 
-def start_of_process() -> float:
-    with open("/proc/self/stat") as file:
-        since_boot_s = int(file.read().rpartition(")")[2].split()[19]) / os.sysconf("SC_CLK_TCK")
-    return file_time() - time.clock_gettime(time.CLOCK_BOOTTIME) + since_boot_s
-
-
 # The driver's side
 
 _events: list[tuple[str, str]] = []
@@ -115,8 +109,8 @@ def note_earlier_import(name: str, source: Callable[[], bytes]) -> None:
     )
     for path in _paths_in(it.arguments) - _being_written().keys() if it.arguments[1:] else ():
         status = _status_of(path)
-        is_new = status is not None and stat.S_ISREG(status.st_mode) and status.st_mtime >= start_of_process()
-        is_its_own = is_new and _READS_IT.search(source()) and _MAY_WRITE.search(source())
+        is_file = status is not None and stat.S_ISREG(status.st_mode)
+        is_its_own = is_file and _READS_IT.search(source()) and _MAY_WRITE.search(source())
         if status and is_its_own and not _WRITES_HARMLESSLY.search(source()):
             it.written_natively.append(_Written.of(path, status.st_size))
 
