@@ -33,7 +33,9 @@ class Outputs:
 
 
 def _key_of(path: str) -> tuple[str | None, str]:
-    folder, name = os.path.split(os.path.realpath(path))
+    with contextlib.suppress(OSError):  # A link on the way is being replaced.
+        path = os.path.realpath(path)
+    folder, name = os.path.split(path)
     return folders.identity(folder), name
 
 

@@ -169,7 +169,7 @@ def refuse_to_open(folder: str, names: list[str]) -> None:
     """Gives a better error than the kernel's. And a reader might trust a size of 0, and never try to read."""
     _withheld.update(map(os.path.basename, names))
     paths = (os.path.join(folder, name) for name in names)
-    _replaced.update(os.path.realpath(it) for it in paths if not is_placeholder(it))
+    _replaced.update(_located(it) for it in paths if not is_placeholder(it))
     if _withheld:
         _hook()
         if not isinstance(os.scandir, _Scan):
@@ -334,12 +334,18 @@ def _text(path: object) -> str | None:
     return os.fsdecode(path) if isinstance(path, str | bytes | os.PathLike) else None
 
 
+def _located(path: str) -> str:
+    """`realpath` would follow a placeholder, and raise if another thread replaced that meanwhile."""
+    folder, name = os.path.split(path)
+    return os.path.join(os.path.realpath(folder), name)
+
+
 def _check_opening(path: str, flags: int) -> None:
     """A task may write such a file anew, or add to it, as with a log. That needs none of the driver's."""
-    if not is_placeholder(path) and not (_replaced and os.path.realpath(path) in _replaced):
+    if not is_placeholder(path) and not (_replaced and _located(path) in _replaced):
         return
     if flags & os.O_TRUNC or (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
-        _replaced.discard(os.path.realpath(path))
+        _replaced.discard(_located(path))
         return _replace_with_empty_file(path)
     raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
 
