@@ -427,11 +427,7 @@ with tenure.Executor(1) as pool: report(pool.submit(cli.read).result(60))"""
     "call",
     [
         pytest.param("tenure.Executor(1).submit(cli.read).result(60)", id="pool"),
-        pytest.param(
-            "run(cli.read)",
-            id="W304",
-            marks=pytest.mark.xfail(reason="W304", raises=AssertionError, strict=True),
-        ),
+        pytest.param("run(cli.read)", id="W304"),
     ],
 )
 def test_a_module_that_is_reloaded_for_each_command_line_has_it(site, call):

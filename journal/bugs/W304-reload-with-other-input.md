@@ -14,8 +14,8 @@ What a reload has made counts as the module's state at import, so no variable se
 
 ## What was tried
 
-Nothing was built. A fix is left to try: give calls other workers after each reload of a module that they can reach.
+Tasks now follow a reload with other arguments, since [each command line has its own workers](R20-program-at-the-call.md). For a changed file, a fix is left to try: give calls other workers after each reload of a module that they can reach.
 
 ## Tests
 
-The `W304` cases in `tests/test_files_of_imports.py` are expected to fail.
+The other `W304` cases in `tests/test_files_of_imports.py` are expected to fail. `reloaded_for_each_command_line` passes.
