@@ -135,6 +135,7 @@ fn template() -> Arc<Template> {
         returns: 1,
         needs: resources(),
         group: None,
+        home: None,
         max_retries: Some(3),
         spread: false,
         verify: true,

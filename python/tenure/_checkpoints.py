@@ -1,8 +1,11 @@
-"""An executor with `max_workers=1` is one process to its program, though its calls may meet several workers.
+"""An executor with `max_workers=1` is one process to its program, so its calls wait for their worker's node.
 
-So each result comes with what the calls have changed so far: the global random generators, settings, the
-environment, the directory, and the variables of the script and of the user's modules. A call that meets
-another worker puts that in place first. If it cannot, it raises, as a standard pool without its worker does.
+That worker may still be lost. So each result comes with what the calls have changed so far: the global
+random generators, settings, the environment, the directory, and the variables of the script and of the user's
+modules, with all other variables that share an object with those. A new worker puts that in place first.
+
+**If calls have changed or shared anything else that `_survey` can see, the new worker raises**, as a standard
+pool without its worker does.
 """
 
 import contextlib
@@ -11,8 +14,9 @@ import importlib
 import os
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures.process import BrokenProcessPool
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import (
@@ -20,15 +24,17 @@ from tenure import (
     _native,
     _pickling,
     _script_copy,
+    _session,
     _settings,
-    _summaries,
     _surroundings,
+    _survey,
     _unpicklable,
+    _wrappers,
 )
 from tenure._results import put
-from tenure._script_copy import Parcel, State, fingerprint
+from tenure._script_copy import Parcel, State
 from tenure._surroundings import Changes
-from tenure._writable import SMALL_BYTES, WritablePickler
+from tenure._writable import SMALL_BYTES, WritablePickler, writes_to_shared_memory
 
 
 class _Inside(NamedTuple):
@@ -42,11 +48,11 @@ _Place = tuple[int | str | _Inside | None, Any]
 inside and a position among what `_unpicklable` finds there."""
 
 
-class _Unpicklable(NamedTuple):
-    """In place of a fingerprint."""
+_Seen = dict[_Place, tuple[object, _survey.Survey]]
+"""Each variable's value, and what was in it."""
 
-    id: int
-    summary: _summaries.Summary
+_Hidden = dict[int, tuple[str, object]]
+"""By `id`, what each opaque object is, and a mark of what is behind it."""
 
 
 class _Deleted:
@@ -72,13 +78,21 @@ class _Process(NamedTuple):
 
 class Checkpoint(NamedTuple):
     worker: bytes
-    process: _Process
+    node: int | None
+    turn: int
+    """The number of the call that it follows."""
+    process: _Process | None
+    """`None` if that call's own checkpoint has not arrived. Then only its worker can go on."""
     version: str
     """Of the variables."""
     states: list[State]
     """What a worker must have loaded before it can be given the variables."""
     variables: Parcel | str | None
     """A string says why they cannot be pickled. `None` says that they are as in the last checkpoint."""
+
+    @staticmethod
+    def missing(last: "Checkpoint | None", turn: int, why: str) -> "Checkpoint":
+        return Checkpoint(last.worker if last else b"", last.node if last else None, turn, None, "", [], why)
 
     def following(self, last: "Checkpoint | None") -> "Checkpoint":
         """The form in which the caller keeps it."""
@@ -96,78 +110,116 @@ class Checkpoint(NamedTuple):
 class _Tracker:
     def __init__(self) -> None:
         self._worker = os.urandom(16)
-        self._seen: dict[_Place, tuple[object, object]] = {}
-        """Each variable's value and fingerprint."""
+        self._turn: int | None = None
+        """That of the last call that has run here."""
+        self._has_returned = False
+        self._seen: _Seen = {}
+        self._hidden: _Hidden = {}
         self._changed: set[_Place] = set()
+        self._unmovable: str | None = None
+        """Says what calls have changed behind an opaque object."""
         self._states: list[State] = []
         self._environment: set[str] = set()
         self._folder: object = None
 
-    def resume(self, last: Checkpoint | None) -> None:
-        if last is None or last.worker == self._worker:
-            return
-        try:
-            self._restore(last)
-            last.process.restore()
-        except Exception as error:
-            raise BrokenProcessPool(
-                "This executor's call has met a new worker, which cannot be given what earlier calls changed "
-                f"in the old one: {error}. Set that up in the initializer instead."
-            ) from error
-        self._environment, self._folder = set(last.process.environment), last.process.folder
+    def resume(self, last: Checkpoint | None, turn: int) -> None:
+        is_current = last is None or last.worker == self._worker
+        is_current |= last is not None and last.process is None and last.turn == self._turn
+        if self._turn is not None and (not is_current or (turn == self._turn and self._has_returned)):
+            # It has run a call that does not count, which cannot be undone. A new worker will get this one.
+            os._exit(1)
+        if last is not None and not is_current:
+            try:
+                self._restore(last)
+            except Exception as error:
+                raise BrokenProcessPool(
+                    "This executor's worker was lost, and the new one cannot be given what earlier calls "
+                    f"changed in it: {error}. Keep what must last in plain data."
+                ) from error
+
+    def has_run(self, turn: int) -> bool:
+        return self._turn == turn
 
     def _restore(self, last: Checkpoint) -> None:
-        if isinstance(last.variables, str):
+        if isinstance(last.variables, str) or last.process is None:
             raise TypeError(last.variables)
         if last.variables is not None:
+            held = []  # A piece lasts only while it is referred to.
             for state in last.states:
                 _script_copy.current.update(state)
+                held.append(_script_copy.current.pieces())
             values = _script_copy.current.load(last.variables)
             for place, value in values.items():
                 _write(place, value)
             self._changed, self._states = set(values), last.states
+        last.process.restore()
+        self._environment, self._folder = set(last.process.environment), last.process.folder
 
     @contextlib.contextmanager
-    def watching(self, state: State) -> Iterator[None]:
+    def watching(self, state: State, turn: int) -> Iterator[None]:
         """Notes what a call changes, also if it fails."""
-        before, environment = _look(known=self._seen), dict(os.environ)
+        before, hidden = _look(known=self._seen)
+        hidden, environment = hidden | self._hidden, dict(os.environ)
         folder = _surroundings.this_folder()
+        self._turn, self._has_returned = turn, False
         try:
             yield
+            self._has_returned = True
         finally:
             # An import adds this node's own folders to the path.
             differences = environment.items() ^ dict(os.environ).items()
             self._environment |= {name for name, _ in differences} - {"PYTHONPATH"}
             if _surroundings.this_folder() != folder:
                 self._folder = _surroundings.this_folder()
-            self._seen = _look(known={})
-            changed = {
-                place
-                for place, (value, mark) in self._seen.items()
-                if place in before and (before[place][0] is not value or before[place][1] != mark)
-            }
-            changed |= _made_by_the_call(set(filter(_is_variable, self._seen.keys() - before.keys())))
-            changed |= {place for place in self._seen.keys() - before.keys() if place[0] is None}
-            changed |= set(filter(_is_variable, before.keys() - self._seen.keys()))
-            holders = {key for earlier in self._states for key in earlier.holders}
-            if changed - self._changed or (changed and state.holders.keys() - holders):
-                self._states = [*self._states, state]
-            self._changed |= changed
+            self._seen, self._hidden = _look(known={})
+            self._changed |= _changes(before, self._seen)
+            self._states = _still_needed([*self._states, state])
+            for key in hidden.keys() & self._hidden.keys():
+                if hidden[key][1] != self._hidden[key][1]:
+                    self._unmovable = f"a call has changed what {hidden[key][0]} holds"
 
     def checkpoint(self, last: Checkpoint | None) -> Checkpoint:
-        changed = {place: it for place, it in self._seen.items() if place in self._changed}
-        deleted = filter(_is_variable, self._changed - changed.keys())
-        changed |= dict.fromkeys(deleted, (_Deleted, None))
-        version = _native.checksum(repr([(place, mark) for place, (_, mark) in changed.items()]).encode())
+        assert self._turn is not None
+        states = self._states if self._changed else []
+        marks = [(place, it.mark) for place, (_, it) in self._seen.items() if place in self._changed]
+        deleted = set(filter(_is_variable, self._changed - self._seen.keys()))
+        given = {it[:2]: it for state in states for it in state.variables}
+        version = _native.checksum(
+            repr((marks, deleted, sorted(given.values()), self._unmovable)).encode(errors="replace")
+        )
         numpy = sys.modules.get("numpy.random")
         generators = random.getstate(), numpy and numpy.get_state(legacy=False)
         environment = {name: os.environ.get(name) for name in self._environment}
         process = _Process(
             generators, _settings.of_this_process(with_defaults=True), environment, self._folder
         )
+        node = int(_session.client().node_id, 16)
+        unchanged = Checkpoint(self._worker, node, self._turn, process, version, [], None)
         if last is not None and (last.worker, last.version) == (self._worker, version):
-            return Checkpoint(self._worker, process, version, [], None)
-        return Checkpoint(self._worker, process, version, self._states, _pack(changed))
+            return unchanged
+        try:
+            variables = self._unmovable or _pack(self._values_to_move() | dict.fromkeys(deleted, _Deleted))
+        except Exception as error:
+            variables = str(error)
+        return unchanged._replace(states=states, variables=variables)
+
+    def _values_to_move(self) -> dict[_Place, object]:
+        """The changed variables, and all that share an object with one. They are pickled together."""
+        if not (moving := self._changed & self._seen.keys()):
+            return {}
+        values = {id(it): it for place, (it, _) in self._seen.items() if type(place[0]) is not _Inside}
+        opaque = _survey.Objects()
+        parts = {key: _survey.parts_of(it, opaque) for key, it in values.items()}
+        count = 0
+        while len(moving) > count:
+            count, referred_to = len(moving), _objects_of_pieces(besides=moving).keys()
+            shared = {it for place in moving for it in parts.get(id(self._seen[place][0]), ())} - referred_to
+            sharing = {key for key, its in parts.items() if not shared.isdisjoint(its)}
+            moving |= {place for place, (it, _) in self._seen.items() if id(it) in sharing}
+        for obj, hidden, _ in _survey.behind(opaque, left_out=()):
+            if not shared.isdisjoint(_survey.parts_of(hidden, {})):
+                raise TypeError(f"a changed variable shares an object with {_describe(obj)}")
+        return {place: it for place, (it, _) in self._seen.items() if place in moving}
 
 
 @functools.cache
@@ -198,44 +250,62 @@ def _made_by_the_call(new: set[_Place]) -> set[_Place]:
     )
 
 
-def _look(known: dict[_Place, tuple[object, object]]) -> dict[_Place, tuple[object, object]]:
-    marks = {id(value): mark for (key, _), (value, mark) in known.items() if type(key) is not _Inside}
-    variables = dict(_variables())
+def _look(known: _Seen) -> tuple[_Seen, _Hidden]:
+    """Only the values that are not `known` are looked into."""
+    surveys = {id(value): it for (key, _), (value, it) in known.items() if type(key) is not _Inside}
+    variables, opaque = dict(_variables()), _survey.Objects()
     for value in variables.values():
-        if id(value) not in marks:
-            marks[id(value)] = _fingerprint(value)
-    found = {place: (value, marks[id(value)]) for place, value in variables.items()}
+        if id(value) not in surveys:
+            surveys[id(value)] = _survey.of(value, opaque)
+    found = {place: (value, surveys[id(value)]) for place, value in variables.items()}
     insides: dict[int, list[object]] = {}
     for place, value in variables.items():
-        if _is_variable(place) and type(marks[id(value)]) is _Unpicklable:
+        if _is_variable(place) and not surveys[id(value)].can_be_pickled:
             if id(value) not in insides:  # Many modules may have imported it.
                 insides[id(value)] = _unpicklable.found_in(value)
             for position, it in enumerate(insides[id(value)]):
-                found[_Inside(place), position] = it, _unpicklable.mark_of(it)
-    return found
+                found[_Inside(place), position] = it, _survey.Survey(_unpicklable.mark_of(it))
+    placed = {id(it) for inside in insides.values() for it in inside}
+    return found, {id(obj): (_describe(obj), mark) for obj, _, mark in _survey.behind(opaque, placed)}
 
 
-def _fingerprint(value: object) -> object:
-    with contextlib.suppress(Exception):
-        return fingerprint(value)
-    return _Unpicklable(id(value), _summaries.summary_of(value, _modules.records))
-
-
-def _pack(changed: dict[_Place, tuple[object, object]]) -> Parcel | str:
-    pieces = _script_copy.current.pieces()
-    values = {place: value for place, (value, _) in changed.items()}
-    values |= {(key, it): (values[key, it], pieces[it].objects) for key, it in changed if key is None}
-    others = {
-        id(each): (number, position)
-        for number, piece in pieces.items()
-        if (None, number) not in changed
-        for position, each in enumerate(piece.objects)
+def _changes(before: _Seen, after: _Seen) -> set[_Place]:
+    new, gone = after.keys() - before.keys(), before.keys() - after.keys()
+    changed = {
+        place
+        for place, (value, survey) in after.items()
+        if place in before and (before[place][0] is not value or before[place][1].mark != survey.mark)
     }
-    try:
-        values |= {it: _unpicklable.contents_of(values[it]) for it in changed if type(it[0]) is _Inside}
-        data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
-    except Exception as error:
-        return str(error)
+    changed |= _made_by_the_call(set(filter(_is_variable, new)))
+    return changed | {place for place in new if place[0] is None} | set(filter(_is_variable, gone))
+
+
+def _still_needed(states: list[State]) -> list[State]:
+    """Each that is the latest to bring some variable, holder or piece that this worker has."""
+    pieces, latest = _script_copy.current.pieces().keys(), dict[object, int]()
+    for position, state in enumerate(states):
+        brought = *(it[:2] for it in state.variables), *state.holders, *(state.pieces.keys() & pieces)
+        latest |= dict.fromkeys(brought, position)
+    return [states[position] for position in sorted(set(latest.values()))]
+
+
+def _describe(obj: Any) -> str:
+    if type(obj) in (FunctionType, _wrappers.Cached):
+        return f"the function {getattr(obj, '__qualname__', 'of a cache')}"
+    return type.__repr__(obj) if issubclass(type(obj), type) else f"an object of {type.__repr__(type(obj))}"
+
+
+def _objects_of_pieces(besides: Container[_Place]) -> dict[int, tuple[int, int]]:
+    """By `id`, the number of each one's piece and its position there."""
+    pieces = (it for it in _script_copy.current.pieces().items() if (None, it[0]) not in besides)
+    return {id(it): (number, at) for number, piece in pieces for at, it in enumerate(piece.objects)}
+
+
+def _pack(values: dict[_Place, object]) -> Parcel:
+    pieces, others = _script_copy.current.pieces(), _objects_of_pieces(besides=values)
+    values |= {it: (values[it], pieces[it[1]].objects) for it in values if it[0] is None}
+    values |= {it: _unpicklable.contents_of(values[it]) for it in values if type(it[0]) is _Inside}
+    data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
     return Parcel((data, [bytes(buffer) for buffer in buffers]), handles, [], frozenset(), [])
 
 
@@ -250,7 +320,42 @@ class _Pickler(WritablePickler):
     def reducer_override(self, obj: Any) -> Any:
         if id(obj) in self._keys:
             return _script_copy.find_holder, (self._keys[id(obj)],)
-        return super().reducer_override(obj)
+        if writes_to_shared_memory(obj):
+            raise TypeError("a copy of an array over shared memory would not write to that")
+        if (base := _survey.base_of(obj)) is not None and _can_stay_a_view(obj, base):
+            return type(obj), (obj.shape, obj.dtype, base, obj.ctypes.data - base.ctypes.data, obj.strides)
+        reduced = super().reducer_override(obj)
+        if type(obj) is FunctionType and reduced is not NotImplemented and not _wrappers.is_wrapper(obj):
+            return self._with_its_own_globals(obj, *reduced)
+        return reduced
+
+    def _with_its_own_globals(self, function: FunctionType, make: object, args: Any, *rest: Any) -> Any:
+        """A lambda would otherwise get copies of them."""
+        name = function.__globals__.get("__name__")
+        if (key := self._keys.get(id(function.__globals__))) is not None:
+            namespace = _Made(_script_copy.find_holder, key)
+        elif name in _modules.records and vars(sys.modules[name]) is function.__globals__:
+            namespace = _Made(vars, sys.modules[name])
+        else:
+            return make, args, *rest
+        (attributes, slots), *setter = rest
+        return make, (args[0], namespace, *args[2:]), (attributes, {**slots, "__globals__": {}}), *setter
+
+
+class _Made(NamedTuple):
+    """Is loaded as the result of a call."""
+
+    function: Callable[[Any], object]
+    argument: object
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.function, (self.argument,)
+
+
+def _can_stay_a_view(view: Any, base: Any) -> bool:
+    is_plain = type(view) is type(base) is sys.modules["numpy"].ndarray and not base.dtype.hasobject
+    is_own_pickle = base.dtype.kind in "mM" and view.dtype.kind == "i"  # Dates are pickled as such a view.
+    return is_plain and bool(view.size) and base.flags.forc and not is_own_pickle
 
 
 def _write(place: _Place, value: Any) -> None:

@@ -28,7 +28,7 @@ from tenure._options import TaskOptions
 from tenure._remote import remote
 from tenure._script_copy import State
 from tenure._writable import Writable
-from tenure.exceptions import ObjectStoreFullError, TaskError
+from tenure.exceptions import ObjectStoreFullError, OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -48,6 +48,8 @@ class _Report(NamedTuple):
 
 _REPORT_ATTRIBUTE = "_tenure_report"
 _SESSION_POLL_S = 1.0
+_ENDS_OF_A_WORKER = (OutOfMemoryError, TaskTimeoutError, WorkerCrashedError)
+"""What such a call has changed has gone with its worker, so the last checkpoint stands."""
 
 
 class Executor(concurrent.futures.Executor):
@@ -91,6 +93,7 @@ class Executor(concurrent.futures.Executor):
         self._is_shut_down = False
         self._checkpoint: _checkpoints.Checkpoint | None = None
         self._has_checkpoints = max_workers == 1
+        self._turn = 0
         self._unfinished_on: set[int] = set()
         self._broken: str | None = None
         _executors[weakref.ref(self, _executors.pop)] = None
@@ -260,7 +263,9 @@ class Executor(concurrent.futures.Executor):
         if self._broken is not None:
             raise BrokenProcessPool(self._broken)
         self._check_session()
-        handle = call.submit(self._task.options(name=name), *[self._checkpoint] * self._has_checkpoints)
+        self._turn += 1
+        last, task = self._checkpoint, self._task.options(name=name)
+        handle = call.submit(task, *[last, self._turn] * self._has_checkpoints, home=last and last.node)
         events = self._events
         handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
         self._running[future] = handle
@@ -268,7 +273,7 @@ class Executor(concurrent.futures.Executor):
     def _on_done(self, future: CallFuture[Any], outcome: Future[Any]) -> None:
         try:
             if (error := outcome.exception()) is not None:
-                if isinstance(error, TaskError):
+                if not isinstance(error, _ENDS_OF_A_WORKER):
                     self._note(self._report_in(_task_errors.as_raised(error)))
                 raised = self._as_raised(error)
                 if not isinstance(error, TaskError) or isinstance(raised, BrokenProcessPool):
@@ -282,9 +287,10 @@ class Executor(concurrent.futures.Executor):
             del self._running[future]
 
     def _report_in(self, error: BaseException) -> _Report:
-        """An exception that pickles itself may have left it out. Then only that worker knows the state."""
-        why = f"a call has raised {type(error).__name__}, whose pickle has no room for that"
-        unknown = self._checkpoint and self._checkpoint._replace(version="", variables=why)
+        """The result may not have arrived, or an exception that pickles itself may have left the report out."""
+        why = f"a call has ended in {type(error).__name__}, which says nothing of that"
+        missing = _checkpoints.Checkpoint.missing(self._checkpoint, self._turn, why)
+        unknown = missing if self._has_checkpoints else None
         report: _Report = vars(error).pop(_REPORT_ATTRIBUTE, _Report(unknown, None))
         return report
 
@@ -309,6 +315,8 @@ class Executor(concurrent.futures.Executor):
 _executors: dict[weakref.ref[Executor], None] = {}
 """Oldest first."""
 _is_exit_interrupted = False
+_with_reports: list[dict[str, object]] = []
+"""The attributes of the last exception that this worker has raised."""
 
 
 def _run(
@@ -329,24 +337,34 @@ def _run_in_turn(
     state: State,
     load: Callable[[], Callable[[], object]],
     last: _checkpoints.Checkpoint | None,
+    turn: int,
 ) -> tuple[Writable, _Report]:
-    tracker, has_begun = _checkpoints.tracker(), False
+    tracker = _checkpoints.tracker()
+    _detach_reports()
     try:
         _pool.prepare(start, None)
-        tracker.resume(last)
+        tracker.resume(last, turn)
         _pool.prepare(start, state)
-        call, has_begun = load(), True
-        with tracker.watching(state):
+        call = load()
+        with tracker.watching(state, turn):
             result = _call(call)
     except Exception as error:  # What a call has changed before it raises lasts too.
-        _attach(_Report(tracker.checkpoint(last) if has_begun else None, _node_if_unfinished()), error)
+        _attach(_Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, _node_if_unfinished()), error)
         raise
     return result, _Report(tracker.checkpoint(last), _node_if_unfinished())
 
 
 def _attach(report: _Report, error: BaseException) -> None:
     cause = vars(error).get("cause") if isinstance(error, TaskError) else None
-    vars(error if cause is None else cause)[_REPORT_ATTRIBUTE] = report
+    _detach_reports()
+    _with_reports.append(vars(error if cause is None else cause))
+    _with_reports[-1][_REPORT_ATTRIBUTE] = report
+
+
+def _detach_reports() -> None:
+    """A call may have kept its exception, and then each checkpoint would contain all the earlier ones."""
+    while _with_reports:
+        _with_reports.pop().pop(_REPORT_ATTRIBUTE, None)
 
 
 def _call(call: Callable[[], object]) -> Writable:

@@ -47,6 +47,11 @@ class Options(NamedTuple):
         return None
 
     @property
+    def home(self) -> int | None:
+        """The node that it waits for, as long as that lives."""
+        return None
+
+    @property
     def deferred_from(self) -> int | None:
         """From this argument on, a handle arrives as a function that loads its value."""
         return None

@@ -175,14 +175,15 @@ def _end_group(group: int) -> None:
 
 class _GroupedOptions(Options):
     group: tuple[int, bool] | None = None
+    home: int | None = None
     deferred_from = 3
     """All but the arguments of `prepare` and the call, none of which imports anything as it arrives."""
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Options) and (*self, self.group) == (*other, other.group)
+        return isinstance(other, Options) and (*self, self.group, self.home) == (*other, other.group, other.home)
 
     def __hash__(self) -> int:
-        return hash((*self, self.group))
+        return hash((*self, self.group, self.home))
 
 
 class Call:
@@ -198,7 +199,7 @@ class Call:
         if not self._packed.detach_if_small():
             self._packed = put(self._packed) if is_next else self._backlog.store(self._packed)
 
-    def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
+    def submit(self, task: RemoteFunction[Any], *args: object, home: int | None = None) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
 
         A handle among those also arrives as a function that loads its value. That may import modules, which
@@ -207,9 +208,9 @@ class Call:
         if isinstance(self._packed, _backlog.Stored):
             with self._backlog.room:
                 self._packed = self._packed.load()  # That frees its chunks.
-                return self.submit(task, *args)
+                return self.submit(task, *args, home=home)
         options = _GroupedOptions(*task._options)
-        options.group = self._group
+        options.group, options.home = self._group, home
         return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
 
 

@@ -120,6 +120,7 @@ class Copy:
         self.is_only_worker = False
         """Then any later worker goes on from this one's values, and so cannot disagree with it."""
         self._holders: dict[int, Any] = {}
+        self._ids_of_holders: set[int] = set()
         self._filled: set[int] = set()
         """The holders that have been given their variables."""
         self._variables: dict[tuple[int, str], _Variable] = {}
@@ -159,6 +160,7 @@ class Copy:
     def holder(self, key: int) -> Any:
         if key not in self._holders:
             self._holders[key] = self._piece(self._state.holders[key]).value
+            self._ids_of_holders.add(id(self._holders[key]))
         return self._holders[key]
 
     def note_initializer(self, state: State) -> None:
@@ -166,6 +168,9 @@ class Copy:
 
     def keys_by_id(self) -> dict[int, int]:
         return {id(holder): key for key, holder in self._holders.items()}
+
+    def is_holder(self, obj: object) -> bool:
+        return id(obj) in self._ids_of_holders
 
     def pieces(self) -> dict[int, _Piece]:
         return dict(self._pieces)
@@ -395,7 +400,7 @@ class _Unpickler(pickle.Unpickler):
         return self._needs[place[0]].objects[place[1]]
 
 
-class _FingerprintPickler(_pickling.ValuePickler):
+class FingerprintPickler(_pickling.ValuePickler):
     def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
         if left_out:  # It is called for every object, which is slow.
             self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None
@@ -412,7 +417,7 @@ class _FingerprintPickler(_pickling.ValuePickler):
 
 def fingerprint(value: object, left_out: Container[int] = ()) -> object:
     """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
-    data, buffers, handles = _pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
+    data, buffers, handles = _pickling.dump_value(value, functools.partial(FingerprintPickler, left_out))
     return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]
 
 

@@ -1,8 +1,8 @@
 """The contents of objects that cannot be pickled, for the checkpoints of an executor with one worker.
 
 The initializer or an import makes such an object again in a new worker, but without what calls have put in
-it. For the kinds here, that is noticed. It is then moved, or the new worker raises. Any other kind is
-taken for a connection, whose state is outside the process.
+it. For the kinds here, that is noticed. It is then moved, or the new worker raises. `_survey` looks at
+any other kind.
 """
 
 import contextlib
@@ -36,6 +36,10 @@ def found_in(value: object) -> list[object]:
             else:
                 waiting += itertools.islice(_parts_of(part), max(_MOST_PARTS - len(seen) - len(waiting), 0))
     return found
+
+
+def is_known(obj: object) -> bool:
+    return _marker_of(obj) is not None
 
 
 def mark_of(obj: Any) -> object:

@@ -31,6 +31,7 @@ pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Templa
         returns: 1,
         needs,
         group: None,
+        home: None,
         max_retries: None,
         spread: false,
         verify: true,

@@ -211,6 +211,7 @@ impl Scenario {
             returns: 1,
             needs: Resources { cpu: UNIT, named: [(name.into(), UNIT)].into() },
             group: None,
+            home: None,
             max_retries: None,
             spread: false,
             verify: true,

@@ -73,6 +73,7 @@ pub struct Options<'py> {
     backup: Option<bool>,
     timeout: Option<f64>,
     group: Option<(u64, bool)>,
+    home: Option<u64>,
     deferred_from: Option<u32>,
 }
 
@@ -138,6 +139,7 @@ impl Template {
             returns: program.num_returns.max(1),
             needs: resources::from_amounts(options.num_cpus, options.memory, options.resources),
             group: options.group.map(|(id, is_stateful)| WorkerGroup { id, is_stateful }),
+            home: options.home.map(tenure_core::NodeId),
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,

@@ -337,7 +337,11 @@ fn reconsider(books: &Books, seq: TaskSeq, choice: Choice, services: &mut Servic
     }
     let (task, policy) = (books.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
     let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
-    if task.template.spread || task.run.as_deref().is_some_and(should_move) {
+    let should_move = task.run.as_deref().is_some_and(should_move);
+    if task.template.home == Some(choice.node) && !should_move {
+        return Some(choice);
+    }
+    if task.template.spread || should_move {
         return Some(policy.take_turn(choice, &task.template));
     }
     let mut parts = hints::footprint(books, seq, policy.large_output_bytes(&task.template));

@@ -204,6 +204,7 @@ impl QueueId {
     pub fn of(template: &Template, constraints: &Constraints) -> Self {
         let mut hasher = FxHasher::default();
         round_down(template.needs.cpu).hash(&mut hasher);
+        template.home.inspect(|home| home.hash(&mut hasher));
         if constraints != Constraints::NONE {
             Constraints { store_bytes: round_down(constraints.store_bytes), ..constraints.clone() }
                 .hash(&mut hasher);

@@ -169,7 +169,11 @@ impl Runner {
 
     /// Hands back what is furthest from starting, and first what could run on any node.
     pub fn on_recall(&mut self, submitter: NodeId, mut cpu: u64, services: &mut Services) {
-        let theirs = || self.slots.queue.backwards().filter(|(_, id, _)| id.submitter == submitter);
+        let is_at_home =
+            |id| self.slots.get(id).is_some_and(|it| it.template.home == Some(services.cx.me.node));
+        let theirs = || {
+            self.slots.queue.backwards().filter(|&(_, id, _)| id.submitter == submitter && !is_at_home(id))
+        };
         let anywhere = theirs().filter(|(needs, ..)| needs.named.is_empty());
         let rank = |id| self.slots.get(id).expect("it is queued").attempt.rank;
         let particular = theirs()

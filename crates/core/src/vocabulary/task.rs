@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, FunctionId, JobId, TemplateId};
+use crate::{Blob, FunctionId, JobId, NodeId, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub struct Template {
     pub needs: Resources,
     /// `None` is the job's ordinary workers.
     pub group: Option<WorkerGroup>,
+    /// The node whose worker has the state that this task goes on from. The task waits for it, however busy it is.
+    pub home: Option<NodeId>,
     /// `None` is no limit.
     pub max_retries: Option<u32>,
     /// How long an attempt may run, unless it is a rebuild.

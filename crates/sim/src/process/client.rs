@@ -158,6 +158,7 @@ impl Client {
                 returns: task.outputs.len() as u32,
                 needs: task.needs.clone(),
                 group: None,
+                home: None,
                 max_retries: task.max_retries,
                 spread: task.spread,
                 verify: task.verify,

@@ -45,6 +45,7 @@ impl Driver {
             returns: 1,
             needs: Resources::cpus(1),
             group: None,
+            home: None,
             max_retries: None,
             spread: false,
             verify: true,

@@ -328,6 +328,7 @@ fn define(function: Function, driver: NodeId) -> Request {
         returns: 1,
         needs: Resources::cpus(1),
         group: None,
+        home: None,
         max_retries: None,
         spread: false,
         verify: true,

@@ -450,9 +450,15 @@ impl Scheduler {
 
     /// Whether there is a better node for the task than this one. Any that answers is better than one that is long silent.
     pub fn can_move_from(&self, node: NodeId, template: &Template) -> bool {
-        self.has_well_node_for(template)
-            || (self.fleet.seat(node).is_some_and(Seat::is_long_silent)
-                && self.fleet.can_run(&template.needs, |seat| !seat.is_suspect))
+        let is_long_silent = self.fleet.seat(node).is_some_and(Seat::is_long_silent);
+        (self.has_well_node_for(template) && template.home != Some(node))
+            || (is_long_silent && self.fleet.can_run(&template.needs, |seat| !seat.is_suspect))
+    }
+
+    /// The task's [home](Template::home), unless that has left, has long been silent, or is to be avoided after a failure.
+    fn home_of(&self, template: &Template, constraints: &Constraints) -> Option<&Seat> {
+        let seat = self.fleet.seat(template.home?)?;
+        (constraints == Constraints::NONE && !seat.is_long_silent()).then_some(seat)
     }
 
     pub fn has_well_node_for(&self, template: &Template) -> bool {
@@ -677,8 +683,9 @@ impl Scheduler {
                 let claim = claim_of(template, fleet);
                 let constraints = constraints.as_deref().unwrap_or(Constraints::NONE);
                 let request = Request { constraints, ..unqueued(template, &claim, &self.failures) };
-                fleet.has_free_cpu_for(request, node)
-                    || fleet.for_trial(template, request).is_some_and(|other| other != node)
+                template.home != Some(node)
+                    && (fleet.has_free_cpu_for(request, node)
+                        || fleet.for_trial(template, request).is_some_and(|other| other != node))
             })
         };
         self.recalls.plan(outstanding, &mut self.fleet, can_move, now)

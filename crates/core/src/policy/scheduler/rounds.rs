@@ -154,6 +154,7 @@ impl Scheduler {
         let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread
+            && template.home.is_none()
             && waiting > 2 * self.fleet.allocated_cpus()
             && self.fleet.seat(node).is_some_and(|seat| seat.takes(doubled))
     }
@@ -258,6 +259,10 @@ impl Scheduler {
 
     pub(super) fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
         let task @ ReadyTask { ticket, template, .. } = queue.first();
+        // It needs no room in the window, which other tasks could keep full. Its pool sends one call at a time.
+        if let Some(home) = self.home_of(template, task.constraints()) {
+            return (!home.is_suspect).then_some(home.node);
+        }
         let is_waiting = || {
             matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)
         };

@@ -50,6 +50,7 @@ impl Caller {
             returns: 1,
             needs,
             group: None,
+            home: None,
             max_retries: None,
             spread: true,
             verify: true,

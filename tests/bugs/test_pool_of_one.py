@@ -1,0 +1,124 @@
+"""`Executor(1)` keeps its calls on their worker. If that is lost, it goes on exactly or raises."""
+
+import textwrap
+
+import pytest
+
+PROGRAMS = {
+    "a slice": (
+        "WEIGHTS = np.zeros(6); LAYER = WEIGHTS[:3]",
+        "LAYER[0] += 1; return WEIGHTS.sum()",
+    ),
+    "a shared part": (
+        "MARKET, PRICERS = {'curve': [0]}, []",
+        "PRICERS.append(MARKET['curve']); MARKET['curve'][0] += len(PRICERS) > 2; return PRICERS[0][0]",
+    ),
+    "a key": (
+        "DESK, PROFIT = object(), collections.Counter()",
+        "PROFIT[DESK] += 1; return PROFIT[DESK]",
+    ),
+    "a lambda that reads a global": (
+        "RULES, COUNT = [], 0",
+        "global COUNT; COUNT += 1; RULES.append(lambda: COUNT); return RULES[0]()",
+    ),
+    "a lock and a logger": (
+        "LOCK, LOG, SEEN = threading.Lock(), logging.getLogger('risk'), []",
+        "LOCK.acquire(); SEEN.append(LOG.debug('')); LOCK.release(); return len(SEEN)",
+    ),
+}
+UNMOVABLE = {
+    "a closure": (
+        "count = (lambda seen: lambda: seen.append(0) or len(seen))([])",
+        "return count()",
+    ),
+    "a cache": ("ledger = functools.cache(lambda: [])", "ledger().append(0); return len(ledger())"),
+    "a thread's own": ("OWN = threading.local()", "OWN.n = getattr(OWN, 'n', 0) + 1; return OWN.n"),
+    "a queue": ("QUEUE = queue.Queue()", "QUEUE.put(0); return QUEUE.qsize()"),
+    "a native queue": ("QUEUE = queue.SimpleQueue()", "QUEUE.put(0); return QUEUE.qsize()"),
+    "a compressor": ("PACKER = bz2.BZ2Compressor()", "return len(PACKER.compress(b'trade'))"),
+    "a variable that a default shares": (
+        "SEEN = []; count = lambda seen=SEEN: len(seen)",
+        "SEEN.append(0); return count()",
+    ),
+}
+IMPORTS = "import bz2, collections, functools, logging, queue, threading, numpy as np"
+
+
+def four_calls(site, setup, body):
+    """Those of the standard pool, and those of tenure's, whose worker is killed after the second."""
+    site.write("home/job/state.py", f"{IMPORTS}\n{setup}\ndef call():\n{textwrap.indent(body, '    ')}")
+    site.add_nodes()
+    driver = site.start("""
+        import concurrent.futures, signal, state
+        def two(pool): return [float(pool.submit(state.call).result()) for _ in range(2)]
+
+        with concurrent.futures.ProcessPoolExecutor(1) as pool:
+            report(two(pool) + two(pool))
+        with tenure.Executor(1) as pool:
+            first = two(pool)
+            os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
+            try:
+                report(first + two(pool))
+            except concurrent.futures.process.BrokenProcessPool as error:
+                report(f"broken: {error}")
+        """)
+    return driver.read(), driver.read()
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_new_worker_goes_on_exactly(site, name):
+    expected, got = four_calls(site, *PROGRAMS[name])
+    assert got == expected
+
+
+@pytest.mark.parametrize("name", UNMOVABLE)
+def test_a_new_worker_raises_if_a_change_cannot_reach_it(site, name):
+    assert "broken" in four_calls(site, *UNMOVABLE[name])[1]
+
+
+def test_a_new_worker_goes_on_with_a_cache_that_calls_have_filled(site):
+    expected, got = four_calls(site, "square = functools.cache(lambda it: it * it)", "return square(3)")
+    assert got == expected
+
+
+def test_a_new_worker_goes_on_with_a_global_that_the_script_has_assigned_again(site):
+    site.add_nodes()
+    driver = site.start("""
+        import signal
+        HISTORY = []
+        def record():
+            HISTORY.append(SCENARIO)
+            return [it["number"] for it in HISTORY]
+
+        with tenure.Executor(1) as pool:
+            for number in range(5):
+                SCENARIO = {"number": number}
+                numbers = pool.submit(record).result()
+                if number >= 2:
+                    os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
+        report(numbers)
+        """)
+    assert driver.read() == [0, 1, 2, 3, 4]
+
+
+def test_calls_wait_for_their_worker_while_its_node_is_busy(site):
+    site.add_nodes(2)
+    driver = site.start("""
+        import concurrent.futures, pathlib
+        began, may_end = (pathlib.Path(sys.argv[1], it) for it in ("began", "may_end"))
+        def occupy():
+            began.touch()
+            while not may_end.exists():
+                time.sleep(0.02)
+
+        with tenure.Executor(1) as pool:
+            worker, node = pool.submit(lambda: (os.getpid(), os.environ["ACCEPTANCE_NODE"])).result()
+            other_work = tenure.remote(occupy).options(resources={node: 1}).remote()
+            while not began.exists():
+                time.sleep(0.02)
+            call = pool.submit(os.getpid)
+            concurrent.futures.wait([call], timeout=2)  # Time enough to go to the idle node.
+            may_end.touch()
+            report(call.result() == worker)
+        """)
+    assert driver.read()
