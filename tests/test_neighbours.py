@@ -102,7 +102,6 @@ def test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module(site):
     assert driver.read() == 100
 
 
-@pytest.mark.xfail(reason="W330", raises=AssertionError, strict=True)
 def test_a_graph_waits_for_the_threads_that_its_tasks_have_left(site):
     """Dask's process scheduler does, as it shuts its pool down."""
     site.add_nodes()

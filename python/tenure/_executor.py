@@ -21,7 +21,7 @@ from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tenure import _checkpoints, _exit, _futures, _pool, _session, _task_errors, _waiting
+from tenure import _checkpoints, _exit, _futures, _pool, _session, _task_errors
 from tenure._exit import CallFuture
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
@@ -32,10 +32,6 @@ from tenure.exceptions import ObjectStoreFullError, OutOfMemoryError, TaskError,
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-class _ExitError(Exception):
-    """Carries the code of a call's `SystemExit`."""
 
 
 class _Report(NamedTuple):
@@ -158,7 +154,7 @@ class Executor(concurrent.futures.Executor):
         if not self._client.is_open:
             raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
-    def _pack(self, call: Callable[[], object]) -> _pool.Call:
+    def _pack(self, call: functools.partial[Any]) -> _pool.Call:
         return self._pool.pack(call)
 
     def _hold(self, call: _pool.Call) -> None:
@@ -202,12 +198,8 @@ class Executor(concurrent.futures.Executor):
 
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
-        # A task lends out its CPU meanwhile, since those threads may wait for tasks.
-        with _waiting.blocked(self._client, lambda: not nodes):
-            for node in list(nodes):
-                assert self._pool.group is not None
-                self._client.await_group(self._pool.group[0], node)
-                nodes.discard(node)
+        if self._pool.group is not None:
+            _pool.await_workers(self._client, self._pool.group[0], nodes)
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
@@ -309,7 +301,7 @@ class Executor(concurrent.futures.Executor):
             logging.getLogger("concurrent.futures").critical("Exception in initializer: %s", error)
             self._broken = f"An initializer failed, so this executor cannot be used. {error}"
             return BrokenProcessPool(self._broken)
-        return SystemExit(*error.args) if isinstance(error, _ExitError) else _task_errors.as_raised(error)
+        return _pool.as_raised(error)
 
 
 _executors: dict[weakref.ref[Executor], None] = {}
@@ -326,10 +318,10 @@ def _run(
         _pool.prepare(start, state)
         result = _call(lambda: load()())
     except Exception as error:
-        if (node := _node_if_unfinished()) is not None:
+        if (node := node_if_unfinished()) is not None:
             _attach(_Report(None, node), error)
         raise
-    return result, None if (node := _node_if_unfinished()) is None else _Report(None, node)
+    return result, None if (node := node_if_unfinished()) is None else _Report(None, node)
 
 
 def _run_in_turn(
@@ -349,9 +341,9 @@ def _run_in_turn(
         with tracker.watching(state, turn):
             result = _call(call)
     except Exception as error:  # What a call has changed before it raises lasts too.
-        _attach(_Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, _node_if_unfinished()), error)
+        _attach(_Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, node_if_unfinished()), error)
         raise
-    return result, _Report(tracker.checkpoint(last), _node_if_unfinished())
+    return result, _Report(tracker.checkpoint(last), node_if_unfinished())
 
 
 def _attach(report: _Report, error: BaseException) -> None:
@@ -368,17 +360,15 @@ def _detach_reports() -> None:
 
 
 def _call(call: Callable[[], object]) -> Writable:
-    try:
+    with _pool.carrying_exits():
         return _pool.pack_result(call())
-    except SystemExit as request:  # It would end the worker, and the call would be tried again.
-        raise _ExitError(request.code) from request
 
 
 def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
     return [function(*args) for args in calls]
 
 
-def _node_if_unfinished() -> int | None:
+def node_if_unfinished() -> int | None:
     """This worker's node, if its exit will have anything to wait for."""
     has_calls = any(it._has_work() or it._unfinished_on for it in _all_executors())
     is_unfinished = _pool.has_this_worker() and (has_calls or _pool.has_threads_or_finalizers())

@@ -27,11 +27,19 @@ _Shared = dict[int, tuple[weakref.ref[Any], ObjectRef[Any]]]
 """The large arrays that have been put, by `id`. An entry goes with its array."""
 
 
-def _reduce_large_array(shared: _Shared, obj: Any) -> Any:
+class _SharedInBatchError(Exception):
+    """The calls of a batch would get one copy of a large array, and see each other's writes to it."""
+
+
+def _reduce_large_array(shared: _Shared, is_for_one_call: bool, obj: Any) -> Any:
     """A search gives one training set to every fit. It is stored once, and sent once to each node."""
     numpy = sys.modules.get("numpy")
     if numpy is None or type(obj) not in (numpy.ndarray, numpy.memmap) or obj.nbytes < _SHARED_FROM_BYTES:
         return None
+    if obj.dtype.hasobject:  # Its copy would have the stored objects themselves.
+        return None
+    if not is_for_one_call and not writes_to_shared_memory(obj):
+        raise _SharedInBatchError
     if (key := id(obj)) not in shared:
         shared[key] = weakref.ref(obj, lambda _: shared.pop(key, None)), put(numpy.asarray(obj))
     return _view_of if writes_to_shared_memory(obj) else _copy_of, (shared[key][1],)
@@ -45,6 +53,11 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
     return get(array).copy(order="K")
 
 
+def _load_and_call(load: Callable[[], Any]) -> object:
+    function, args, kwargs = load()
+    return function(*args, **kwargs)
+
+
 class _Batches(Executor):
     """One call of a `Parallel`. Its pool may serve the next too."""
 
@@ -54,8 +67,14 @@ class _Batches(Executor):
         self._is_aborted = False
         self.shared: _Shared = {}
 
-    def _pack(self, call: Callable[[], object]) -> _pool.Call:
-        return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared))
+    def _pack(self, call: functools.partial[Any]) -> _pool.Call:
+        batch: Any = call.func
+        try:
+            return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
+        except _SharedInBatchError:
+            batch = copy.copy(batch)
+            batch.items = [(_load_and_call, (_pool.Apart(item),), {}) for item in batch.items]
+        return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
 
     def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
         super()._start(future, call, name)

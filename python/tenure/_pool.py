@@ -18,7 +18,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -36,16 +36,18 @@ from tenure import (
     _script_copy,
     _session,
     _settings,
+    _task_errors,
+    _waiting,
     _wrappers,
 )
 from tenure._cluster import cluster_resources
-from tenure._native import ObjectRef
+from tenure._native import Client, ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
 from tenure._results import put
 from tenure._script_copy import State
 from tenure._surroundings import Changes
-from tenure._writable import CallPickler, Deferred, Reducer, Writable, WritablePickler
+from tenure._writable import CallPickler, Deferred, GuardingPickler, Reducer, Writable, WritablePickler
 from tenure.exceptions import ClusterConnectionError
 
 _HEAD_PATIENCE_S = 10.0
@@ -76,6 +78,16 @@ class Start(NamedTuple):
     moving_imports: Any = None
 
 
+class Apart(NamedTuple):
+    """A part of a call that shares no object with the rest. It arrives as a function that loads it."""
+
+    value: object
+
+
+class ExitError(Exception):
+    """Carries the code of a call's `SystemExit`."""
+
+
 # The caller's side
 
 
@@ -104,11 +116,16 @@ class Pool:
         self.backlog = _backlog.Backlog()
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
+        def reduce(obj: Any) -> Any:
+            if type(obj) is Apart:
+                return Deferred(obj.value, pickler).__reduce__()
+            return reducer and reducer(obj)
+
         script, mentions = self._script, _script.Mentions({}, [])
         if script is None:
-            pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reducer)
+            pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
         else:
-            pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reducer)
+            pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reduce)
         with self._lock:
             # First, so that the closures that share its cells are known.
             initializer = self._describe_initializer() if self.start is None else None
@@ -166,6 +183,15 @@ class Pool:
             inheritance is None or not (steps or imported) or inheritance.detach_if_small(_INLINE_START_BYTES)
         )
         self.start = start if initializer is None and is_small else put(start)
+
+
+def await_workers(client: Client, group: int, nodes: set[int]) -> None:
+    """Until a pool that has ended has no worker on those nodes."""
+    # A task lends out its CPU meanwhile, since those workers' threads may wait for tasks.
+    with _waiting.blocked(client, lambda: not nodes):
+        for node in list(nodes):
+            client.await_group(group, node)
+            nodes.discard(node)
 
 
 def _end_group(group: int) -> None:
@@ -332,7 +358,21 @@ def finish() -> None:
 
 def pack_result(value: object) -> Writable:
     """loky returns copies of functions, and the standard pool returns their names."""
-    return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _ResultPickler)
+    return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _BatchPickler)
+
+
+@contextlib.contextmanager
+def carrying_exits() -> Iterator[None]:
+    """`SystemExit` would end the worker, and the call would be tried again."""
+    try:
+        yield
+    except SystemExit as request:
+        raise ExitError(request.code) from request
+
+
+def as_raised(error: BaseException) -> BaseException:
+    """What the caller of a standard pool would get."""
+    return SystemExit(*error.args) if isinstance(error, ExitError) else _task_errors.as_raised(error)
 
 
 class _ResultPickler(WritablePickler):
@@ -341,6 +381,10 @@ class _ResultPickler(WritablePickler):
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
         return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced
+
+
+class _BatchPickler(_ResultPickler, GuardingPickler):
+    """loky returns a mapped file as such, so its caller may expect to write to that."""
 
 
 class _ReturnPickler(_ResultPickler):

@@ -1,5 +1,6 @@
 """Values that arrive as private copies, for code that expects a process pool and may write to them."""
 
+import contextlib
 import functools
 import io
 import mmap
@@ -7,6 +8,7 @@ import pickle
 import sys
 from collections.abc import Callable
 from typing import Any, Self, TypeVar, cast
+from weakref import WeakValueDictionary
 
 from tenure import _native, _pickling, _wrappers
 from tenure._native import ObjectRef
@@ -18,6 +20,9 @@ Reducer = Callable[[Any], Any]
 
 SMALL_BYTES = 64 << 10
 """A pickle of this size is cheap to keep, or to send with every call."""
+
+_guarded: WeakValueDictionary[int, Any] = WeakValueDictionary()
+"""By `id`, the arrays that stand in for shared memory."""
 
 
 class WritablePickler(_pickling.FunctionPickler):
@@ -33,9 +38,20 @@ class WritablePickler(_pickling.FunctionPickler):
         return _wrappers.reduce(obj) or super().reducer_override(obj)
 
 
-class CallPickler(WritablePickler):
+class GuardingPickler(WritablePickler):
     """A process pool's calls can fill in shared memory. Writes to a copy would be lost, so they raise."""
 
+    has_guarded = False
+
+    def reducer_override(self, obj: Any) -> Any:
+        if writes_to_shared_memory(obj) or _is_guarded(obj):
+            self.has_guarded = True
+            numpy = sys.modules["numpy"]
+            return read_only, (numpy.array(obj) if isinstance(obj, numpy.memmap) else obj.copy(order="K"),)
+        return super().reducer_override(obj)
+
+
+class CallPickler(GuardingPickler):
     watches_torch = True
 
     def __init__(self, *args: Any, reducer: Reducer | None = None, **kwargs: Any) -> None:
@@ -45,15 +61,13 @@ class CallPickler(WritablePickler):
     def reducer_override(self, obj: Any) -> Any:
         if self._reducer is not None and (reduced := self._reducer(obj)) is not None:
             return reduced
-        if writes_to_shared_memory(obj):
-            return read_only, (sys.modules["numpy"].array(obj),)
         return super().reducer_override(obj)
 
 
 def writes_to_shared_memory(value: Any) -> bool:
     """Whether it is an array over a mapped file, `SharedMemory` or a `multiprocessing.Array`."""
     numpy = sys.modules.get("numpy")
-    if numpy is None or type(value) not in (numpy.ndarray, numpy.memmap) or not value.flags.writeable:
+    if numpy is None or not issubclass(type(value), numpy.ndarray) or not value.flags.writeable:
         return False
     while isinstance(value, numpy.ndarray | memoryview):
         if isinstance(value, numpy.memmap) and value.mode == "c":
@@ -63,7 +77,21 @@ def writes_to_shared_memory(value: Any) -> bool:
 
 
 def read_only(array: Any) -> Any:
+    """For a copy of shared memory. Its views, and their copies in later calls, are read-only too."""
     array.flags.writeable = False
+    owner = _owner_of(array)
+    _guarded[id(owner)] = owner
+    return array
+
+
+def _is_guarded(value: Any) -> bool:
+    is_array = bool(_guarded) and issubclass(type(value), sys.modules["numpy"].ndarray)
+    return is_array and not value.flags.writeable and id(_owner_of(value)) in _guarded
+
+
+def _owner_of(array: Any) -> Any:
+    while isinstance(array.base, sys.modules["numpy"].ndarray):
+        array = array.base
     return array
 
 
@@ -107,15 +135,28 @@ class Deferred(Writable):
 
 
 def writable(value: T) -> T:
-    """The value itself, or a copy if any array inside it is read-only."""
+    """The value itself, or a copy if any array inside it is read-only for no reason but being stored."""
     file = io.BytesIO()
     buffers: list[pickle.PickleBuffer] = []
-    pickler = WritablePickler(file, protocol=5, buffer_callback=buffers.append)
+    pickler = GuardingPickler(file, protocol=5, buffer_callback=buffers.append)
     pickler.handles = {}
     pickler.dump(value)
     if not pickler.has_copied:
         return value
     return cast(T, _native.unpickle(file.getvalue(), [each.raw() for each in buffers], list(pickler.handles)))
+
+
+def guarded(value: object) -> object:
+    """The value itself, or if it has an array over shared memory, a form in which that arrives read-only."""
+    pickler = GuardingPickler(_Nowhere(), protocol=5, buffer_callback=lambda _: None)
+    with contextlib.suppress(Exception):  # Whoever stores it will say why it cannot be pickled.
+        _pickling.dump(pickler, value)
+    return Writable(value, GuardingPickler) if pickler.has_guarded else value
+
+
+class _Nowhere:
+    def write(self, data: object) -> None:
+        pass
 
 
 def _same(value: T) -> T:

@@ -8,23 +8,24 @@ Importing this makes Dask shuffle with tasks by default. Its own default shuffle
 """
 
 import contextlib
+import functools
 import operator
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from typing import Any
 
 import dask.config
-from dask._task_spec import Alias, DataNode, Task, convert_legacy_graph, cull
+from dask._task_spec import Alias, DataNode, convert_legacy_graph, cull
 from dask.core import flatten
 from dask.local import nested_get
 from dask.order import order
-from dask.utils import SerializableLock, key_split
+from dask.utils import key_split
 
-from tenure import _pool, _results, _session, _task_errors
+from tenure import _dask_operations, _executor, _pool, _results, _session
 from tenure._native import Completions, ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import RemoteFunction, remote
 from tenure._script_copy import State
-from tenure._writable import writable, writes_to_shared_memory
+from tenure._writable import guarded, writable
 from tenure.exceptions import TaskError, TenureError
 
 __all__ = ["get"]
@@ -33,9 +34,6 @@ if dask.config.get("dataframe.shuffle.method", None) is None:
     dask.config.set({"dataframe.shuffle.method": "tasks"})
 
 _Graph = dict[Any, Any]
-
-_LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
-"""The tasks of `dask.array.store` and of `to_hdf`."""
 
 
 def get(graph: Any, keys: Any, /, **options: Any) -> Any:
@@ -49,14 +47,21 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     nodes = convert_legacy_graph(graph if isinstance(graph, Mapping) else graph.__dask_graph__())
     nodes = cull(nodes, wanted)
     _refuse_disk_shuffles(nodes)
+    for node in nodes.values():
+        _dask_operations.refuse_appends(node)
     task = _run.options(**{name: options[name] for name in options.keys() & TaskOptions.__optional_keys__})
     initializer = options.get("initializer") or dask.config.get("multiprocessing.initializer", None)
     pool = _pool.Pool(initializer, inherits=True)
     unfinished = _session.client().completions(False)
+    with_threads: set[int] = set()
+    check_finished = functools.partial(_check_finished, unfinished, with_threads)
     try:
-        outputs = _submit(nodes, wanted, task, pool, unfinished)
-        _check_finished(unfinished, timeout=None)
+        outputs = _submit(nodes, wanted, task, pool, unfinished, check_finished)
+        check_finished(None)
         values = writable(_results.get(list(outputs.values())))
+        pool.end()
+        if pool.group is not None:
+            _pool.await_workers(_session.client(), pool.group[0], with_threads)
         return nested_get(keys, dict(zip(outputs, values, strict=True)))
     except BaseException as error:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
@@ -64,7 +69,7 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
                 _results.cancel(receipt)
         if not isinstance(error, TaskError):
             raise
-        failure = _task_errors.as_raised(error)
+        failure = _pool.as_raised(error)
     finally:
         pool.end()
     raise failure
@@ -75,21 +80,26 @@ def _run(
     start: _pool.Start,
     state: State | None,
     load: Callable[[], Any],
+    seed: bytes | None,
     keys: list[Hashable],
     /,
     *inputs: Callable[[], object],
-) -> tuple[object, None]:
-    """The second result is a receipt. It shows how the task ended, and neither holds nor moves the first."""
+) -> tuple[object, int | None]:
+    """The second result is a receipt. It shows how the task ended, and neither holds nor moves the first.
+
+    It names this node if the worker has threads to wait for. It is read at once, and so is never rebuilt.
+    """
     try:
         _pool.prepare(start, state)
-        node, mapped = load()
-        return node(dict(zip(keys, writable(tuple(map(operator.call, inputs))), strict=True)) | mapped), None
+        with _pool.carrying_exits(), _dask_operations.seeded(seed):
+            value = load()(dict(zip(keys, writable(tuple(map(operator.call, inputs))), strict=True)))
+        return guarded(value), _executor.node_if_unfinished()
     finally:
         del inputs  # A module that is imported meanwhile may keep a traceback, and with that this frame.
 
 
 def _submit(
-    nodes: _Graph, wanted: set[Hashable], task: RemoteFunction[Any], pool: _pool.Pool, unfinished: Completions
+    nodes: _Graph, wanted: set[Hashable], task: RemoteFunction[Any], pool: _pool.Pool, unfinished: Completions, check_finished: Callable[[float], None],
 ) -> dict[Hashable, ObjectRef[Any]]:
     """Submits every node, and keeps no handle but the wanted ones once its last reader is submitted."""
     readers = dict.fromkeys(nodes, 0)
@@ -103,31 +113,25 @@ def _submit(
         if isinstance(node, Alias):
             handles[key] = handles[node.target]
         elif isinstance(node, DataNode):
-            handles[key] = _results.put(node.value)
+            handles[key] = _results.put(guarded(node.value))
         else:
-            mapped = _mapped_inputs(nodes, inputs)
-            stored = [read for read in inputs if read not in mapped]
-            handles[key], receipt = pool.pack((node, mapped), _refuse_locked_writes).submit(
-                task.options(name=key_split(key)), stored, *(handles[read] for read in stored)
+            reducer = _dask_operations.Reducer()
+            handles[key], receipt = pool.pack(node, reducer).submit(
+                task.options(name=key_split(key)), reducer.seed, inputs, *(handles[read] for read in inputs)
             )
             unfinished.add(receipt)
         for read in inputs:
             readers[read] -= 1
             if readers[read] == 0 and read not in wanted:
                 del handles[read]
-        _check_finished(unfinished, timeout=0)
+        check_finished(0)
     return handles
 
 
-def _mapped_inputs(nodes: _Graph, inputs: list[Hashable]) -> dict[Hashable, object]:
-    """Arrays over a mapped file travel with the call and not by handle, so that they arrive read-only."""
-    values = {read: nodes[read].value for read in inputs if isinstance(nodes[read], DataNode)}
-    return {read: value for read, value in values.items() if writes_to_shared_memory(value)}
-
-
-def _check_finished(unfinished: Completions, timeout: float | None) -> None:
+def _check_finished(unfinished: Completions, with_threads: set[int], timeout: float | None) -> None:
     while (receipt := unfinished.take(timeout)) is not None:
-        _results.get(receipt)
+        if (node := _results.get(receipt)) is not None:
+            with_threads.add(node)
 
 
 def _in_order(nodes: _Graph) -> Iterator[Hashable]:
@@ -151,17 +155,3 @@ def _refuse_disk_shuffles(nodes: _Graph) -> None:
             "This graph shuffles through one machine's disk, which cannot work on a cluster. Import "
             "tenure.dask before building it, or ask for the shuffle method 'tasks'."
         )
-
-
-def _refuse_locked_writes(part: object) -> None:
-    """Dask gives a scheduler that it does not know a lock that holds only within one process."""
-    if isinstance(part, Task) and getattr(part.func, "__name__", None) in _LOCKED_WRITERS:
-        arguments = (*part.args, *part.kwargs.values())
-        if any(
-            isinstance(it.value if isinstance(it, DataNode) else it, SerializableLock) for it in arguments
-        ):
-            raise ValueError(
-                "This graph writes under a lock that holds only within one process, so on a cluster its "
-                "writes could overwrite each other. If no two chunks share a block of the target, pass "
-                "lock=False. Otherwise pass a lock that holds between machines, or use another scheduler."
-            )

@@ -1,0 +1,120 @@
+"""Dask's own operations that count on running once, in the caller's memory. Each is made safe, or refused.
+
+Any task may run twice: after its node has died or fallen silent, or to rebuild its result. Dask's other
+writers give each task a whole file or a region of its own, which a second run only writes again.
+"""
+
+import contextlib
+import os
+import random
+import sys
+from collections.abc import Iterator
+from types import FunctionType
+from typing import Any
+
+from dask._task_spec import DataNode, GraphNode, Task
+from dask.utils import SerializableLock
+
+from tenure._writable import writes_to_shared_memory
+
+_LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
+"""The tasks of `dask.array.store` and of `to_hdf`."""
+
+
+def refuse_appends(part: object) -> None:
+    """Call it for every node before any is submitted, since the first task of such a writer empties the file."""
+    if type(part) is dict:  # The tasks that were fused into one.
+        for task in part.values():
+            if isinstance(task, Task):
+                refuse_appends(task)
+    elif isinstance(part, Task):
+        arguments = _arguments_of(part)
+        if (remedy := _remedy_if_appending(part.func, arguments)) is not None:
+            raise ValueError(
+                "This graph's tasks append to their target. On a cluster a task may run twice, and its rows "
+                f"would then be there twice. {remedy}, or call `persist()` and write with scheduler='threads'."
+            )
+        for argument in arguments:
+            refuse_appends(argument)
+
+
+def _remedy_if_appending(function: object, arguments: list[Any]) -> str | None:
+    names = {_name_in_dask(it) for it in (function, *arguments)}  # Dask may call it through a helper.
+    if "_write_csv" in names and any("a" in it.mode for it in arguments if type(it).__name__ == "OpenFile"):
+        return "Write one new file for each partition"
+    if "_to_sql_chunk" in names:
+        return "Write files"
+    if _name_in_dask(function) == "_pd_to_hdf":
+        options = arguments[-1]({}) if isinstance(arguments[-1], GraphNode) else arguments[-1]
+        return "Write one new file for each partition" if options["append"] else None
+    return None
+
+
+def _name_in_dask(value: object) -> str | None:
+    is_dasks = type(value) is FunctionType and str(value.__module__).startswith("dask.")
+    return value.__name__ if is_dasks else None  # type: ignore[attr-defined]
+
+
+def _arguments_of(task: Task) -> list[Any]:
+    return [it.value if isinstance(it, DataNode) else it for it in (*task.args, *task.kwargs.values())]
+
+
+class Reducer:
+    """Is shown the parts of one node as that is pickled."""
+
+    seed: bytes | None = None
+    """For a node that draws a sample, which a rebuild must draw again. Dask has no way to seed it."""
+
+    def __call__(self, part: object) -> Any:
+        _refuse_locked_writes(part)
+        if _name_in_dask(part) is not None and part.__module__ == "dask.bag.random":
+            self.seed = os.urandom(16)
+        if _name_in_dask(part) == "load_store_chunk":
+            return getattr, (sys.modules[__name__], "_store_chunk")
+        if (numpy := sys.modules.get("numpy")) is not None and part is numpy.empty_like:
+            return getattr, (sys.modules[__name__], "_empty_like")
+        return None
+
+
+@contextlib.contextmanager
+def seeded(seed: bytes | None) -> Iterator[None]:
+    if seed is None:
+        yield
+        return
+    state = random.getstate()
+    random.seed(seed)
+    try:
+        yield
+    finally:
+        random.setstate(state)
+
+
+def _empty_like(*args: Any, **kwargs: Any) -> Any:
+    """What happened to be in memory would differ in a rebuild."""
+    import numpy
+
+    array = numpy.empty_like(*args, **kwargs)
+    return array if array.dtype.hasobject else numpy.zeros_like(array)
+
+
+def _store_chunk(x: Any, out: Any, index: Any, region: Any, lock: Any, return_stored: bool, *rest: Any, **options: Any) -> Any:
+    import numpy
+    from dask.array.core import load_store_chunk
+
+    if isinstance(out, numpy.ndarray) and out.flags.writeable and not writes_to_shared_memory(out) and not return_stored:
+        raise ValueError(
+            "This graph stores into an array in memory, of which each task has only a copy. "
+            "Assign the result of `compute` to it instead."
+        )
+    return load_store_chunk(x, out, index, region, lock, return_stored, *rest, **options)
+
+
+def _refuse_locked_writes(part: object) -> None:
+    """Dask gives a scheduler that it does not know a lock that holds only within one process."""
+    if isinstance(part, Task) and getattr(part.func, "__name__", None) in _LOCKED_WRITERS:
+        if any(isinstance(it, SerializableLock) for it in _arguments_of(part)):
+            raise ValueError(
+                "This graph writes under a lock that holds only within one process, so on a cluster its "
+                "writes could overwrite each other. If no two chunks share a block of the target, pass "
+                "lock=False. Otherwise pass a lock that holds between machines, or use another scheduler."
+            )
