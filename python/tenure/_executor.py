@@ -87,6 +87,8 @@ class Executor(concurrent.futures.Executor):
         self._thread = _futures.OnDemandThread("tenure-executor")
         self._resolver = _futures.resolver(self._client)
         self._is_shut_down = False
+        self._awaits_room = False
+        """The running calls have filled the store, so the next starts only once one has ended."""
         self._checkpoint: _checkpoints.Checkpoint | None = None
         self._has_checkpoints = max_workers == 1
         self._turn = 0
@@ -103,7 +105,7 @@ class Executor(concurrent.futures.Executor):
             name = self._name or getattr(fn, "__name__", type(fn).__name__)
             site = self._client.site(name)
             call = self._pack(functools.partial(fn, *args, **kwargs))
-            self._hold(call)
+            call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
         except Exception as error:
             future.set_exception(error)
             return future
@@ -156,17 +158,6 @@ class Executor(concurrent.futures.Executor):
 
     def _pack(self, call: functools.partial[Any]) -> _pool.Call:
         return self._pool.pack(call)
-
-    def _hold(self, call: _pool.Call) -> None:
-        """If the queue has filled the store and its disk, this waits for the calls that are ahead."""
-        while True:
-            had_work = self._has_work()
-            try:
-                return call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
-            except ObjectStoreFullError:
-                if not had_work or self._is_in_callback():
-                    raise
-            concurrent.futures.wait(self._unsettled())
 
     def _unsettled(self) -> list[CallFuture[Any]]:
         return [future for future, *_ in list(self._queued)] + list(self._running)
@@ -227,7 +218,7 @@ class Executor(concurrent.futures.Executor):
 
     def _step(self) -> None:
         try:
-            while self._queued and len(self._running) < self._max_workers:
+            while self._queued and len(self._running) < self._max_workers and not self._awaits_room:
                 self._start_next()
             if self._running and (event := self._events.get()) is not None:
                 self._on_done(*event)
@@ -241,15 +232,18 @@ class Executor(concurrent.futures.Executor):
     def _start_next(self) -> None:
         future, call, name, site = self._queued[0]  # It stays there meanwhile, for `shutdown` to wait for.
         try:
-            if future.set_running_or_notify_cancel():
+            if future.running() or future.set_running_or_notify_cancel():
                 self._client.act_for(site)
                 self._start(future, call, name)
         except BaseException as error:
-            self._note_lost(future, error)
-            future.set_exception(error)
+            self._awaits_room = isinstance(error, ObjectStoreFullError) and bool(self._running)
+            if not self._awaits_room:
+                self._note_lost(future, error)
+                future.set_exception(error)
         finally:
             self._client.act_for(None)
-            self._queued.popleft()
+            if not self._awaits_room:
+                self._queued.popleft()
 
     def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
         if self._broken is not None:
@@ -276,6 +270,7 @@ class Executor(concurrent.futures.Executor):
                 self._note(report)
                 future.set_result(value)
         finally:
+            self._awaits_room = False
             del self._running[future]
 
     def _report_in(self, error: BaseException) -> _Report:

@@ -98,7 +98,7 @@ class _Batches(Executor):
     def _cancel_running(self) -> None:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
             for handle in list(self._running.values()):
-                cancel(handle)
+                cancel(handle, force=True)  # As loky does. Native code may never notice an interrupt.
 
 
 class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]

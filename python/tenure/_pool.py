@@ -48,7 +48,7 @@ from tenure._results import put
 from tenure._script_copy import State
 from tenure._surroundings import Changes
 from tenure._writable import CallPickler, Deferred, GuardingPickler, Reducer, Writable, WritablePickler
-from tenure.exceptions import ClusterConnectionError
+from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
@@ -113,7 +113,6 @@ class Pool:
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
-        self.backlog = _backlog.Backlog()
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         def reduce(obj: Any) -> Any:
@@ -216,14 +215,19 @@ class Call:
     """A packed call, with the script's state as it was then."""
 
     def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
-        self._start, self._group, self._state, self._backlog = pool.start, pool.group, state, pool.backlog
-        self._packed: Deferred | ObjectRef[Deferred] | _backlog.Stored = packed
+        self._start, self._group, self._state = pool.start, pool.group, state
+        self._packed: Deferred | ObjectRef[Deferred] | _backlog.Queued = packed
 
     def hold(self, is_next: bool) -> None:
         """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
         assert isinstance(self._packed, Deferred)
-        if not self._packed.detach_if_small():
-            self._packed = put(self._packed) if is_next else self._backlog.store(self._packed)
+        if self._packed.detach_if_small():
+            return
+        if is_next:
+            with contextlib.suppress(ObjectStoreFullError):
+                self._packed = put(self._packed)
+                return
+        self._packed = _backlog.Queued(self._packed)
 
     def submit(self, task: RemoteFunction[Any], *args: object, home: int | None = None) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
@@ -231,10 +235,8 @@ class Call:
         A handle among those also arrives as a function that loads its value. That may import modules, which
         must see the worker as `prepare` leaves it.
         """
-        if isinstance(self._packed, _backlog.Stored):
-            with self._backlog.room:
-                self._packed = self._packed.load()  # That frees its chunks.
-                return self.submit(task, *args, home=home)
+        if isinstance(self._packed, _backlog.Queued):
+            self._packed = self._packed.load()  # That frees its chunks.
         options = _GroupedOptions(*task._options)
         options.group, options.home = self._group, home
         return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
