@@ -888,6 +888,24 @@ def test_a_pool_of_one_worker_breaks_if_a_call_has_changed_an_object_that_cannot
     assert run(WITH_AN_UNPICKLABLE % parts, "tenure").succeed().splitlines()[1:] == ["BrokenProcessPool"]
 
 
+def test_a_pool_of_one_worker_does_not_go_on_with_an_empty_compressor_of_bz2(run):
+    program = """
+        import bz2, signal
+        def set_up():
+            global PACKER
+            PACKER = bz2.BZ2Compressor()
+        def add(): return PACKER.compress(b"trade"), os.getpid()
+        def finish(): return PACKER.flush()
+        start()
+        with Pool(initializer=set_up) as pool:
+            _, worker = pool.submit(add).result()
+            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
+            rest = pool.submit(finish)
+            print(rest.exception() is not None or rest.result() == bz2.compress(b"trade"))
+        """
+    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
+
+
 def test_a_transaction_that_has_moved_raises_rather_than_roll_back_only_a_part(run):
     program = WITH_AN_UNPICKLABLE % ("database(':memory:')", "insert(it) == [3] and it.rollback()")
     assert run(program, "tenure").succeed().splitlines() == ["False", "DatabaseError"]
@@ -981,20 +999,6 @@ STILL_DIFFERENT = {
         start()
         with Pool() as pool:
             print(pool.submit(shock).result(), pool.submit(read).result())
-        """,
-    "W4d": """
-        import bz2, signal
-        def set_up():
-            global PACKER
-            PACKER = bz2.BZ2Compressor()
-        def add(): return PACKER.compress(b"trade"), os.getpid()
-        def finish(): return PACKER.flush()
-        start()
-        with Pool(initializer=set_up) as pool:
-            _, worker = pool.submit(add).result()
-            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
-            rest = pool.submit(finish)
-            print(rest.exception() is not None or rest.result() == bz2.compress(b"trade"))
         """,
     "W5-slices": """
         GRID = np.zeros((3, 1 << 20))

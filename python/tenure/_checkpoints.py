@@ -20,6 +20,7 @@ from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import (
+    _cache_entries,
     _modules,
     _native,
     _pickling,
@@ -38,7 +39,7 @@ from tenure._writable import SMALL_BYTES, WritablePickler, writes_to_shared_memo
 
 
 class _Inside(NamedTuple):
-    """Of a variable that cannot be pickled."""
+    """Of a variable that cannot be pickled, or that is a cached function."""
 
     variable: Any
 
@@ -149,8 +150,8 @@ class _Tracker:
                 _script_copy.current.update(state)
                 held.append(_script_copy.current.pieces())
             values = _script_copy.current.load(last.variables)
-            for place, value in values.items():
-                _write(place, value)
+            for place in sorted(values, key=lambda it: type(it[0]) is _Inside):  # Those need their variables.
+                _write(place, values[place])
             self._changed, self._states = set(values), last.states
         last.process.restore()
         self._environment, self._folder = set(last.process.environment), last.process.folder
@@ -207,16 +208,24 @@ class _Tracker:
         """The changed variables, and all that share an object with one. They are pickled together."""
         if not (moving := self._changed & self._seen.keys()):
             return {}
-        values = {id(it): it for place, (it, _) in self._seen.items() if type(place[0]) is not _Inside}
-        opaque = _survey.Objects()
-        parts = {key: _survey.parts_of(it, opaque) for key, it in values.items()}
+        opaque, by_value, parts = (
+            _survey.Objects(),
+            dict[int, _survey.Objects](),
+            dict[_Place, _survey.Objects](),
+        )
+        for place, (value, _) in self._seen.items():
+            if type(place[0]) is _Inside:
+                parts[place] = _survey.parts_of(_inside_of(value), opaque)
+                continue
+            if id(value) not in by_value:  # Many modules may have imported it.
+                by_value[id(value)] = _survey.parts_of(value, opaque)
+            parts[place] = by_value[id(value)]
         count = 0
         while len(moving) > count:
             count, referred_to = len(moving), _objects_of_pieces(besides=moving).keys()
-            shared = {it for place in moving for it in parts.get(id(self._seen[place][0]), ())} - referred_to
-            sharing = {key for key, its in parts.items() if not shared.isdisjoint(its)}
-            moving |= {place for place, (it, _) in self._seen.items() if id(it) in sharing}
-        for obj, hidden, _ in _survey.behind(opaque, left_out=()):
+            shared = {it for place in moving for it in parts[place]} - referred_to
+            moving |= {place for place, its in parts.items() if not shared.isdisjoint(its)}
+        for obj, hidden, _ in _survey.behind(opaque, _with_places(self._seen)):
             if not shared.isdisjoint(_survey.parts_of(hidden, {})):
                 raise TypeError(f"a changed variable shares an object with {_describe(obj)}")
         return {place: it for place, (it, _) in self._seen.items() if place in moving}
@@ -265,8 +274,21 @@ def _look(known: _Seen) -> tuple[_Seen, _Hidden]:
                 insides[id(value)] = _unpicklable.found_in(value)
             for position, it in enumerate(insides[id(value)]):
                 found[_Inside(place), position] = it, _survey.Survey(_unpicklable.mark_of(it))
-    placed = {id(it) for inside in insides.values() for it in inside}
-    return found, {id(obj): (_describe(obj), mark) for obj, _, mark in _survey.behind(opaque, placed)}
+        elif _is_variable(place) and _survey.is_jobs_cache(value) and _cache_entries.are_known(value):
+            entries = known.get((_Inside(place), 0), (None, None))
+            survey = entries[1] if entries[0] is value else None
+            found[_Inside(place), 0] = value, survey or _survey.of(_inside_of(value), opaque)
+    hidden = _survey.behind(opaque, _with_places(found))
+    return found, {id(obj): (_describe(obj), mark) for obj, _, mark in hidden}
+
+
+def _with_places(seen: _Seen) -> set[int]:
+    """The opaque objects whose contents are followed as variables are."""
+    return {id(value) for (key, _), (value, _) in seen.items() if type(key) is _Inside}
+
+
+def _inside_of(obj: Any) -> object:
+    return (obj.__wrapped__, _cache_entries.of(obj)) if type(obj) is _wrappers.Cached else None
 
 
 def _changes(before: _Seen, after: _Seen) -> set[_Place]:
@@ -277,7 +299,13 @@ def _changes(before: _Seen, after: _Seen) -> set[_Place]:
         if place in before and (before[place][0] is not value or before[place][1].mark != survey.mark)
     }
     changed |= _made_by_the_call(set(filter(_is_variable, new)))
+    # The call may have imported a module and filled one of its caches.
+    changed |= {place for place in new if type(place[0]) is _Inside and _has_entries(after[place][0])}
     return changed | {place for place in new if place[0] is None} | set(filter(_is_variable, gone))
+
+
+def _has_entries(obj: Any) -> bool:
+    return type(obj) is _wrappers.Cached and obj.cache_info().currsize > 0
 
 
 def _still_needed(states: list[State]) -> list[State]:
@@ -304,9 +332,13 @@ def _objects_of_pieces(besides: Container[_Place]) -> dict[int, tuple[int, int]]
 def _pack(values: dict[_Place, object]) -> Parcel:
     pieces, others = _script_copy.current.pieces(), _objects_of_pieces(besides=values)
     values |= {it: (values[it], pieces[it[1]].objects) for it in values if it[0] is None}
-    values |= {it: _unpicklable.contents_of(values[it]) for it in values if type(it[0]) is _Inside}
+    values |= {it: _contents_of(values[it]) for it in values if type(it[0]) is _Inside}
     data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
     return Parcel((data, [bytes(buffer) for buffer in buffers]), handles, [], frozenset(), [])
+
+
+def _contents_of(obj: object) -> object:
+    return _cache_entries.of(obj) if type(obj) is _wrappers.Cached else _unpicklable.contents_of(obj)
 
 
 class _Pickler(WritablePickler):
@@ -366,7 +398,10 @@ def _write(place: _Place, value: Any) -> None:
     elif isinstance(key, _Inside):
         if isinstance(key.variable[0], str):
             importlib.import_module(key.variable[0])
-        _unpicklable.put_contents(_unpicklable.found_in(dict(_variables())[key.variable])[name], value)
+        if type(own := dict(_variables())[key.variable]) is _wrappers.Cached:
+            _cache_entries.fill(own, value)
+        else:
+            _unpicklable.put_contents(_unpicklable.found_in(own)[name], value)
     elif isinstance(key, str):
         holder = functools.reduce(getattr, name[:-1], importlib.import_module(key))
         _delete(holder, name[-1]) if value is _Deleted else setattr(holder, name[-1], value)

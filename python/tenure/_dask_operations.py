@@ -22,7 +22,7 @@ _LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
 
 
 def refuse_appends(part: object) -> None:
-    """Call it for every node before any is submitted, since the first task of such a writer empties the file."""
+    """Call it for every node before any is submitted, since a writer's first task empties the file."""
     if type(part) is dict:  # The tasks that were fused into one.
         for task in part.values():
             if isinstance(task, Task):
@@ -32,7 +32,7 @@ def refuse_appends(part: object) -> None:
         if (remedy := _remedy_if_appending(part.func, arguments)) is not None:
             raise ValueError(
                 "This graph's tasks append to their target. On a cluster a task may run twice, and its rows "
-                f"would then be there twice. {remedy}, or call `persist()` and write with scheduler='threads'."
+                f"would then be there twice. {remedy}, or `persist()` and write with scheduler='threads'."
             )
         for argument in arguments:
             refuse_appends(argument)
@@ -97,11 +97,18 @@ def _empty_like(*args: Any, **kwargs: Any) -> Any:
     return array if array.dtype.hasobject else numpy.zeros_like(array)
 
 
-def _store_chunk(x: Any, out: Any, index: Any, region: Any, lock: Any, return_stored: bool, *rest: Any, **options: Any) -> Any:
+def _store_chunk(
+    x: Any, out: Any, index: Any, region: Any, lock: Any, return_stored: bool, *rest: Any, **options: Any
+) -> Any:
     import numpy
     from dask.array.core import load_store_chunk
 
-    if isinstance(out, numpy.ndarray) and out.flags.writeable and not writes_to_shared_memory(out) and not return_stored:
+    if (
+        isinstance(out, numpy.ndarray)
+        and out.flags.writeable
+        and not writes_to_shared_memory(out)
+        and not return_stored
+    ):
         raise ValueError(
             "This graph stores into an array in memory, of which each task has only a copy. "
             "Assign the result of `compute` to it instead."
@@ -111,10 +118,11 @@ def _store_chunk(x: Any, out: Any, index: Any, region: Any, lock: Any, return_st
 
 def _refuse_locked_writes(part: object) -> None:
     """Dask gives a scheduler that it does not know a lock that holds only within one process."""
-    if isinstance(part, Task) and getattr(part.func, "__name__", None) in _LOCKED_WRITERS:
-        if any(isinstance(it, SerializableLock) for it in _arguments_of(part)):
-            raise ValueError(
-                "This graph writes under a lock that holds only within one process, so on a cluster its "
-                "writes could overwrite each other. If no two chunks share a block of the target, pass "
-                "lock=False. Otherwise pass a lock that holds between machines, or use another scheduler."
-            )
+    if not isinstance(part, Task) or getattr(part.func, "__name__", None) not in _LOCKED_WRITERS:
+        return
+    if any(isinstance(it, SerializableLock) for it in _arguments_of(part)):
+        raise ValueError(
+            "This graph writes under a lock that holds only within one process, so on a cluster its "
+            "writes could overwrite each other. If no two chunks share a block of the target, pass "
+            "lock=False. Otherwise pass a lock that holds between machines, or use another scheduler."
+        )

@@ -28,7 +28,13 @@ from tenure._options import TaskOptions
 from tenure._remote import remote
 from tenure._script_copy import State
 from tenure._writable import Writable
-from tenure.exceptions import ObjectStoreFullError, OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError
+from tenure.exceptions import (
+    ObjectStoreFullError,
+    OutOfMemoryError,
+    TaskError,
+    TaskTimeoutError,
+    WorkerCrashedError,
+)
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -187,6 +193,12 @@ class Executor(concurrent.futures.Executor):
                 if not concurrent.futures.wait(futures, _SESSION_POLL_S).not_done:
                     return
 
+    def _wait_for_threads(self) -> None:
+        """They are failing the calls of a session that has ended. The exit could abort if they still ran."""
+        if not self._client.is_open:
+            self._thread.join()
+            self._resolver.join()
+
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
         if self._pool.group is not None:
@@ -274,7 +286,7 @@ class Executor(concurrent.futures.Executor):
             del self._running[future]
 
     def _report_in(self, error: BaseException) -> _Report:
-        """The result may not have arrived, or an exception that pickles itself may have left the report out."""
+        """The result may not have arrived, or an exception's own pickle may have left the report out."""
         why = f"a call has ended in {type(error).__name__}, which says nothing of that"
         missing = _checkpoints.Checkpoint.missing(self._checkpoint, self._turn, why)
         unknown = missing if self._has_checkpoints else None
@@ -336,7 +348,9 @@ def _run_in_turn(
         with tracker.watching(state, turn):
             result = _call(call)
     except Exception as error:  # What a call has changed before it raises lasts too.
-        _attach(_Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, node_if_unfinished()), error)
+        _attach(
+            _Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, node_if_unfinished()), error
+        )
         raise
     return result, _Report(tracker.checkpoint(last), node_if_unfinished())
 
@@ -406,6 +420,7 @@ def finish_calls() -> None:
     """Exit handlers and a worker's threads may have made more executors."""
     try:
         _finish(Executor.shutdown)
+        _finish(Executor._wait_for_threads)
     finally:
         _exit.report()
 

@@ -105,6 +105,10 @@ class OnDemandThread:
         with self._working:
             pass
 
+    def join(self) -> None:
+        for thread in self._started:
+            thread.join()
+
     def run(self, step: Callable[[], None], has_work: Callable[[], object]) -> None:
         # Work that is added just before the release starts no thread, so this one looks again after it.
         while has_work() and self._working.acquire(blocking=False):
@@ -133,6 +137,9 @@ class Resolver:
 
     def start(self) -> None:
         self._thread.start(self._step, self._has_work)
+
+    def join(self) -> None:
+        self._thread.join()
 
     def release(self, keeper: object) -> None:
         self._keepers.discard(keeper)

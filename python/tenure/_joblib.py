@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -21,6 +22,7 @@ from tenure._writable import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
+_ABORT_GRACE_S = 5.0
 _INITIALIZER_OPTIONS = {"initializer", "initargs"}
 
 _Shared = dict[int, tuple[weakref.ref[Any], ObjectRef[Any]]]
@@ -96,9 +98,19 @@ class _Batches(Executor):
         self._cancel_running()
 
     def _cancel_running(self) -> None:
-        with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
-            for handle in list(self._running.values()):
-                cancel(handle, force=True)  # As loky does. Native code may never notice an interrupt.
+        """Native code may never notice the interrupt, so its worker is then killed, as loky's are at once."""
+        if handles := list(self._running.values()):
+            _cancel(handles, force=False)
+            killer = threading.Timer(_ABORT_GRACE_S, _cancel, (handles, True))
+            killer.name, killer.daemon = "tenure-abort", True
+            with contextlib.suppress(RuntimeError):  # The program is exiting, which ends its tasks.
+                killer.start()
+
+
+def _cancel(handles: list[ObjectRef[Any]], force: bool) -> None:
+    with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
+        for handle in handles:
+            cancel(handle, force=force)
 
 
 class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]

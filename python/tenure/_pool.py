@@ -205,7 +205,11 @@ class _GroupedOptions(Options):
     """All but the arguments of `prepare` and the call, none of which imports anything as it arrives."""
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Options) and (*self, self.group, self.home) == (*other, other.group, other.home)
+        return isinstance(other, Options) and (*self, self.group, self.home) == (
+            *other,
+            other.group,
+            other.home,
+        )
 
     def __hash__(self) -> int:
         return hash((*self, self.group, self.home))

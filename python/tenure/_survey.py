@@ -49,7 +49,7 @@ def of(value: object, opaque: Objects) -> Survey:
 
 
 def behind(opaque: Objects, left_out: Container[int]) -> Iterator[tuple[object, list[object], object]]:
-    """Each opaque object that these lead to and that hides anything, with what it hides and a mark of that."""
+    """Each opaque object that these lead to, with what it hides and a mark of that."""
     waiting, seen = dict(opaque), Objects()
     while waiting:
         key, obj = waiting.popitem()
@@ -74,8 +74,7 @@ def _hidden_in(obj: Any) -> list[object]:
         is_jobs = attributes.get("__module__") in _modules.records
         return [it for it in attributes.values() if type(it) is FunctionType] if is_jobs else []
     if kind is _wrappers.Cached:
-        is_jobs = vars(obj).get("__module__") in ("__main__", *_modules.records)
-        return gc.get_referents(obj) if is_jobs else []
+        return gc.get_referents(obj) if is_jobs_cache(obj) else []
     if issubclass(kind, _OF_THE_INTERPRETER):
         return []
     if _unpicklable.is_known(obj):
@@ -100,6 +99,10 @@ def base_of(obj: Any) -> Any:
     """The array of which it is a view, or `None`."""
     array: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
     return obj.base if issubclass(type(obj), array) and issubclass(type(obj.base), array) else None
+
+
+def is_jobs_cache(obj: object) -> bool:
+    return type(obj) is _wrappers.Cached and vars(obj).get("__module__") in ("__main__", *_modules.records)
 
 
 def _is_the_scripts(function: FunctionType) -> bool:

@@ -99,7 +99,12 @@ def _run(
 
 
 def _submit(
-    nodes: _Graph, wanted: set[Hashable], task: RemoteFunction[Any], pool: _pool.Pool, unfinished: Completions, check_finished: Callable[[float], None],
+    nodes: _Graph,
+    wanted: set[Hashable],
+    task: RemoteFunction[Any],
+    pool: _pool.Pool,
+    unfinished: Completions,
+    check_finished: Callable[[float], None],
 ) -> dict[Hashable, ObjectRef[Any]]:
     """Submits every node, and keeps no handle but the wanted ones once its last reader is submitted."""
     readers = dict.fromkeys(nodes, 0)

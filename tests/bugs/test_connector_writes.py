@@ -13,7 +13,9 @@ WRITERS = {
     "one file of CSV": lambda frame, path: frame.to_csv(path, single_file=True),
     "appended files of CSV": lambda frame, path: frame.to_csv([path, f"{path}-1"], mode="a"),
     "one table of HDF": lambda frame, path: frame.to_hdf(path, "/losses", lock=False),
-    "appended files of HDF": lambda frame, path: frame.to_hdf(f"{path}-*", "/losses", append=True, lock=False),
+    "appended files of HDF": lambda frame, path: frame.to_hdf(
+        f"{path}-*", "/losses", append=True, lock=False
+    ),
     "SQL": lambda frame, path: frame.to_sql("losses", f"sqlite:///{path}"),
 }
 

@@ -21,6 +21,15 @@ PROGRAMS = {
         "RULES, COUNT = [], 0",
         "global COUNT; COUNT += 1; RULES.append(lambda: COUNT); return RULES[0]()",
     ),
+    "a cache": ("ledger = functools.cache(lambda: [])", "ledger().append(0); return len(ledger())"),
+    "a bounded cache with types and keywords": (
+        "ledger = (lambda made: functools.lru_cache(2, True)(lambda desk, day=0: made()))(list)",
+        "ledger(1).append(0); ledger(1.0, day=2).append(0); return len(ledger(1) + ledger(1.0, day=2))",
+    ),
+    "a cache that shares a global": (
+        "BOOKS = {1: []}; book = functools.lru_cache(lambda desk: BOOKS[desk])",
+        "book(1).append(0); return len(BOOKS[1])",
+    ),
     "a lock and a logger": (
         "LOCK, LOG, SEEN = threading.Lock(), logging.getLogger('risk'), []",
         "LOCK.acquire(); SEEN.append(LOG.debug('')); LOCK.release(); return len(SEEN)",
@@ -31,7 +40,7 @@ UNMOVABLE = {
         "count = (lambda seen: lambda: seen.append(0) or len(seen))([])",
         "return count()",
     ),
-    "a cache": ("ledger = functools.cache(lambda: [])", "ledger().append(0); return len(ledger())"),
+    "a cache in a list": ("ALL = [functools.cache(lambda: [])]", "ALL[0]().append(0); return len(ALL[0]())"),
     "a thread's own": ("OWN = threading.local()", "OWN.n = getattr(OWN, 'n', 0) + 1; return OWN.n"),
     "a queue": ("QUEUE = queue.Queue()", "QUEUE.put(0); return QUEUE.qsize()"),
     "a native queue": ("QUEUE = queue.SimpleQueue()", "QUEUE.put(0); return QUEUE.qsize()"),
@@ -76,9 +85,45 @@ def test_a_new_worker_raises_if_a_change_cannot_reach_it(site, name):
     assert "broken" in four_calls(site, *UNMOVABLE[name])[1]
 
 
-def test_a_new_worker_goes_on_with_a_cache_that_calls_have_filled(site):
-    expected, got = four_calls(site, "square = functools.cache(lambda it: it * it)", "return square(3)")
+def test_a_new_worker_goes_on_with_a_file_that_calls_have_written_to(site):
+    expected, got = four_calls(
+        site, "LOG = open(__import__('tempfile').mktemp(), 'a')", "print(1, file=LOG, flush=True); return 1"
+    )
     assert got == expected
+
+
+def test_a_new_worker_has_what_the_only_call_changed_in_a_closure_that_it_imported(site):
+    site.write("home/job/late.py", "count = (lambda seen: lambda: seen.append(0) or len(seen))([])")
+    site.add_nodes()
+    driver = site.start("""
+        import signal
+        def count():
+            import late
+            return late.count(), os.getpid()
+
+        with tenure.Executor(1) as pool:
+            os.kill(pool.submit(count).result()[1], signal.SIGKILL)
+            report(outcome(lambda: pool.submit(count).result()[0]))
+        """)
+    assert driver.read() in (2, "error")
+
+
+def test_a_new_worker_goes_on_with_the_scripts_cache(site):
+    site.add_nodes()
+    driver = site.start("""
+        import functools, signal
+        @functools.lru_cache
+        def ledger(desk): return []
+        def book():
+            ledger("rates").append(0)
+            return len(ledger("rates"))
+
+        with tenure.Executor(1) as pool:
+            for _ in range(3):
+                report(pool.submit(book).result())
+                os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
+        """)
+    assert [driver.read() for _ in range(3)] == [1, 2, 3]
 
 
 def test_a_new_worker_goes_on_with_a_global_that_the_script_has_assigned_again(site):

@@ -3,6 +3,7 @@
 //! The waiting process's node asks again at every tick, and the workers' node keeps nothing, so no lost message matters.
 
 use super::Node;
+use crate::timing::PRESUME_LOST_AFTER;
 use crate::{Message, NodeId, ProcessId, Reply, RequestId, WorkerGroup};
 
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +26,15 @@ impl Node {
     }
 
     pub(super) fn review_group_waits(&mut self) {
-        self.end_group_waits(|_, is_runner_alive| !is_runner_alive);
+        if self.group_waits.is_empty() {
+            return;
+        }
+        // With no head there is no verdict, so a node is given up on when a read from it would be.
+        let cx = &self.services.cx;
+        let missing: Vec<_> = cx.suspicion.missing_for(PRESUME_LOST_AFTER, cx.now).collect();
+        self.end_group_waits(|wait, is_runner_alive| !is_runner_alive || missing.contains(&wait.runner));
         for wait in &self.group_waits {
+            self.services.cx.expect(wait.runner);
             self.services.cx.send(wait.runner, Message::IsGroupGone(wait.group));
         }
     }
