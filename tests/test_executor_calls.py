@@ -38,7 +38,7 @@ def test_a_queued_call_has_its_arrays_as_they_were_when_submitted(local, trace):
 @pytest.mark.privileged
 @pytest.mark.parametrize("arrays", ["equal", "different"])
 def test_a_queue_may_be_larger_than_the_store_and_its_disk(script, tmp_path, arrays):
-    """Equal arrays take no room, so all are queued before any call ends. For the others `submit` waits."""
+    """Equal arrays take no room, so all are queued before any call ends. So are the others, which wait in memory."""
     (tmp_path / "disk").mkdir()
     program = f"""
         import ctypes, os, pathlib, subprocess, threading, time
@@ -234,6 +234,21 @@ def test_the_exit_status_says_if_a_call_could_not_finish(run, ending, status):
     """)
     assert (done.returncode, done.stdout) == (status, "printed\n")
     assert ("1 of an Executor's calls had not finished" in done.stderr) == bool(status)
+
+
+def test_no_thread_of_an_executor_is_left_when_a_program_exits_after_its_session(run):
+    """One that was still in native code aborted about a third of these exits."""
+    done = run("""
+        def settle(_):
+            time.sleep(1)
+            print("settled")
+        future = Executor(2).submit(time.sleep, 60)
+        future.add_done_callback(settle)
+        while not future.running():
+            time.sleep(0.01)
+        tenure.shutdown()
+    """)
+    assert (done.returncode, done.stdout) == (0, "settled\n")
 
 
 @pytest.mark.parametrize("ending", ["atexit.register(future.exception)", "tenure.shutdown()"])

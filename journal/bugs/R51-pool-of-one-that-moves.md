@@ -14,8 +14,32 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+**Calls stay on their worker.** A call's template names the node of the last checkpoint (`Template::home`). The scheduler sends it there whatever the load, and never recalls it.
+It goes elsewhere only if the node has left, has been silent for 3 s, or has failed this call.
+
+**A move is exact, or raises.** `_survey.py` finds what a pickle leaves behind: the closures and defaults of the job's functions, and whatever cannot be pickled. For the latter it
+compares what the collector says the object refers to, and the object's own memory, so there is no list of kinds.
+
+- If a call has changed any of that, or a changed variable shares an object with it, a new worker raises `BrokenProcessPool`.
+- All variables that share an object with a changed one are pickled with it. A slice stays a view, and a lambda keeps its module's globals.
+- A cached function's entries are moved (`_cache_entries.py`), since such moves mostly gave right answers before.
+- A checkpoint has the latest state of each of the script's variables, so none of its pieces is missing.
+- If a call's checkpoint does not arrive, only that call's worker may go on. A worker that has run a call which does not count exits, and so uses one retry.
 
 ## Tests
 
-The 11 cases of R51 in `tests/bugs/open.txt`, from `test_connectors.py`. `pytest --runxfail tests/bugs -k "keeps_shared_objects_shared or modules_functions_hold or moves_with_a_global"` runs those and their controls.
+`tests/bugs/test_pool_of_one.py`, and `keeps_shared_objects_shared`, `modules_functions_hold` and `moves_with_a_global` in `test_connectors.py`.
+
+## Still open
+
+- What is hidden is compared before and after a call. A module that this very call imports has no "before", so a change to its closures is missed (`closure_that_it_imported`).
+- Memory that a native object only points to is not seen ([W4d](W4d-state-that-does-not-move.md)).
+- Changes that are noticed but cannot be moved raise (`file_that_calls_have_written_to`).
+- Found by reading: a view of objects, or one of a subclass of `ndarray`, is moved as a copy. Replacing a part by an equal one that is shared is no change to a pickle.
+  A node with over 16 + 4 × CPUs workers may still retire an idle one, which is a move.
+
+## Cost
+
+A call waits for a busy node while others are idle. Some moves that happened to be right now raise, as after writing to an open log or using a thread pool in a global.
+Variables that share an object with a changed one, and the entries of caches, go to the caller too. On a busy machine, a call that changes a global took 27 ms for 21 with a small
+module, and 610 ms for 62 if the module also had a list of 200,000 dicts. The protocol has changed.

@@ -1,4 +1,4 @@
-# R53: joblib's calls in one batch share a copy of a large array (open)
+# R53: joblib's calls in one batch share a copy of a large array
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,13 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+If a batch leads to a large array, each of its calls is pickled apart (`_pool.Apart`), and is loaded just before it runs. An array of objects is no longer stored for sharing.
 
 ## Tests
 
-The 2 cases of R53 in `tests/bugs/open.txt`, from `test_connectors.py`. `pytest --runxfail tests/bugs -k "own_copy_of_a_large_array or arrays_in_a_large_column"` runs those and their controls.
+`own_copy_of_a_large_array` and `arrays_in_a_large_column` in `tests/bugs/test_connectors.py`, and `returns_its_own_copy` in `test_connector_writes.py`.
+
+## Cost
+
+One copy of the array, and one pickle of the function, for each call and not for each batch. An array of objects is sent with every batch.
+Calls of one batch still share their small arguments, as under loky.

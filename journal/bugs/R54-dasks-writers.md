@@ -1,4 +1,4 @@
-# R54: Dask repeats rows of a single file, and drops writes to a mapped file (open)
+# R54: Dask repeats rows of a single file, and drops writes to a mapped file
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,24 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+**Mapped files.** Every value that a graph stores, and every result of joblib's, is checked for arrays over shared memory. They arrive read-only, and so do their views in later tasks
+(`GuardingPickler`). The special case for a bare map is deleted.
+
+**Writers** (`_dask_operations.py`). The graph is searched before any task is submitted.
+
+| Writer | Now |
+|---|---|
+| `to_csv` with `single_file=True` or `mode="a"`, `to_hdf` to one table or with `append=True`, `to_sql` | Refused, since they append. |
+| `store` into an array in memory | Raises, since each task has only a copy. |
+| `store` and `to_hdf` under Dask's own lock | Refused, as before. |
+| Other `to_csv` and `to_hdf`, `to_json`, `to_parquet`, `to_orc`, `to_textfiles`, `to_avro`, `to_npy_stack`, `to_zarr`, `to_tiledb` | Allowed. Each task writes a whole file or region under a fixed name. These were not run under faults. |
+
+A graph that stores into the very region that it reads is still not safe to repeat, and nothing in the graph shows that.
 
 ## Tests
 
-The 4 cases of R54 in `tests/bugs/open.txt`, from `test_connectors.py`. `pytest --runxfail tests/bugs -k "each_row_of_a_single_file or fills_a_mapped_file"` runs those and their controls.
+`each_row_of_a_single_file` and `fills_a_mapped_file` in `tests/bugs/test_connectors.py`, and `test_connector_writes.py`.
+
+## Cost
+
+The refused writers are refused on one machine too. Each result is pickled once more, without copying its arrays. A slice of a writable map is read-only for tasks and for the caller.

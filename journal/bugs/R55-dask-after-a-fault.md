@@ -1,4 +1,4 @@
-# R55: Dask's `sample` and `empty` fail when a node dies (open)
+# R55: Dask's `sample` and `empty` fail when a node dies
 
 Found by a tester, in the review of e9aff426.
 
@@ -16,8 +16,13 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A node that uses `dask.bag.random` is given a seed when it is submitted, so a rebuild draws the same sample. In a graph's nodes, `numpy.empty_like` gives zeros.
+`SystemExit` comes back as it does from an Executor's call.
 
 ## Tests
 
-The 3 cases of R55 in `tests/bugs/open.txt`, from `test_connectors.py` and `test_lineage.py`. `pytest --runxfail tests/bugs -k "sample_of_a_bag or filled_in_outlives_a_node or dask_task_that_exits"` runs those and their controls.
+`sample_of_a_bag` and `dask_task_that_exits` in `tests/bugs/test_connectors.py`, and `filled_in_outlives_a_node` in `test_lineage.py`.
+
+## Cost
+
+An initializer's `random.seed` no longer decides a sample.

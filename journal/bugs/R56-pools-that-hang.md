@@ -1,4 +1,4 @@
-# R56: joblib hangs after a timeout in native code, and `shutdown` waits with no head (open)
+# R56: joblib hangs after a timeout in native code, and `shutdown` waits with no head
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,16 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+joblib's aborted calls are interrupted as before, and their workers are killed 5 s later if they still run. `shutdown` stops waiting for a node when a read would give up on it:
+after 8 s of silence, unless a head vouches for it.
+
+Testing this showed an older fault. A program that exited right after `tenure.shutdown()`, with an Executor's call pending, was aborted in 54 of 150 runs on Python 3.13, since the
+executor's threads were still running. The exit now waits for them, and 60 of 60 runs ended well.
 
 ## Tests
 
-The 2 cases of R56 in `tests/bugs/open.txt`, from `test_connectors.py`. `pytest --runxfail tests/bugs -k "timed_out_in_native_code or killed_node_while_there_is_no_head"` runs those and their controls.
+`timed_out_in_native_code` and `killed_node_while_there_is_no_head` in `tests/bugs/test_connectors.py`, and `no_thread_of_an_executor_is_left` in `tests/test_executor_calls.py`.
+
+## Cost
+
+With no head, `shutdown` may return before the threads of a node that is only paused have ended.

@@ -1,4 +1,4 @@
-# R57: `Executor(1)` doubles its memory with each exception that a call keeps (open)
+# R57: `Executor(1)` doubles its memory with each exception that a call keeps
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,12 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+The report is taken off the exception before the worker's next call, so no checkpoint contains an earlier one.
 
 ## Tests
 
-The case of R57 in `tests/bugs/open.txt`, from `test_connectors.py`. `pytest --runxfail tests/bugs -k "keep_their_exceptions"` runs those and their controls.
+`test_a_pool_of_one_worker_stays_small_when_its_calls_keep_their_exceptions` in `tests/bugs/test_connectors.py`.
+
+## Cost
+
+None.

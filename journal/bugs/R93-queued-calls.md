@@ -1,4 +1,4 @@
-# R93: a large queued call of an Executor saw later values (open)
+# R93: a large queued call of an Executor saw later values
 
 Found by a tester of the clients, at e9aff426.
 
@@ -12,13 +12,9 @@ To save memory, `submit` threw such a call's pickle away, and the call was pickl
 
 ## Fix
 
-A call is pickled once, at `submit`. The second pickling is deleted, with `State.completed_by`. A large call that must wait is copied to the store, which spills (`_backlog.py`).
-
-Two things keep a long queue from failing a program that worked before:
-
-- The copy is cut into chunks of 256 KiB, and a pool stores equal chunks once. One array that is given to 10,000 calls takes the room of one.
-- If the store and its disk are full, `submit` waits for the earlier calls and tries again. A callback cannot wait, so its future gets the `ObjectStoreFullError`.
-  A call that starts takes the room of its own chunks, and no later `submit` can come in between.
+A call is pickled once, at `submit`. The second pickling is deleted, with `State.completed_by`. A large call that must wait is copied in memory (`_backlog.py`).
+The copy is cut into chunks of 256 KiB, and equal chunks are kept once, so one array that is given to 10,000 calls takes the room of one.
+If the running calls have filled the store, the next starts once one has ended. `submit` never waits for other calls.
 
 ## Tests
 
@@ -27,15 +23,15 @@ Two things keep a long queue from failing a program that worked before:
 
 ## Cost
 
-`submit` copies and hashes each large call, and queued calls that differ take room on the driver's disk. While they fill it, other values find no room either.
-On three cores, 300 calls of one array of 8 MB took 2.9 s for 0.9 s, and 150 calls of different ones from 0.6 to 2.4 s for 0.45 s. Small calls cost the same.
+`submit` copies and hashes each large call, and queued calls that differ take room in the driver's memory, as the standard pool's arguments do. A queue that is larger than the memory does not fit.
+With the first fix, on three cores, 300 calls of one array of 8 MB took 2.9 s for 0.9 s, and 150 calls of different ones from 0.6 to 2.4 s for 0.45 s. Small calls cost the same.
 
 ## Review
 
 Tried: arrays of many layouts, frames, sparse matrices and handles in queued calls, 6,000 queued calls, interrupts in `submit`, and a full disk. Only the last found anything.
-The earlier build finishes these programs, which are the cases of `test_a_queue_that_fills_the_disk_is_finished` in `tests/bugs/test_queued_calls.py`. Neither is mended.
+The earlier build finishes these programs, which are the cases of `test_a_queue_that_fills_the_disk_is_finished` in `tests/bugs/test_queued_calls.py`. The first fix kept the queue in the store, and had `submit` wait when that was full:
 
 - **`submit` waits for ever if its caller holds a lock that a callback wants.** The executor's thread is in that callback, and so settles no more calls. joblib holds such a lock.
 - **The queue takes the room that its own calls' results need**, so some fail with `ObjectStoreFullError`.
 
-Both would go if the queue stopped well short of filling the disk and kept further copies in memory, with no wait. A queue that is larger than both would then run out of memory.
+Both went when the queue was moved to memory.

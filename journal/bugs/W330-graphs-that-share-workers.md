@@ -45,8 +45,8 @@ in `tests/test_pools.py`, which is compared with Dask's process scheduler.
 **The fix leaked a worker for each graph whose task left a thread**, even an idle one or a daemon. A worker with threads is not retired unless it is a pool's own,
 and only a graph with an initializer counted as such a pool. 36 graphs that each used Dask's threaded scheduler left 36 workers, where there had been one.
 Now every graph's worker ends as a process pool's does (`has_this_worker`): it runs its `multiprocessing` finalizers, waits for threads that are not daemons, and exits.
-`test_a_graphs_worker_goes_although_its_task_has_left_threads` fails without that. As before the fix, `compute` does not wait for that exit, where Dask's process scheduler does.
-That part is open, and `graph_waits_for_the_threads` is expected to fail. Nothing was built for it. To wait as `Executor.shutdown` does is left to try.
+`test_a_graphs_worker_goes_although_its_task_has_left_threads` fails without that. A graph that succeeds now waits for that exit, as `Executor.shutdown` does:
+a task's receipt names its node if the worker has threads or finalizers (`graph_waits_for_the_threads`). Other graphs wait for nothing.
 
 These were right: tasks that had run a graph, rebuilt after their node was killed; a persisted array, read after the same loss; and 30 graphs at once
 on one CPU, some with graphs inside, which left no worker. Only Dask reached the checksum that the fix removed. On a busy machine the slowest tests of Dask took 30 to 48 s, and one run was stopped unfinished at 65 s. Each of their scripts may take 90 s.

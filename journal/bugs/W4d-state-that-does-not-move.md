@@ -18,20 +18,18 @@ The first four are added. An exception carries its call's checkpoint. If its own
 
 ## Still open
 
-Any other object that cannot be pickled: another compressor, a queue, another library's database, SQLite's temporary tables, a file that is being written. So is
-one of the kinds above inside a closure or a library's object.
+Since [R51](R51-pool-of-one-that-moves.md), calls move only when their worker is lost, and a new worker raises if they had changed any other object that cannot be pickled, as far as
+the collector or the object's own fields show that. This covers queues, `bz2` and files that are being written.
 
-No general fix is possible. A native object such as `bz2.BZ2Compressor()` shows nothing of its memory, so one that a call has filled looks like a connection
-that a call has used. The first needs an error, and the second must have none: calls move between nodes without any fault, so every pool whose initializer
-connects would fail. Comparing a queue's items was built and taken out, since a queue of connections, or one that a thread drains, changes in programs that are right.
-Keep what must last in plain data, or outside the process.
+Memory that a native object only points to is not seen: an XML parser's, another library's database, SQLite's temporary tables. Nor are a library's own variables.
+Raising for every such object would also break each pool whose initializer only connects. Keep what must last in plain data, or outside the process.
 
 ## Tests
 
 In `tests/test_pools.py`: `keeps_moves_deletions_and_what_a_failed_call_changed`, `does_not_lose_the_rows_of_a_database_in_memory`, which is the first example,
 `goes_on_with_an_object_that_cannot_be_pickled`, `an_object_that_cannot_move` and `a_transaction_that_has_moved`.
-`test_a_known_difference_from_the_standard_pool_is_gone[W4d]` is expected to fail, with that of `bz2`.
-Its earlier program, with `zlib`, is "does not go on with an empty compressor".
+`an_empty_compressor_of_bz2` was the open case. Now that is `an_empty_parser` in `tests/bugs/test_pool_of_one.py`.
+The earliest program, with `zlib`, is "does not go on with an empty compressor".
 
 ## Cost
 

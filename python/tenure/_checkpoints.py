@@ -199,36 +199,12 @@ class _Tracker:
         if last is not None and (last.worker, last.version) == (self._worker, version):
             return unchanged
         try:
-            variables = self._unmovable or _pack(self._values_to_move() | dict.fromkeys(deleted, _Deleted))
+            variables = self._unmovable or _pack(
+                _values_to_move(self._seen, self._changed) | dict.fromkeys(deleted, _Deleted)
+            )
         except Exception as error:
             variables = str(error)
         return unchanged._replace(states=states, variables=variables)
-
-    def _values_to_move(self) -> dict[_Place, object]:
-        """The changed variables, and all that share an object with one. They are pickled together."""
-        if not (moving := self._changed & self._seen.keys()):
-            return {}
-        opaque, by_value, parts = (
-            _survey.Objects(),
-            dict[int, _survey.Objects](),
-            dict[_Place, _survey.Objects](),
-        )
-        for place, (value, _) in self._seen.items():
-            if type(place[0]) is _Inside:
-                parts[place] = _survey.parts_of(_inside_of(value), opaque)
-                continue
-            if id(value) not in by_value:  # Many modules may have imported it.
-                by_value[id(value)] = _survey.parts_of(value, opaque)
-            parts[place] = by_value[id(value)]
-        count = 0
-        while len(moving) > count:
-            count, referred_to = len(moving), _objects_of_pieces(besides=moving).keys()
-            shared = {it for place in moving for it in parts[place]} - referred_to
-            moving |= {place for place, its in parts.items() if not shared.isdisjoint(its)}
-        for obj, hidden, _ in _survey.behind(opaque, _with_places(self._seen)):
-            if not shared.isdisjoint(_survey.parts_of(hidden, {})):
-                raise TypeError(f"a changed variable shares an object with {_describe(obj)}")
-        return {place: it for place, (it, _) in self._seen.items() if place in moving}
 
 
 @functools.cache
@@ -306,6 +282,28 @@ def _changes(before: _Seen, after: _Seen) -> set[_Place]:
 
 def _has_entries(obj: Any) -> bool:
     return type(obj) is _wrappers.Cached and obj.cache_info().currsize > 0
+
+
+def _values_to_move(seen: _Seen, changed: set[_Place]) -> dict[_Place, object]:
+    """The changed variables, and all that share an object with one. They are pickled together."""
+    known: dict[tuple[int, bool], _survey.Parts] = {}
+
+    def parts_of(place: _Place) -> _survey.Parts:
+        value, is_inside = seen[place][0], type(place[0]) is _Inside
+        if (key := (id(value), is_inside)) not in known:  # Many modules may have imported it.
+            known[key] = _survey.Parts(_inside_of(value) if is_inside else value)
+        return known[key]
+
+    moving, count, shared = changed & seen.keys(), 0, set[int]()
+    while len(moving) > count:
+        count, shared = len(moving), set[int]().union(*(parts_of(it).with_identity for it in moving))
+        shared -= _objects_of_pieces(besides=moving).keys()
+        moving |= {it for it in seen if shared and parts_of(it).include_any(shared)}
+    opaque = {key: it for parts in known.values() for key, it in parts.opaque.items()} if shared else {}
+    for obj, hidden, _ in _survey.behind(opaque, _with_places(seen)):
+        if _survey.Parts(hidden).include_any(shared):
+            raise TypeError(f"a changed variable shares an object with {_describe(obj)}")
+    return {place: value for place, (value, _) in seen.items() if place in moving}
 
 
 def _still_needed(states: list[State]) -> list[State]:

@@ -224,14 +224,15 @@ class Call:
 
     def hold(self, is_next: bool) -> None:
         """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
-        assert isinstance(self._packed, Deferred)
-        if self._packed.detach_if_small():
+        packed = self._packed
+        assert isinstance(packed, Deferred)
+        if packed.detach_if_small():
             return
         if is_next:
             with contextlib.suppress(ObjectStoreFullError):
-                self._packed = put(self._packed)
+                self._packed = put(packed)
                 return
-        self._packed = _backlog.Queued(self._packed)
+        self._packed = _backlog.Queued(packed)
 
     def submit(self, task: RemoteFunction[Any], *args: object, home: int | None = None) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.

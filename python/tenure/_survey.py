@@ -5,8 +5,10 @@ is behind it is not moved between workers, so `_checkpoints` must notice when a 
 No kind of state is listed here: the collector says what an object refers to, and its memory has the rest.
 """
 
+import abc
 import contextlib
 import ctypes
+import functools
 import gc
 import io
 import sys
@@ -19,8 +21,15 @@ from typing import Any, NamedTuple
 from tenure import _modules, _native, _pickling, _script, _script_copy, _summaries, _unpicklable, _wrappers
 
 _CODE = (FunctionType, type, _wrappers.Cached)
-_OF_THE_INTERPRETER = (ModuleType, CodeType, FrameType, TracebackType, weakref.ref)
-"""They lead to the whole process, and hold nothing of the program's."""
+_OF_THE_INTERPRETER = (
+    ModuleType,
+    CodeType,
+    FrameType,
+    TracebackType,
+    weakref.ref,
+    type(vars(abc.ABC)["_abc_impl"]),
+)
+"""They lead to the whole process, or are the cache of `isinstance`."""
 
 Objects = dict[int, object]
 """By `id`."""
@@ -82,17 +91,28 @@ def _hidden_in(obj: Any) -> list[object]:
     return [*gc.get_referents(obj), _memory_of(obj)]
 
 
-def parts_of(value: object, opaque: Objects) -> Objects:
-    """The objects in its pickle for which it matters if another value has them too. Adds to `opaque`."""
-    pickler = _Pickler()
-    with contextlib.suppress(Exception):  # Then it cannot be moved either.
-        _pickling.dump(pickler, value)
-    opaque |= pickler.opaque
-    left_out = pickler.opaque.keys() | pickler.named
-    parts = {key: it for key, (_, it) in pickler.memo.copy().items() if type(it) not in (str, tuple, bytes)}
-    return {key: it for key, it in parts.items() if key not in left_out and _script._has_identity(it)} | {
-        id(it): it for it in pickler.bases
-    }
+class Parts:
+    """The objects in a value's pickle, and the arrays of which those are views."""
+
+    def __init__(self, value: object) -> None:
+        pickler = _Pickler()
+        with contextlib.suppress(Exception):  # Then it cannot be moved either.
+            _pickling.dump(pickler, value)
+        self.opaque, self._named = pickler.opaque, pickler.named
+        self._all = pickler.memo.copy() | {id(it): (None, it) for it in pickler.bases}
+
+    def include_any(self, ids: set[int]) -> bool:
+        return not self._all.keys().isdisjoint(ids)
+
+    @functools.cached_property
+    def with_identity(self) -> set[int]:
+        """The ids of those for which it matters if another value has them too."""
+        found = {
+            key
+            for key, (_, it) in self._all.items()
+            if type(it) in (dict, list) or (type(it) is not str and _script._has_identity(it))
+        }
+        return found - self.opaque.keys() - self._named
 
 
 def base_of(obj: Any) -> Any:

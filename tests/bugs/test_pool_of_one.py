@@ -30,6 +30,10 @@ PROGRAMS = {
         "BOOKS = {1: []}; book = functools.lru_cache(lambda desk: BOOKS[desk])",
         "book(1).append(0); return len(BOOKS[1])",
     ),
+    "an abstract class": (
+        "class Product(__import__('abc').ABC): pass\nSEEN = []",
+        "SEEN.append(isinstance(SEEN, Product)); return len(SEEN)",
+    ),
     "a lock and a logger": (
         "LOCK, LOG, SEEN = threading.Lock(), logging.getLogger('risk'), []",
         "LOCK.acquire(); SEEN.append(LOG.debug('')); LOCK.release(); return len(SEEN)",
@@ -106,6 +110,13 @@ def test_a_new_worker_has_what_the_only_call_changed_in_a_closure_that_it_import
             report(outcome(lambda: pool.submit(count).result()[0]))
         """)
     assert driver.read() in (2, "error")
+
+
+def test_a_new_worker_does_not_go_on_with_an_empty_parser(site):
+    """What it has read is behind a pointer, where neither the collector nor its own fields show it."""
+    setup = "PARSER = __import__('pyexpat').ParserCreate(); PARSER.Parse('<trades>')"
+    expected, got = four_calls(site, setup, "PARSER.Parse('<trade/>'); return PARSER.CurrentByteIndex")
+    assert got == expected or "broken" in got
 
 
 def test_a_new_worker_goes_on_with_the_scripts_cache(site):
