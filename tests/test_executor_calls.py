@@ -38,7 +38,7 @@ def test_a_queued_call_has_its_arrays_as_they_were_when_submitted(local, trace):
 @pytest.mark.privileged
 @pytest.mark.parametrize("arrays", ["equal", "different"])
 def test_a_queue_may_be_larger_than_the_store_and_its_disk(script, tmp_path, arrays):
-    """Equal arrays take no room, so all are queued before any call ends. So are the others, which wait in memory."""
+    """Equal arrays take no room, and the others wait in memory."""
     (tmp_path / "disk").mkdir()
     program = f"""
         import ctypes, os, pathlib, subprocess, threading, time
