@@ -33,6 +33,8 @@ A graph that stores into the very region that it reads is still not safe to repe
 
 `each_row_of_a_single_file` and `fills_a_mapped_file` in `tests/bugs/test_connectors.py`, and `test_connector_writes.py`.
 
+`test_dask_writes_each_row_once_when_one_partition_is_large[one]` expected a single file to be written. It now expects the refusal, and no file.
+
 ## Cost
 
 The refused writers are refused on one machine too. Each result is pickled once more, without copying its arrays. A slice of a writable map is read-only for tasks and for the caller.

@@ -18,4 +18,4 @@ None has been tried yet, for lack of time. The tester's notes propose one.
 
 ## Tests
 
-The 2 cases of R97 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. `pytest --runxfail tests/bugs -k "starts_no_more_calls"` runs those and their controls.
+The case of R97 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. That of `Executor(1)` passes only because its cancelled call leaves no checkpoint, so the later ones raise `BrokenProcessPool`. `pytest --runxfail tests/bugs -k "starts_no_more_calls"` runs those and their controls.

@@ -139,7 +139,9 @@ def test_tasks_memory_error_is_a_memory_error(site):
 def test_dask_writes_each_row_once_when_one_partition_is_large(site, name, rows):
     """At d808c23, with nothing failing, the task that writes the large partition gets a backup attempt. Into
     one file both append, so rows are there twice. With a file each, the backup truncates the first attempt's
-    file and is then killed, so rows are missing and zero bytes stand in their place."""
+    file and is then killed, so rows are missing and zero bytes stand in their place.
+
+    A fault repeats the append too, so one file is now refused before anything is written (R54)."""
     site.add_nodes(cpus=2)
     driver = site.start(f"""
         import pathlib, numpy as np, pandas as pd, dask.dataframe as dd, tenure.dask
@@ -153,7 +155,12 @@ def test_dask_writes_each_row_once_when_one_partition_is_large(site, name, rows)
         )
         report(sum(pathlib.Path(path).read_bytes().count(b"\\n") for path in paths))
         """)
-    assert driver.read() == rows + 90, driver.output()
+    if "*" in name:
+        assert driver.read() == rows + 90, driver.output()
+    else:
+        assert site.watch(driver.has_ended, 60)
+        assert "ValueError: This graph's tasks append" in driver.output()
+        assert not (driver.folder / name).exists()
 
 
 def test_two_joblib_runs_under_one_configuration_keep_their_own_initializers(site):
