@@ -21,21 +21,23 @@ from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tenure import _checkpoints, _exit, _futures, _pool, _session, _task_errors, _waiting
+from tenure import _checkpoints, _exit, _futures, _pool, _session, _task_errors
 from tenure._exit import CallFuture
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
 from tenure._script_copy import State
 from tenure._writable import Writable
-from tenure.exceptions import ObjectStoreFullError, TaskError
+from tenure.exceptions import (
+    ObjectStoreFullError,
+    OutOfMemoryError,
+    TaskError,
+    TaskTimeoutError,
+    WorkerCrashedError,
+)
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-class _ExitError(Exception):
-    """Carries the code of a call's `SystemExit`."""
 
 
 class _Report(NamedTuple):
@@ -48,6 +50,8 @@ class _Report(NamedTuple):
 
 _REPORT_ATTRIBUTE = "_tenure_report"
 _SESSION_POLL_S = 1.0
+_ENDS_OF_A_WORKER = (OutOfMemoryError, TaskTimeoutError, WorkerCrashedError)
+"""What such a call has changed has gone with its worker, so the last checkpoint stands."""
 
 
 class Executor(concurrent.futures.Executor):
@@ -89,8 +93,11 @@ class Executor(concurrent.futures.Executor):
         self._thread = _futures.OnDemandThread("tenure-executor")
         self._resolver = _futures.resolver(self._client)
         self._is_shut_down = False
+        self._awaits_room = False
+        """The running calls have filled the store, so the next starts only once one has ended."""
         self._checkpoint: _checkpoints.Checkpoint | None = None
         self._has_checkpoints = max_workers == 1
+        self._turn = 0
         self._unfinished_on: set[int] = set()
         self._broken: str | None = None
         _executors[weakref.ref(self, _executors.pop)] = None
@@ -104,7 +111,7 @@ class Executor(concurrent.futures.Executor):
             name = self._name or getattr(fn, "__name__", type(fn).__name__)
             site = self._client.site(name)
             call = self._pack(functools.partial(fn, *args, **kwargs))
-            self._hold(call)
+            call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
         except Exception as error:
             future.set_exception(error)
             return future
@@ -155,19 +162,8 @@ class Executor(concurrent.futures.Executor):
         if not self._client.is_open:
             raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
-    def _pack(self, call: Callable[[], object]) -> _pool.Call:
+    def _pack(self, call: functools.partial[Any]) -> _pool.Call:
         return self._pool.pack(call)
-
-    def _hold(self, call: _pool.Call) -> None:
-        """If the queue has filled the store and its disk, this waits for the calls that are ahead."""
-        while True:
-            had_work = self._has_work()
-            try:
-                return call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
-            except ObjectStoreFullError:
-                if not had_work or self._is_in_callback():
-                    raise
-            concurrent.futures.wait(self._unsettled())
 
     def _unsettled(self) -> list[CallFuture[Any]]:
         return [future for future, *_ in list(self._queued)] + list(self._running)
@@ -197,14 +193,16 @@ class Executor(concurrent.futures.Executor):
                 if not concurrent.futures.wait(futures, _SESSION_POLL_S).not_done:
                     return
 
+    def _wait_for_threads(self) -> None:
+        """They are failing the calls of a session that has ended. The exit could abort if they still ran."""
+        if not self._client.is_open:
+            self._thread.join()
+            self._resolver.join()
+
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
-        # A task lends out its CPU meanwhile, since those threads may wait for tasks.
-        with _waiting.blocked(self._client, lambda: not nodes):
-            for node in list(nodes):
-                assert self._pool.group is not None
-                self._client.await_group(self._pool.group[0], node)
-                nodes.discard(node)
+        if self._pool.group is not None:
+            _pool.await_workers(self._client, self._pool.group[0], nodes)
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
@@ -232,7 +230,7 @@ class Executor(concurrent.futures.Executor):
 
     def _step(self) -> None:
         try:
-            while self._queued and len(self._running) < self._max_workers:
+            while self._queued and len(self._running) < self._max_workers and not self._awaits_room:
                 self._start_next()
             if self._running and (event := self._events.get()) is not None:
                 self._on_done(*event)
@@ -246,21 +244,26 @@ class Executor(concurrent.futures.Executor):
     def _start_next(self) -> None:
         future, call, name, site = self._queued[0]  # It stays there meanwhile, for `shutdown` to wait for.
         try:
-            if future.set_running_or_notify_cancel():
+            if future.running() or future.set_running_or_notify_cancel():
                 self._client.act_for(site)
                 self._start(future, call, name)
         except BaseException as error:
-            self._note_lost(future, error)
-            future.set_exception(error)
+            self._awaits_room = isinstance(error, ObjectStoreFullError) and bool(self._running)
+            if not self._awaits_room:
+                self._note_lost(future, error)
+                future.set_exception(error)
         finally:
             self._client.act_for(None)
-            self._queued.popleft()
+            if not self._awaits_room:
+                self._queued.popleft()
 
     def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
         if self._broken is not None:
             raise BrokenProcessPool(self._broken)
         self._check_session()
-        handle = call.submit(self._task.options(name=name), *[self._checkpoint] * self._has_checkpoints)
+        self._turn += 1
+        last, task = self._checkpoint, self._task.options(name=name)
+        handle = call.submit(task, *[last, self._turn] * self._has_checkpoints, home=last and last.node)
         events = self._events
         handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
         self._running[future] = handle
@@ -268,7 +271,7 @@ class Executor(concurrent.futures.Executor):
     def _on_done(self, future: CallFuture[Any], outcome: Future[Any]) -> None:
         try:
             if (error := outcome.exception()) is not None:
-                if isinstance(error, TaskError):
+                if not isinstance(error, _ENDS_OF_A_WORKER):
                     self._note(self._report_in(_task_errors.as_raised(error)))
                 raised = self._as_raised(error)
                 if not isinstance(error, TaskError) or isinstance(raised, BrokenProcessPool):
@@ -279,12 +282,14 @@ class Executor(concurrent.futures.Executor):
                 self._note(report)
                 future.set_result(value)
         finally:
+            self._awaits_room = False
             del self._running[future]
 
     def _report_in(self, error: BaseException) -> _Report:
-        """An exception that pickles itself may have left it out. Then only that worker knows the state."""
-        why = f"a call has raised {type(error).__name__}, whose pickle has no room for that"
-        unknown = self._checkpoint and self._checkpoint._replace(version="", variables=why)
+        """The result may not have arrived, or an exception's own pickle may have left the report out."""
+        why = f"a call has ended in {type(error).__name__}, which says nothing of that"
+        missing = _checkpoints.Checkpoint.missing(self._checkpoint, self._turn, why)
+        unknown = missing if self._has_checkpoints else None
         report: _Report = vars(error).pop(_REPORT_ATTRIBUTE, _Report(unknown, None))
         return report
 
@@ -303,12 +308,14 @@ class Executor(concurrent.futures.Executor):
             logging.getLogger("concurrent.futures").critical("Exception in initializer: %s", error)
             self._broken = f"An initializer failed, so this executor cannot be used. {error}"
             return BrokenProcessPool(self._broken)
-        return SystemExit(*error.args) if isinstance(error, _ExitError) else _task_errors.as_raised(error)
+        return _pool.as_raised(error)
 
 
 _executors: dict[weakref.ref[Executor], None] = {}
 """Oldest first."""
 _is_exit_interrupted = False
+_with_reports: list[dict[str, object]] = []
+"""The attributes of the last exception that this worker has raised."""
 
 
 def _run(
@@ -318,10 +325,10 @@ def _run(
         _pool.prepare(start, state)
         result = _call(lambda: load()())
     except Exception as error:
-        if (node := _node_if_unfinished()) is not None:
+        if (node := node_if_unfinished()) is not None:
             _attach(_Report(None, node), error)
         raise
-    return result, None if (node := _node_if_unfinished()) is None else _Report(None, node)
+    return result, None if (node := node_if_unfinished()) is None else _Report(None, node)
 
 
 def _run_in_turn(
@@ -329,38 +336,48 @@ def _run_in_turn(
     state: State,
     load: Callable[[], Callable[[], object]],
     last: _checkpoints.Checkpoint | None,
+    turn: int,
 ) -> tuple[Writable, _Report]:
-    tracker, has_begun = _checkpoints.tracker(), False
+    tracker = _checkpoints.tracker()
+    _detach_reports()
     try:
         _pool.prepare(start, None)
-        tracker.resume(last)
+        tracker.resume(last, turn)
         _pool.prepare(start, state)
-        call, has_begun = load(), True
-        with tracker.watching(state):
+        call = load()
+        with tracker.watching(state, turn):
             result = _call(call)
     except Exception as error:  # What a call has changed before it raises lasts too.
-        _attach(_Report(tracker.checkpoint(last) if has_begun else None, _node_if_unfinished()), error)
+        _attach(
+            _Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, node_if_unfinished()), error
+        )
         raise
-    return result, _Report(tracker.checkpoint(last), _node_if_unfinished())
+    return result, _Report(tracker.checkpoint(last), node_if_unfinished())
 
 
 def _attach(report: _Report, error: BaseException) -> None:
     cause = vars(error).get("cause") if isinstance(error, TaskError) else None
-    vars(error if cause is None else cause)[_REPORT_ATTRIBUTE] = report
+    _detach_reports()
+    _with_reports.append(vars(error if cause is None else cause))
+    _with_reports[-1][_REPORT_ATTRIBUTE] = report
+
+
+def _detach_reports() -> None:
+    """A call may have kept its exception, and then each checkpoint would contain all the earlier ones."""
+    while _with_reports:
+        _with_reports.pop().pop(_REPORT_ATTRIBUTE, None)
 
 
 def _call(call: Callable[[], object]) -> Writable:
-    try:
+    with _pool.carrying_exits():
         return _pool.pack_result(call())
-    except SystemExit as request:  # It would end the worker, and the call would be tried again.
-        raise _ExitError(request.code) from request
 
 
 def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
     return [function(*args) for args in calls]
 
 
-def _node_if_unfinished() -> int | None:
+def node_if_unfinished() -> int | None:
     """This worker's node, if its exit will have anything to wait for."""
     has_calls = any(it._has_work() or it._unfinished_on for it in _all_executors())
     is_unfinished = _pool.has_this_worker() and (has_calls or _pool.has_threads_or_finalizers())
@@ -403,6 +420,7 @@ def finish_calls() -> None:
     """Exit handlers and a worker's threads may have made more executors."""
     try:
         _finish(Executor.shutdown)
+        _finish(Executor._wait_for_threads)
     finally:
         _exit.report()
 
