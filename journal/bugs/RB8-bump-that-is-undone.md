@@ -1,4 +1,4 @@
-# RB8: An Executor's worker keeps a variable that the script has deleted or set back to its base's value (open)
+# RB8: An Executor's worker keeps a variable that the script has deleted or set back to its base's value
 
 Found by a tester, in the review of fb957a63.
 
@@ -10,14 +10,15 @@ No fault is needed. `remote` sees the value that was set back. So does the Execu
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 `Copy.update` in `_script_copy.py` only assigns the variables that a call brings, and never removes one. A value that is the base's own is not brought, as in [RB7](RB7-attribute-that-a-base-has-too.md).
 
 ## Fix
 
-Proposed, and not tried. Have `Script` list the variables that it has sent and that are now gone, and have the worker delete those that it has not changed.
+A call lists the script's globals and classes' attributes that earlier calls had and that are gone (`State.deleted`). A worker deletes those that it has not assigned itself.
+A value that is set back to the base's is sent since [RB7](RB7-attribute-that-a-base-has-too.md).
 
 ## Tests
 
-The cases of RB8 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "has_undone_a_bump"` runs those and their controls.
+In `test_client_programs.py`. `pytest tests/bugs -k "has_undone_a_bump"` runs the cases, which failed before, and their controls.

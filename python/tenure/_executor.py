@@ -135,7 +135,7 @@ class Executor(concurrent.futures.Executor):
             return super().map(fn, *iterables, **options)
         calls = zip(*iterables, strict=False)
         chunks = iter(lambda: list(itertools.islice(calls, chunksize)), [])
-        return itertools.chain.from_iterable(super().map(functools.partial(_chunk, fn), chunks, **options))
+        return _flattened(super().map(functools.partial(_chunk, fn), chunks, **options))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """The session goes on. `tenure.shutdown()` ends that."""
@@ -371,6 +371,13 @@ def _detach_reports() -> None:
 def _call(call: Callable[[], object]) -> Writable:
     with _pool.carrying_exits():
         return _pool.pack_result(call())
+
+
+def _flattened(chunks: Any) -> Iterator[Any]:
+    """To close it cancels the rest."""
+    with contextlib.closing(chunks):
+        for chunk in chunks:
+            yield from chunk
 
 
 def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:

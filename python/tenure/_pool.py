@@ -87,7 +87,7 @@ class Apart(NamedTuple):
 
 
 class ExitError(Exception):
-    """Carries the code of a call's `SystemExit`."""
+    """Carries a call's `SystemExit`."""
 
 
 # The caller's side
@@ -389,12 +389,14 @@ def carrying_exits() -> Iterator[None]:
     try:
         yield
     except SystemExit as request:
-        raise ExitError(request.code) from request
+        raise ExitError(request) from request
 
 
 def as_raised(error: BaseException) -> BaseException:
     """What the caller of a standard pool would get."""
-    return SystemExit(*error.args) if isinstance(error, ExitError) else _task_errors.as_raised(error)
+    if not isinstance(error, ExitError):
+        return _task_errors.as_raised(error)
+    return next((it for it in error.args if isinstance(it, SystemExit)), SystemExit(*error.args))
 
 
 class _ResultPickler(WritablePickler):

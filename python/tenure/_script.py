@@ -119,7 +119,16 @@ class Script:
                     piece.parcel = piece.parcel._replace(origins=frozenset(piece.origins))
             self._checked = set()
             walk = self._walk(mentions)
-        return walk.state()
+        state = walk.state()
+        absent = self._variables.keys() - {it[:2] for it in state.variables}
+        deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it))
+        return state._replace(deleted=tuple(sorted(deleted)))
+
+    def _is_deleted(self, key: int, name: str) -> bool:
+        holder = self._holders[key][0]
+        return isinstance(holder, dict | type) and name not in (
+            holder if isinstance(holder, dict) else vars(holder)
+        )
 
     def _walk(self, mentions: "Mentions") -> "_Walk":
         walk = _Walk(self)

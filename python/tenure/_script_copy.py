@@ -19,7 +19,7 @@ import zlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
 from tenure import (
@@ -65,6 +65,8 @@ class State(NamedTuple):
     """The holders to make first, while no base has an `__init_subclass__` to run a second time."""
     variables: list[tuple[int, str, int, int]]
     """Holder, name, piece, and how often the caller has assigned to it. In the order to set them in."""
+    deleted: tuple[tuple[int, str], ...] = ()
+    """Those of its holders' variables that earlier calls had, and that the caller has no longer."""
 
 
 class _Piece:
@@ -139,6 +141,8 @@ class Copy:
         try:
             for key in state.classes:
                 self.holder(key)
+            for key, name in state.deleted:
+                self._delete(key, name)
             for variable in state.variables:
                 self._update_variable(*variable)
             for key in state.holders.keys() - self._filled:
@@ -153,7 +157,8 @@ class Copy:
 
     def complete(self, state: State) -> None:
         """Takes only the variables that are missing. Calls may have brought later values of the others."""
-        self.update(state._replace(variables=[it for it in state.variables if it[:2] not in self._variables]))
+        missing = [it for it in state.variables if it[:2] not in self._variables]
+        self.update(state._replace(variables=missing, deleted=()))
 
     def holder(self, key: int) -> Any:
         if key not in self._holders:
@@ -188,6 +193,17 @@ class Copy:
 
     def assign(self, key: int, name: str, value: object) -> None:
         _write(self._holders[key], name, value)
+
+    def _delete(self, key: int, name: str) -> None:
+        """Unless this worker's calls or initializer have made it their own."""
+        last, holder = self._variables.get((key, name)), self._holders.get(key)
+        is_callers = last and last.piece and (key, name) not in self._of_initializer
+        if last and is_callers and _read(holder, name) is last.value:
+            del self._variables[key, name]
+            if isinstance(holder, dict):
+                del holder[name]
+            else:
+                type.__delattr__(cast(type, holder), name)
 
     def _update_variable(self, key: int, name: str, number: int, assignments: int) -> None:
         last = self._variables.get((key, name))
