@@ -281,6 +281,7 @@ fn calls() -> Vec<Vec<u8>> {
             identity: 7,
             time: 7,
             retry_on: Some(b")."),
+            retry_mentions: Vec::new(),
             num_returns: 1,
             deferred_from: Some(3),
         }),

@@ -1,4 +1,4 @@
-# R23: an obsolete attempt submits a child that leaves a finished file short (open)
+# R23: an obsolete attempt submits a child that leaves a finished file short
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,27 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- **A submit waits for a lease**, as a subprocess does. If the task has succeeded meanwhile, the worker is killed there. A run of calls asks
+  its node once in 50 ms, and a task that is younger than that does not ask.
+- **Descendants of a repeat count as repeats**, so the end of the job waits for them. That covers the children of an earlier try, of an attempt
+  that is still out when another returns, and of a rebuild. Those that have not begun by then do not begin, unless something holds their results.
+
+`node/descendants.rs` finds them. A runner remembers each attempt's children. If any is unfinished when the attempt ends, the runner tells the
+submitter, which keeps a *branch* to it. Orders pass down attempts and branches, through tasks that have finished. A branch is dropped once nothing below
+it is unfinished, or nothing above it.
+
+A child that was submitted before its parent was given up still runs, since its handle may have been passed on. What that leaves is
+part of [W70](W70-running-attempt-behind-a-cut.md#second-attempt).
 
 ## Tests
 
-The case of R23 in `tests/bugs/open.txt`, from `test_attempts.py`. `pytest --runxfail tests/bugs -k "late_attempt_leaves_a_finished_file"` runs those and their controls.
+`late_attempt_leaves_a_finished_file` in `tests/bugs/test_attempts.py`. `submits_no_task` and `descendants_of_an_earlier_try` in
+`tests/bugs/test_given_up_attempts.py`.
+
+## Cost
+
+While a task's submitter is paused or cut off, the task stops at its next call and keeps its CPU. With no head, it runs again if that lasts 25 s.
+`shutdown` may wait for a repeat's descendants, for 10 s plus three times their longest run.
+
+The protocol has three new messages. An attempt that ends before its children costs two of them, and one that waits for its children costs none.
+An endless chain of tasks that each submit the next is remembered for as long as one of its ancestors is running.

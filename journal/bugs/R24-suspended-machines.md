@@ -14,8 +14,22 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- **A write trusts no clock.** Before a task empties a file or starts a subprocess, it needs a lease that was asked for after it began to wait.
+- **A node compares three clocks** on each turn (`suspension.rs`). If the boot clock or the date has gained 50 ms on the monotonic clock, every lease ends,
+  answers that were on their way grant nothing, and named values wait for late holds as they do after a time with no head.
+  The core's own time is not moved, so a date that is set forward makes nothing expire.
+
+## What is left
+
+A virtual machine may stop all three clocks, and put its date right only later. Until then, an attempt that was queued
+may start on what is left of its lease, though it writes nothing through Python. And an owner there may free a named value that was loaded
+during the pause, whose reader then gets `ObjectFreedError`. Asking the head before each such value is freed is left to try.
 
 ## Tests
 
-The 2 cases of R24 in `tests/bugs/open.txt`, from `test_machines.py`. `pytest --runxfail tests/bugs -k "that_was_suspended or owner_was_suspended"` runs those and their controls.
+`that_was_suspended` and `owner_was_suspended` in `tests/bugs/test_machines.py`. No real machine was suspended.
+`all_of_its_owners_clocks` in `tests/bugs/test_given_up_attempts.py` shows what is left.
+
+## Cost
+
+Each write that waits for a lease now takes a round trip to the submitter. COST_WRITE A step of the date keeps named values for 6 s more.

@@ -14,8 +14,18 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+The clock stops while a task waits only for the runtime (`is_held_up` in `runner/time_limits.rs`): for a lease, to have back what it
+has lent, or for the values of results that have finished. To learn the last, a timed task's read also asks each owner whether the result has finished.
+
+## What is left
+
+The clock runs while the task waits for a result that has not finished, even if a lost node is what delays that. Stopping it for every such wait was
+weighed, and not built: a limit would then never end a task whose child hangs. Having owners report that a task waits for a rebuild is left to try.
 
 ## Tests
 
-The case of R25 in `tests/bugs/open.txt`, from `test_attempts.py`. `pytest --runxfail tests/bugs -k "use_up_the_retries"` runs those and their controls.
+`use_up_the_retries` in `tests/bugs/test_attempts.py`. `delays_a_child` in `tests/bugs/test_given_up_attempts.py` shows what is left.
+
+## Cost
+
+A timed task's read that has to wait asks two questions for each result, and not one. A limit no longer ends a task that waits for a slow download, or for a rebuild that hangs.

@@ -1,4 +1,4 @@
-# R26: `cancel` misses descendants, and `retry_exceptions` misses a class (open)
+# R26: `cancel` misses descendants, and `retry_exceptions` misses a class
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,15 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A recursive `cancel` follows the [branches](R23-children-of-a-late-attempt.md#fix) of earlier tries and of finished children. A branch ends with its node, and so does the
+owner of the tasks on it. Tasks further down that other nodes own are then not reached.
+
+The handles that the classes of `retry_exceptions` mention are carried by the call, as the function's own are. If a worker cannot load the classes, it prints why.
 
 ## Tests
 
-The 3 cases of R26 in `tests/bugs/open.txt`, from `test_attempts.py`. `pytest --runxfail tests/bugs -k "descend_from_the_cancelled_one or covers_the_class_that_it_names"` runs those and their controls.
+`descend_from_the_cancelled_one` and `covers_the_class_that_it_names` in `tests/bugs/test_attempts.py`.
+
+## Cost
+
+A function's encoding has one more field. See R23 for the messages.

@@ -1,4 +1,4 @@
-# R79: a wait to have a CPU back counts against a time limit (open)
+# R79: a wait to have a CPU back counts against a time limit
 
 Found by a tester of the core, at e9aff426.
 
@@ -14,8 +14,12 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+The clock stops while the answer is held: see [R25](R25-time-limit-spent-on-a-rebuild.md#fix).
 
 ## Tests
 
-The case of R79 in `tests/bugs/open.txt`, from `test_owners_under_faults.py`. `pytest --runxfail tests/bugs -k "have_a_cpu_back"` runs those and their controls.
+`have_a_cpu_back` in `tests/bugs/test_owners_under_faults.py`.
+
+## Cost
+
+On a busy node, a task that calls `get` may end later than its limit after it began.

@@ -1,4 +1,4 @@
-# R98: one `cancel` raises twice (open)
+# R98: one `cancel` raises twice
 
 Found by a tester of the clients, at e9aff426.
 
@@ -14,8 +14,12 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A `get` that has failed first raises any interrupt that has come, in place of its own error. The node sends the interrupt before it cancels the children.
 
 ## Tests
 
-The case of R98 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. `pytest --runxfail tests/bugs -k "run_its_finally_block"` runs those and their controls.
+`run_its_finally_block` in `tests/bugs/test_calls_and_pools.py`.
+
+## Cost
+
+None.

@@ -43,7 +43,7 @@ make that call, and die. Only the file system could refuse the call.
 ## What a user still sees, and how to avoid it
 
 After a cut, the other attempt may still reopen a finished task's file: in native code, in a subprocess that was already running, or in a child task
-on its own side of the cut. The file is short while it is written again. It stays short if that attempt:
+that it had already submitted, once the cut has healed or has lasted 25 s. The file is short while it is written again. It stays short if that attempt:
 
 - closes it between parts, appends to it, or writes at chosen offsets, as HDF5 does;
 - waits in `get` or for a lease before it has closed it, or needs over 30 s more;
@@ -53,6 +53,17 @@ A task that adds to a file that it has begun waits for its driver, and is killed
 `through_a_long_pause` in `tests/bugs/test_fencing.py` shows that, and is expected to fail. The node cannot tell that pause from a cut. Going on would spoil a finished file, and waiting without end gave the two hangs below, so no fix is left to try.
 
 Two attempts that are both within reach may append to one file at once. Have the task write under another name, and rename the file when it is whole.
+
+## Second attempt
+
+A child on its parent's side of the cut had a lease from its parent's node, and so emptied the file even through Python. A write now waits to hear from the
+job's driver as well, and a new child is not submitted at all ([R23](R23-children-of-a-late-attempt.md)). If the cut outlasts the verdict and heals, the child is killed where it waits.
+If it heals sooner, the child writes the file again, and the end of the job waits for it. So while a driver is paused, nested tasks stop at such a write too.
+
+The wait for the driver ends after 25 s, and the child then goes on. Killing it would only have its parent's node send it again, and a wait without end gave the two hangs below.
+Failing such a child is left to try. The test is `parents_side_of_a_cut` in `tests/bugs/test_given_up_attempts.py`.
+
+Nothing new was built for native code. It would take a system call filter that holds up `open`, and that forbids `sudo` and other setuid programs in every task.
 
 ## Tests
 

@@ -32,13 +32,15 @@ A repeat that died after it had reopened the file still left it short, since its
 
 A repeat that outlasts the bound also makes the task run once more. It is stopped if it does nothing for 20 s, since the next run may need a lock that it holds.
 
+That now goes for each repeat that hangs, whatever the task has met before, and for a task with `backup=False`. Such a task's repeat is not stopped for doing
+nothing, so it is not waited for a second time. Either kind is killed at its next write through Python, so that the next run is the last to write.
+If the repeat of a task with `backup=False` keeps a lock that the next run needs, the task now waits for it, where it used to return with its file short.
+
 ## What is left
 
-`a_repeat_that_hangs` in `tests/bugs/test_checked.py` has a case for the first of these, which is expected to fail. The others are reasoned. The file may stay short if:
+These are reasoned. The file may stay short if:
 
-- the repeat outlasts the bound, and its task has `backup=False`. The third run was built for those too. But such a repeat may not be stopped, so the result waited for it twice,
-  and `a_repeat_that_hangs_delays_its_result_only_for_a_while` failed. Not waiting the second time is left to try, though the repeat may hold a lock for good;
-- a repeat hangs after the task has run again for another, or after its outputs were given up three times;
+- a repeat that outlasted the bound wakes after the next run, and empties the file in native code;
 - a backup attempt loses its race, which is why the guide says not to ask for backups of such a task;
 - the earlier attempt's node comes back, reopens the file, and is lost before the later attempt returns.
 
@@ -51,6 +53,9 @@ An attempt that was out of reach when the result became ready is [W70](W70-runni
 five endings, and each was seen to fail without the fix. Its task writes the file whole on a third run, on whichever node.
 
 The two `a_repeat_is_waited_for_though…` fail without the wait for `backup=True` and for chains. In the second, the next task counted 0 rows of 50, with no error.
+
+`a_repeat_that_hangs_does_not_leave_the_file_short[never]` was expected to fail, and passes. `a_repeat_that_hangs_delays_its_result_only_for_a_while` pinned
+that such a task runs only twice. It now demands exactly three runs, within the same time.
 
 ## Cost
 

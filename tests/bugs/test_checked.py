@@ -431,9 +431,7 @@ def test_the_next_task_of_a_chain_runs_once_if_it_reads_no_file(sandboxed):
     sandboxed(the_next_task_of_a_chain_counts, "count_own_runs", 1)
 
 
-@pytest.mark.parametrize(
-    "backup", ["", pytest.param("never", marks=pytest.mark.xfail(reason="W9", strict=True))]
-)
+@pytest.mark.parametrize("backup", ["", "never"])
 def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed, backup):
     sandboxed(a_repeat_dies_with_its_file_open, "hangs", backup)
 

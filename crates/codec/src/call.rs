@@ -20,6 +20,8 @@ pub struct Program<'a> {
     /// The pickled tuple of the exception classes to retry, if there are any.
     #[serde(borrow, with = "serde_bytes")]
     pub retry_on: Option<&'a [u8]>,
+    /// The handles that those classes close over.
+    pub retry_mentions: Vec<Mention>,
     /// Unlike the template's `returns`, it may be 0.
     pub num_returns: u32,
     /// From this argument on, a handle's value arrives as a function that loads it, so that the task can first set up its

@@ -20,12 +20,12 @@ use crate::policy::{ClusterView, Hubs, Trees};
 use crate::prints::Prints;
 use crate::processes::Processes;
 use crate::reads::{ReadEnd, ReadId};
-use crate::runner::Doom;
+use crate::runner::{Doom, SlotId};
 use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
     Answer, Cancellation, CopyId, Effect, Extent, Failure, Happening, Incarnation, Message, NodeId, Peer,
-    ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, TaskSeq, Time,
+    ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull, TaskId, Time,
 };
 
 #[derive(Clone, Debug)]
@@ -66,11 +66,10 @@ pub(crate) enum Signal {
     /// Something that this node has borrowed has turned out to have a dead owner.
     LenderLost,
     Kill(ProcessId, Doom),
-    CancelChildren {
-        process: ProcessId,
-        children: Vec<TaskSeq>,
-        how: Cancellation,
-    },
+    /// Those of an attempt on this node.
+    CancelChildren(SlotId, Cancellation),
+    /// Those of the ended attempts of a task that is owned here.
+    CancelBranches(TaskId, Cancellation),
 }
 
 #[derive(Clone, Debug)]

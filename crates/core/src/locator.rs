@@ -15,6 +15,8 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
     Read(Item),
+    /// A read of a task with a time limit, to learn whether it waits only for a rebuild.
+    TimeLimit(Item),
     /// A pending task, for an input that another process owns.
     Task {
         owner: ProcessId,
@@ -25,7 +27,7 @@ pub(crate) enum Asker {
 impl Asker {
     pub fn process(self) -> ProcessId {
         match self {
-            Self::Read(item) => item.read.process,
+            Self::Read(item) | Self::TimeLimit(item) => item.read.process,
             Self::Task { owner, .. } => owner,
         }
     }
@@ -261,7 +263,7 @@ impl Locator {
         self.by_node.get(&node).into_iter().flatten().flat_map(|(&(result, _), askers)| {
             askers.iter().filter_map(move |asker| match asker {
                 Asker::Task { owner, task } => Some((owner, task, result)),
-                Asker::Read(_) => None,
+                Asker::Read(_) | Asker::TimeLimit(_) => None,
             })
         })
     }

@@ -104,6 +104,8 @@ struct Read {
     /// How many more must be ready.
     short: usize,
     wants_all: bool,
+    /// Its task has a time limit, so it also asks which of its results have finished.
+    is_timed: bool,
     /// The first error. A `wait` reports none.
     failure: Option<Arc<Failure>>,
     opened: Time,
@@ -114,7 +116,10 @@ struct Read {
 
 #[derive(Clone, Debug)]
 enum Progress {
-    Locating,
+    Locating {
+        /// Its task is known to have finished, so the value is only being found or rebuilt.
+        has_finished: bool,
+    },
     Fetching(Checksum),
     /// A `wait` keeps no view.
     Ready(Option<View>),
@@ -152,6 +157,7 @@ impl Reads {
             unfetched: VecDeque::new(),
             fetching: 0,
             is_overdue: false,
+            is_timed: false,
             short: enough,
             failure: None,
             opened: now,
@@ -175,6 +181,37 @@ impl Reads {
         self.open.contains_key(&id)
     }
 
+    /// Call it as a task with a time limit opens a read. See [`has_finished`](Self::has_finished).
+    pub fn ask_if_finished(&mut self, id: ReadId, Services { cx, locator, .. }: &mut Services) {
+        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need() == Need::Value) else {
+            return;
+        };
+        read.is_timed = true;
+        for (index, (result, progress)) in (0..).zip(&read.items) {
+            if matches!(progress, Progress::Locating { .. }) {
+                let item = Item { read: id, index, serial: read.serial };
+                locator.ask(*result, Need::Finished, Asker::TimeLimit(item), cx);
+            }
+        }
+    }
+
+    pub fn on_finished(&mut self, item: Item, answer: &Answer) {
+        if let Some(read) = self.open.get_mut(&item.read).filter(|it| it.serial == item.serial)
+            && let (_, Progress::Locating { has_finished }) = &mut read.items[item.index as usize]
+        {
+            *has_finished |= *answer == Answer::Finished;
+        }
+    }
+
+    /// Whether enough of a read's results have finished, so that it waits only for their values. `None` if it has no results.
+    pub fn has_finished(&self, id: ReadId) -> Option<bool> {
+        let read = self.open.get(&id).filter(|read| !read.items.is_empty())?;
+        let on_their_way = read.items.iter().filter(|(_, progress)| {
+            matches!(progress, Progress::Locating { has_finished: true } | Progress::Fetching(_))
+        });
+        Some(read.short > 0 && on_their_way.take(read.short).count() == read.short)
+    }
+
     pub fn opened(&self, id: ReadId) -> Option<Time> {
         Some(self.open.get(&id)?.opened)
     }
@@ -186,7 +223,8 @@ impl Reads {
     /// Some of the results whose owners a read is waiting to hear from: the first, and one page of the rest.
     pub fn awaited(&self, id: ReadId, page: usize) -> impl Iterator<Item = ResultId> {
         let items = self.open.get(&id).map_or(&[][..], |read| &read.items);
-        let is_awaited = |(_, progress): &&(ResultId, Progress)| matches!(progress, Progress::Locating);
+        let is_awaited =
+            |(_, progress): &&(ResultId, Progress)| matches!(progress, Progress::Locating { .. });
         let last_of_first = (0..).zip(items).filter(|(_, item)| is_awaited(item)).nth(HURRIED - 1);
         let (first, rest) = items.split_at(last_of_first.map_or(items.len(), |(index, _)| index + 1));
         let page = rest.chunks(HURRIED).nth(page % rest.len().div_ceil(HURRIED).max(1)).unwrap_or_default();
@@ -407,7 +445,7 @@ impl Read {
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
         let item = Item { read: id, index: self.items.len() as u32, serial: self.serial };
-        self.items.push((result, Progress::Locating));
+        self.items.push((result, Progress::Locating { has_finished: false }));
         let Some(answer) = known(result, self.mode, services) else {
             self.unasked.push_back(item.index);
             return Ok(());
@@ -419,6 +457,9 @@ impl Read {
         let result = self.items[item.index as usize].0;
         if locator.ask(result, self.mode.need(), Asker::Read(item), cx) && result.owner.node != cx.me.node {
             self.not_before = self.not_before.max(cx.now + ROUND_TRIP);
+        }
+        if self.is_timed {
+            locator.ask(result, Need::Finished, Asker::TimeLimit(item), cx);
         }
         // Only a tick tells of a loss that has no verdict, so a read with no timeout would never hear of it.
         if locator.has_given_up_on(result.owner.node) {
@@ -458,7 +499,7 @@ impl Read {
     /// An error ends the whole read.
     fn on_answer(&mut self, item: Item, answer: Answer, services: &mut Services) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
-        let is_confirmation = !matches!(progress, Progress::Locating)
+        let is_confirmation = !matches!(progress, Progress::Locating { .. })
             || self.mode == ReadMode::Get && answer == Answer::Finished;
         if is_confirmation {
             match answer {
@@ -515,7 +556,7 @@ impl Read {
                 Err(Arc::new(Failure { node: services.cx.me.node, ..failure }))
             }
             Err(Unavailable::NoSource) => {
-                *progress = Progress::Locating;
+                *progress = Progress::Locating { has_finished: true };
                 services.locator.ask(*result, Need::Value, Asker::Read(item), &mut services.cx);
                 return Ok(());
             }
@@ -600,12 +641,12 @@ impl Read {
     fn abandon(self, id: ReadId, services: &mut Services) {
         for (index, (result, progress)) in (0..).zip(self.items) {
             match progress {
-                Progress::Locating => {
-                    services.locator.withdraw(
-                        result,
-                        self.mode.need(),
-                        Asker::Read(Item { read: id, index, serial: self.serial }),
-                    );
+                Progress::Locating { .. } => {
+                    let item = Item { read: id, index, serial: self.serial };
+                    services.locator.withdraw(result, self.mode.need(), Asker::Read(item));
+                    if self.is_timed {
+                        services.locator.withdraw(result, Need::Finished, Asker::TimeLimit(item));
+                    }
                 }
                 Progress::Ready(Some(view)) => services.store.unpin_view(&view),
                 Progress::Fetching(_) | Progress::Ready(None) => {}

@@ -1,4 +1,4 @@
-//! The date, which is only ever shown to people. Every decision goes by the monotonic clock.
+//! The date, which is shown to people. Every wait is timed by the monotonic clock.
 
 use std::time::UNIX_EPOCH;
 

@@ -24,6 +24,7 @@ mod reachability;
 mod running;
 mod shell;
 mod stderr;
+mod suspension;
 mod watch;
 pub mod wire;
 mod workers;

@@ -29,6 +29,7 @@ use crate::lull::LullWatch;
 use crate::memory::Memory;
 use crate::phase::{Phase, SharedPhase};
 use crate::reachability::{LoopbackWatch, Reachability, Step};
+use crate::suspension::SuspensionWatch;
 use crate::wire::Pass;
 use crate::workers::{Launch, Workers};
 use crate::{Driver, NodeOptions, Requests, StartError, Stopped, calendar};
@@ -65,6 +66,7 @@ pub struct Shell {
     logs: LogKeeper,
     alarm: Alarm,
     lulls: LullWatch,
+    suspensions: SuspensionWatch,
     /// Present until the node first joins, if it is not to wait for ever.
     patience: Option<(Heads, Duration)>,
     reachability: Reachability,
@@ -135,6 +137,7 @@ impl Shell {
             workers,
             alarm: Alarm::new()?,
             lulls: LullWatch::new(Instant::now()),
+            suspensions: SuspensionWatch::new(),
             patience: options.head_patience.map(|patience| (options.heads.clone(), patience)),
             reachability,
             notice: None,
@@ -273,6 +276,9 @@ impl Shell {
     fn turn(&mut self, driver: &mut Option<&mut dyn Driver>) -> Instant {
         let start = Instant::now();
         let now = self.time(start);
+        if self.suspensions.has_resumed() {
+            self.core.note_suspension(now);
+        }
         for event in self.events.drain(..) {
             self.core.handle(now, event);
         }

@@ -88,6 +88,7 @@ pub struct Template {
     registry: Arc<Registry>,
     /// Keeps `carried` held.
     _code: Py<Code>,
+    _retry_handles: Vec<Py<ObjectRef>>,
 }
 
 #[pymethods]
@@ -122,6 +123,7 @@ impl Template {
             function,
             identity: code.get().identity,
             time: code.get().time,
+            retry_mentions: handle::mentions(retry_on.as_ref().map_or(&[], |classes| &classes.handles))?,
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
             deferred_from: options.deferred_from,
@@ -151,14 +153,15 @@ impl Template {
         let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
         template.id = id;
         session.templates.define(template);
-        let (carried, registry) = (handle::live(&program.mentions).collect(), Arc::clone(&session.templates));
+        let carried = handle::live(&program.mentions).chain(handle::live(&program.retry_mentions)).collect();
         Ok(Self {
             id,
             name,
             num_returns: program.num_returns,
             carried,
             stored,
-            registry,
+            registry: Arc::clone(&session.templates),
+            _retry_handles: retry_on.map(|classes| classes.handles).unwrap_or_default(),
             _code: code.unbind(),
         })
     }
@@ -194,6 +197,9 @@ impl Template {
             carried.dedup();
         }
         let site = session.sites.current(py, Some(&self.name), &session.channel)?;
+        if session.channel.is_open() {
+            activity.await_lease_to_submit(py, &session.channel)?;
+        }
         let seq = TaskSeq::of_first_output(session.number(self.num_returns.max(1)));
         let call = Call { seq, template: self.id, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));

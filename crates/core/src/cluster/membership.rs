@@ -39,6 +39,8 @@ pub(crate) struct Membership {
     /// What peers have shown it since, and no update has confirmed.
     hearsay: BTreeMap<NodeId, Recency>,
     verdicts_expected_until: Time,
+    /// The machine has been suspended since a head was last heard, and nobody knows for how long.
+    was_suspended: bool,
     /// After a time with no head, peers have until then to reach this node again.
     reconnecting_until: Time,
     /// A head that has just been found may listen until then, before it allocates any node.
@@ -91,6 +93,7 @@ impl Membership {
             version: None,
             hearsay: BTreeMap::new(),
             verdicts_expected_until: Time::default(),
+            was_suspended: false,
             reconnecting_until: Time::default(),
             listening_until: Time::default(),
             silent_drivers: Vec::new(),
@@ -149,9 +152,14 @@ impl Membership {
         self.absent_drivers.entry(node).and_modify(|until| *until = now + VERDICT_AFTER);
     }
 
+    pub fn on_suspension(&mut self) {
+        self.was_suspended = true;
+    }
+
     /// No peer gives up on a node within a shorter silence.
     fn has_missed_head(&self, now: Time) -> bool {
-        self.standing != Standing::New && now >= self.verdicts_expected_until + HEAD_SILENCE
+        self.standing != Standing::New
+            && (self.was_suspended || now >= self.verdicts_expected_until + HEAD_SILENCE)
     }
 
     fn expect_verdicts(&mut self, now: Time) {
@@ -161,7 +169,7 @@ impl Membership {
         if self.standing != Standing::New && !self.expects_verdicts(now) {
             self.listening_until = now + CATCH_UP + HEAD_SILENCE;
         }
-        self.verdicts_expected_until = now + HEAD_SILENCE;
+        (self.verdicts_expected_until, self.was_suspended) = (now + HEAD_SILENCE, false);
     }
 
     /// Whether a head that is in touch says that this driver is silent, and has put off its verdict.

@@ -382,6 +382,7 @@ impl Node {
             self.runner.retain_unsettled(node, &mut services.cx);
         }
         self.runner.on_submitter_gone(node, services);
+        self.descendants.part_from(node);
         self.owners.strike_holder(node, departure, services.cx.now);
         for ended in services.placement.on_lost(node, services.cx.now) {
             self.owners.prolong_cover(ended.task, services);
@@ -408,6 +409,7 @@ impl Node {
         }
         let Services { cx, borrows, processes, store, .. } = &mut self.services;
         processes.close(process, borrows, store, cx);
+        self.leave_children(process);
         self.runner.on_exited(process, exit, claimed, &mut self.services);
     }
 

@@ -5,8 +5,8 @@ use crate::context::Services;
 use crate::locator::Asker;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, Cause, CopyId, Failure, Incarnation, JobId, Message, Need, NodeId, Outcome, Peer,
-    ProcessId, Refusal, Reply, ResultId, Round, RunState, Violation, Wanter,
+    Answer, AttemptId, Cause, ChildOrder, CopyId, Failure, Incarnation, JobId, Message, Need, NodeId,
+    Outcome, Peer, ProcessId, Refusal, Reply, ResultId, Round, RunState, Stop, Violation, Wanter,
 };
 
 impl Node {
@@ -121,7 +121,14 @@ impl Node {
                 }
             }
             Message::Settled(attempt) => self.runner.on_settled(slot(attempt), services),
-            Message::Stop { attempt, how } => self.runner.on_stop(slot(attempt), how, services),
+            Message::Stop { attempt, how } => self.on_stop(slot(attempt), how),
+            Message::HasChildren(attempt) => {
+                if let Some(task) = services.placement.task_of(from, attempt) {
+                    self.descendants.add_branch(task, from, attempt);
+                }
+            }
+            Message::ChildrenEnded { task, attempt } => self.descendants.remove_branch(task, from, attempt),
+            Message::ToChildren { attempt, order } => self.order_children(slot(attempt), order),
             Message::Promote { attempt, rank } => {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
             }
@@ -239,6 +246,17 @@ impl Node {
         }
     }
 
+    fn on_stop(&mut self, slot: SlotId, how: Stop) {
+        self.runner.on_stop(slot, how, &mut self.services);
+        // The attempt's end has crossed this. A running one has its children cancelled when it is interrupted.
+        if let Stop::Cancel(how) = how
+            && how.recursive
+            && self.descendants.has_ended(slot)
+        {
+            self.order_children(slot, ChildOrder::Cancel(how));
+        }
+    }
+
     fn on_long_run(&mut self, from: NodeId, attempt: AttemptId, state: RunState) {
         let services = &mut self.services;
         services.placement.on_long_run(from, attempt, state, &mut services.cx);
@@ -269,6 +287,7 @@ impl Node {
         self.runner.on_read(ended.task.owner, self.owners.inputs_of(ended.task));
         if let Outcome::Returned { read, .. } = &outcome {
             self.runner.on_read(ended.task.owner, read);
+            self.descendants.on_returned(ended.task, (from, attempt), &mut self.services.cx);
         }
         self.owners.on_ended(from, ended, outcome, &mut self.services);
     }

@@ -14,9 +14,11 @@
 //! | `last_warnings` | unread failures, to a driver that is leaving |
 //! | `group_ends` | processes that wait for a pool's workers to exit |
 //! | `repeats` | attempts of finished tasks, which a driver that is leaving waits for |
+//! | `descendants` | orders for all the tasks that descend from one |
 //! | `inquiries` | what people ask |
 
 mod admission;
+mod descendants;
 mod fates;
 mod grace;
 mod group_ends;
@@ -36,6 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::admission::Admission;
+use self::descendants::Descendants;
 use self::group_ends::GroupWait;
 use self::parking::Parking;
 use self::presumption::{Bearings, Polls};
@@ -97,6 +100,7 @@ pub struct Node {
     unanswered: Unanswered,
     last_warnings: Option<last_warnings::LastWarnings>,
     repeats: Repeats,
+    descendants: Descendants,
     group_waits: Vec<GroupWait>,
     /// Whether anything has happened since the last tick that the next may have to follow up.
     has_had_events: bool,
@@ -147,6 +151,7 @@ impl Node {
             is_drained: false,
             last_warnings: None,
             repeats: Repeats::default(),
+            descendants: Descendants::default(),
             group_waits: Vec::new(),
             has_left: false,
         }
@@ -222,6 +227,13 @@ impl Node {
     /// Whether the head is silent though its machine answers. If so, this node is not the one that is cut off.
     pub fn note_head_down(&mut self, is_down: bool) {
         self.services.cx.suspicion.note_head_down(is_down);
+    }
+
+    /// The machine may have been suspended, for a time that `now` leaves out. Call it before the events that have come since.
+    pub fn note_suspension(&mut self, now: Time) {
+        self.runner.end_leases(now);
+        self.membership.on_suspension();
+        self.await_late_holds(now);
     }
 
     /// Says goodbye to the head and to peers, and ends the driver's tasks. Poll once more, then stop.
@@ -508,8 +520,9 @@ impl Node {
         for process in self.runner.overdue_workers(now) {
             self.hurry_for(process, |_, _| true);
         }
-        self.runner.enforce_time_limits(gap, &mut self.services.cx);
+        self.runner.enforce_time_limits(gap, &self.reads, &mut self.services.cx);
         self.review_group_waits();
+        self.descendants.tick(&self.owners, &mut self.services.cx);
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

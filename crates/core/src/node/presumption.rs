@@ -62,10 +62,13 @@ impl Node {
             _ => owners.job_of(process).is_some_and(|job| bearings.is_in_touch(job, now)),
         };
         let is_told = |node, asker| match asker {
-            Asker::Read(Item { read, .. }) => reads.opened(read).is_some_and(|opened| {
-                let since = polls.0.get(&(read.process, node)).map_or(opened, |&polled| polled.min(opened));
-                is_in_touch(read.process) || now - since >= PRESUME_LOST_AFTER
-            }),
+            Asker::Read(Item { read, .. }) | Asker::TimeLimit(Item { read, .. }) => {
+                reads.opened(read).is_some_and(|opened| {
+                    let since =
+                        polls.0.get(&(read.process, node)).map_or(opened, |&polled| polled.min(opened));
+                    is_in_touch(read.process) || now - since >= PRESUME_LOST_AFTER
+                })
+            }
             Asker::Task { owner, .. } => is_in_touch(owner),
         };
         for &node in &lost {

@@ -7,7 +7,7 @@ use crate::context::Services;
 use crate::owner::Owners;
 use crate::reads::{Known, ReadId};
 use crate::{
-    Cover, Effect, Ending, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request,
+    Caller, Cover, Effect, Ending, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request,
     RequestId, ResultId, Violation, Wanter,
 };
 
@@ -48,7 +48,13 @@ impl Node {
                     return;
                 }
                 self.runner.note_parent(process, call.seq, template.backup, caller, &mut services.cx);
-                let (depth, ancestry) = self.runner.on_submit(process, call.seq, caller, &services.cx);
+                let (depth, ancestry) = self.runner.on_submit(process, caller, &services.cx);
+                if let Some((slot, parent)) =
+                    self.runner.running_attempt(process).filter(|_| caller == Caller::Task)
+                {
+                    let child = OwnerId { node: services.cx.me.node, process }.task(call.seq);
+                    self.descendants.on_submit(slot, parent, child);
+                }
                 owner.submit(call, template.clone(), depth, ancestry, services);
             }
             Request::Create { request, size } => {
@@ -126,8 +132,8 @@ impl Node {
             Request::SideRead(request) => self.runner.on_side_read(process, request),
             Request::Meanwhile(doing) => self.runner.on_meanwhile(process, doing, &mut services.cx),
             Request::SubprocessTerminated => self.runner.on_subprocess_terminated(process, &mut services.cx),
-            Request::AwaitLease { request, has_begun } => {
-                self.runner.on_await_lease(process, request, has_begun, &mut services.cx)
+            Request::AwaitLease { request, purpose } => {
+                self.runner.on_await_lease(process, request, purpose, &mut services.cx)
             }
             Request::Began => self.runner.on_began(process, services.cx.now),
             Request::Importing(is_importing) => {
@@ -140,7 +146,8 @@ impl Node {
                 if owner.take_used_other_platforms() {
                     self.runner.on_other_platforms(process);
                 }
-                self.runner.on_done(process, ending, services);
+                self.leave_children(process);
+                self.runner.on_done(process, ending, &mut self.services);
             }
             Request::Print(printed) => {
                 if let Some(job) = self.runner.job_of(process) {
@@ -246,6 +253,9 @@ impl Node {
         }
         self.take_bearings_for_read(id.process, &results);
         self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
+        if self.runner.is_timed(id.process, self.services.cx.now) {
+            self.reads.ask_if_finished(id, &mut self.services);
+        }
         self.reads.is_open(id)
     }
 }

@@ -8,7 +8,8 @@ use crate::reads::{ReadEnd, ReadId};
 use crate::runner::Runner;
 use crate::store::{Taker, Unavailable};
 use crate::{
-    Blob, CopyId, Effect, Extent, Message, ProcessId, Refusal, Reply, RequestId, ResultId, StoreFull,
+    Blob, ChildOrder, CopyId, Effect, Extent, Message, ProcessId, Refusal, Reply, RequestId, ResultId,
+    StoreFull,
 };
 
 impl Node {
@@ -20,6 +21,9 @@ impl Node {
                 Signal::Opened { gate, refused } => self.on_opened(gate, refused),
                 Signal::Located { asker: Asker::Read(item), answer, .. } => {
                     self.reads.on_located(item, answer, services)
+                }
+                Signal::Located { asker: Asker::TimeLimit(item), answer, .. } => {
+                    self.reads.on_finished(item, &answer)
                 }
                 Signal::Located { asker: Asker::Task { owner, task }, result, answer } => {
                     if let Some(owner) = self.owners.of(owner) {
@@ -36,12 +40,9 @@ impl Node {
                 Signal::PassingFailure(read, lender) => self.runner.on_passing_failure(read, lender),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
-                Signal::CancelChildren { process, children, how } => {
-                    if let Some(owner) = self.owners.of(process) {
-                        for child in children {
-                            owner.cancel(child.first_output(), how, services);
-                        }
-                    }
+                Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
+                Signal::CancelBranches(task, how) => {
+                    self.descendants.order(task, ChildOrder::Cancel(how), &mut services.cx)
                 }
             }
         }

@@ -10,7 +10,7 @@ use super::ending::RunEnd;
 use super::entry::{Stage, Value};
 use super::tasks::Phase;
 use super::{ending, exceptions, retries, securing, stalling, starting, unread};
-use crate::context::Services;
+use crate::context::{Services, Signal};
 use crate::timing::{DISK_OUTAGE_LIMIT, DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
     Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId, Seq,
@@ -235,6 +235,9 @@ pub(super) fn cancel(books: &mut Books, result: Seq, cancellation: Cancellation,
         Some(_) => {
             let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
             stop(books, seq, failure, how, services);
+            if cancellation.recursive {
+                services.cx.signal(Signal::CancelBranches(books.results.owner.task(seq), cancellation));
+            }
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {

@@ -1,4 +1,5 @@
-//! Lets a *repeat* finish: an attempt that is still out when another attempt of its task has returned, or a rebuild.
+//! Lets a *repeat* finish: an attempt that is still out when another attempt of its task has returned, a rebuild,
+//! or a task that descends from either.
 //!
 //! After a fault, two attempts may overlap. The later has then reopened the file that the earlier wrote, and a reader
 //! would find it half written. So a result is not ready while a repeat that is within reach is still running. One that
@@ -11,6 +12,7 @@
 //! unless it stays busy and holds a lock that the next run needs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::books::Books;
@@ -21,7 +23,9 @@ use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::policy::Scheduler;
 use crate::timing::STALL_PATIENCE;
-use crate::{AttemptId, BackupRule, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time};
+use crate::{
+    Ancestry, AttemptId, BackupRule, ChildOrder, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time,
+};
 
 /// Besides its function's time, a repeat may need this long for a new worker and its imports.
 const START_ALLOWANCE: Duration = Duration::from_secs(10);
@@ -42,6 +46,8 @@ pub(super) struct Repeats {
     leftovers: Set<AttemptId>,
     /// The attempts that were out when another of their task stopped part-way.
     spoiled: Set<AttemptId>,
+    /// The attempts that were waited for in vain, so that their tasks ran again.
+    hung: Set<AttemptId>,
     is_driver_told: bool,
     is_job_ending: bool,
 }
@@ -62,6 +68,7 @@ pub(super) fn on_returned(books: &mut Books, runner: NodeId, ended: Ended, servi
     books.repeats.held.remove(&seq);
     let task = books.tasks.get(seq).expect("it has a run");
     let others = &task.run.as_ref().expect("it has a run").attempts;
+    order_children(others, cx);
     if others.is_empty() || task.is_racing() {
         return;
     }
@@ -77,22 +84,32 @@ pub(super) fn hold_back(books: &mut Books, seq: TaskSeq, services: &mut Services
     let may_be_stopped = books.tasks.task(seq).template.backup != BackupRule::Never;
     let run = books.tasks.run(seq);
     let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
-    let may_write = || run.attempts.iter().filter(|&&(node, it)| !services.placement.has_returned(node, it));
+    // One that has hung is waited for a second time only if it may be stopped meanwhile.
+    let hung = &mut books.repeats.hung;
+    let is_awaited = |&(node, it): &(NodeId, AttemptId)| {
+        !services.placement.has_returned(node, it) && (may_be_stopped || !hung.contains(&it))
+    };
+    let may_write: Vec<_> = run.attempts.iter().copied().filter(is_awaited).collect();
+    let may_write = || may_write.iter();
     let in_reach = may_write().filter(|&&(node, _)| is_in_reach(node));
     held.awaited_from = in_reach.fold(held.awaited_from, |first, &(_, attempt)| first.min(attempt));
     let awaited = || may_write().filter(|&&(_, attempt)| attempt >= held.awaited_from);
     let is_any_silent = awaited().any(|&(node, _)| !is_in_reach(node));
     let is_overdue = services.cx.now >= held.until;
     let is_hung = is_overdue && !is_any_silent;
-    if awaited().next().is_none() || (is_hung && !(may_be_stopped && run.times_doubted < DOUBTS_LIMIT)) {
+    if awaited().next().is_none() || (is_hung && awaited().all(|(_, it)| hung.contains(it))) {
         return false;
     }
     let silence = awaited().map(|&(node, _)| services.cx.suspicion.silence(node, services.cx.now)).max();
     if is_hung {
-        // It may have emptied the task's file, so the task runs again, but only once. That run may need a lock that it holds.
+        // It may have emptied the task's file, so the task runs again, once for each such attempt. That run may need a
+        // lock that it holds, and must be the last to write.
         let how = Stop::IfStalled { for_ms: STALL_PATIENCE.as_millis() as u32 };
-        awaited().for_each(|&(node, attempt)| services.cx.send(node, Message::Stop { attempt, how }));
-        run.times_doubted = DOUBTS_LIMIT;
+        for &(node, attempt) in awaited() {
+            hung.insert(attempt);
+            services.cx.send(node, Message::Stop { attempt, how: Stop::BeforeItWrites });
+            services.cx.send(node, Message::Stop { attempt, how });
+        }
     }
     run.phase = held.phase();
     // With no head, there may never be a verdict.
@@ -134,6 +151,7 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
 /// Returns whether the attempt's outputs are spoiled.
 pub(super) fn on_ended(books: &mut Books, ended: Ended, outcome: &Outcome, services: &mut Services) -> bool {
     books.repeats.leftovers.remove(&ended.id);
+    books.repeats.hung.remove(&ended.id);
     let has_stopped_part_way = matches!(
         outcome,
         Outcome::WorkerDied(_) | Outcome::Raised { .. } | Outcome::TooLate(_) | Outcome::FilesChanged(_)
@@ -181,6 +199,29 @@ pub(super) fn on_run_ended(books: &mut Books, seq: TaskSeq, run: &Run, end: &Run
     }
 }
 
+/// A task is submitted.
+pub(super) fn inherit(books: &mut Books, ancestry: &Ancestry, cx: &mut Context) {
+    if ancestry.is_repeat || ancestry.is_rebuild {
+        tell_driver(books, cx);
+    }
+}
+
+/// The task descends from a repeat, and so do the children of its attempts.
+pub(super) fn count_as_repeat(books: &mut Books, seq: TaskSeq, cx: &mut Context) {
+    if books.tasks.phase(seq).is_some() {
+        let run = books.tasks.run(seq);
+        Arc::make_mut(run.ancestry.get_or_insert_default()).is_repeat = true;
+        order_children(&run.attempts, cx);
+        tell_driver(books, cx);
+    }
+}
+
+fn order_children(attempts: &[(NodeId, AttemptId)], cx: &mut Context) {
+    for &(node, attempt) in attempts {
+        cx.send(node, Message::ToChildren { attempt, order: ChildOrder::CountAsRepeats });
+    }
+}
+
 /// A driver that leaves asks only the nodes that have said this, besides its own.
 pub(super) fn tell_driver(books: &mut Books, cx: &mut Context) {
     let driver = books.results.job.driver();
@@ -197,13 +238,22 @@ pub(super) fn on_job_ending(
     policy: &Scheduler,
 ) -> Option<Duration> {
     books.repeats.is_job_ending = true;
-    (books.repeats.leftovers.contains(&attempt) || is_rebuild(books, seq))
+    (books.repeats.leftovers.contains(&attempt) || is_rebuild(books, seq) || descends_from_repeat(books, seq))
         .then(|| patience(books, seq, policy))
 }
 
-/// Whether the task is a rebuild that the end of its job would cut short.
+/// Whether the task is a repeat that the end of its job would cut short. A descendant that is held may still start, since the
+/// repeat that submitted it may be waiting for it with a file open.
 pub(super) fn is_too_late(books: &Books, seq: TaskSeq) -> bool {
-    books.repeats.is_job_ending && is_rebuild(books, seq)
+    let is_held =
+        || books.tasks.get(seq).is_some_and(|task| task.outputs(seq).any(|it| books.results.is_held(it)));
+    books.repeats.is_job_ending
+        && (is_rebuild(books, seq) || (descends_from_repeat(books, seq) && !is_held()))
+}
+
+fn descends_from_repeat(books: &Books, seq: TaskSeq) -> bool {
+    let ancestry = books.tasks.get(seq).and_then(|task| task.run.as_ref()?.ancestry.as_ref());
+    ancestry.is_some_and(|it| it.is_repeat || it.is_rebuild)
 }
 
 fn is_rebuild(books: &Books, seq: TaskSeq) -> bool {

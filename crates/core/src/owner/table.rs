@@ -99,6 +99,7 @@ impl Owner {
         if let Some(ancestry) = ancestry {
             poison::inherit(books, seq, &ancestry, services);
             verifying::inherit(books, seq, &ancestry, services);
+            repeats::inherit(books, &ancestry, &mut services.cx);
             books.tasks.run(seq).ancestry = Some(ancestry);
         }
         starting::begin(books, seq, services);
@@ -330,6 +331,11 @@ impl Owner {
             }
             RunState::Submitting | RunState::Running { .. } | RunState::Waiting => {}
         }
+    }
+
+    /// The task descends from an attempt whose work another has done.
+    pub fn count_as_repeat(&mut self, task: TaskSeq, cx: &mut Context) {
+        repeats::count_as_repeat(&mut self.books, task, cx);
     }
 
     /// The job's driver is leaving. If this attempt is a repeat, returns how long to wait for it.
@@ -644,6 +650,10 @@ impl Owner {
 
     pub fn is_pending(&self, task: TaskSeq) -> bool {
         self.books.tasks.get(task).is_some_and(|task| task.run.is_some() && !task.is_asleep())
+    }
+
+    pub fn is_in_first_run(&self, task: TaskSeq) -> bool {
+        self.books.tasks.get(task).and_then(|task| task.run.as_ref()).is_some_and(|run| !run.is_rebuild)
     }
 
     pub fn pending_template(&self, task: TaskSeq) -> Option<&Template> {

@@ -116,7 +116,7 @@ pub(super) struct Run {
     pub times_files_changed: u32,
     pub times_too_late: u8,
     pub times_input_missing: u8,
-    /// How often outputs were given up because another attempt's node was silent. One that hangs uses up the limit.
+    /// How often outputs were given up because another attempt's node was silent.
     pub times_doubted: u8,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,

@@ -83,8 +83,7 @@ impl Runner {
             Some(Halt::Redundant) => services.cx.signal(Signal::Kill(process, Doom::Stopped)),
             Some(Halt::Cancelled(how)) => {
                 if how.recursive {
-                    let children = std::mem::take(&mut worker.children);
-                    services.cx.signal(Signal::CancelChildren { process, children, how });
+                    services.cx.signal(Signal::CancelChildren(turn.slot, how));
                 }
                 if how.force {
                     services.cx.signal(Signal::Kill(process, Doom::Stopped));

@@ -1,8 +1,11 @@
 //! Holds up a task that a worker has already taken, for as long as its submitter may have given it up.
 //!
 //! Behind a cut, the task may have succeeded elsewhere. So its worker asks for a [lease](super::leases) before it empties a
-//! file or starts a subprocess, and before it calls a function that was slow to load. Everything else runs on, so a
-//! submitter that is only paused loses no work. If the task turns out to have succeeded, the worker is killed instead.
+//! file, starts a subprocess or submits a task, and before it calls a function that was slow to load. Everything else runs on,
+//! so a submitter that is only paused loses no work. If the task turns out to have succeeded, the worker is killed instead.
+//!
+//! A write trusts no clock, and takes a lease that was asked for after it began to wait. It takes one from the job's driver too,
+//! since the submitter may be an attempt that has itself been given up, on this side of a cut.
 //!
 //! Invariant: a wait ends only under a lease, or because its task has been interrupted or has ended.
 
@@ -13,7 +16,7 @@ use super::halting::Halt;
 use super::worker::Doom;
 use crate::context::{Context, Signal};
 use crate::timing::DRIVER_GRACE_PERIOD;
-use crate::{ProcessId, Reply, RequestId};
+use crate::{LeasePurpose, ProcessId, Reply, RequestId, Time};
 
 /// A worker is killed if its submitter has not answered for this long. No verdict may ever reach this node, and the task
 /// holds a CPU, and perhaps a lock that its replacement needs. A driver that is silent for so long loses its running work anyway.
@@ -22,7 +25,11 @@ const PATIENCE: Duration = DRIVER_GRACE_PERIOD.saturating_add(Duration::from_sec
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LeaseWait {
     request: RequestId,
-    has_begun: bool,
+    purpose: LeasePurpose,
+    /// The lease must have been asked for since then.
+    since: Time,
+    /// It has yet to hear from the job's driver.
+    awaits_driver: bool,
 }
 
 impl Runner {
@@ -30,16 +37,20 @@ impl Runner {
         &mut self,
         process: ProcessId,
         request: RequestId,
-        has_begun: bool,
+        purpose: LeasePurpose,
         cx: &mut Context,
     ) {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let halt = worker.running().and_then(|id| self.slots.get(id)?.halt);
         // A task that has been interrupted must be able to clean up, though its submitter may be gone.
-        if has_begun && matches!(halt, Some(Halt::Cancelled(_) | Halt::OwnerGone | Halt::SubmitterGone)) {
+        if purpose != LeasePurpose::Begin
+            && matches!(halt, Some(Halt::Cancelled(_) | Halt::OwnerGone | Halt::SubmitterGone))
+        {
             return answer(process, request, cx);
         }
-        worker.lease_waits.push(LeaseWait { request, has_begun });
+        let (since, awaits_driver) =
+            if purpose == LeasePurpose::Write { (cx.now, true) } else { (Time::default(), false) };
+        worker.lease_waits.push(LeaseWait { request, purpose, since, awaits_driver });
         self.review_waits_of(process, cx);
     }
 
@@ -60,21 +71,32 @@ impl Runner {
     fn review_waits_of(&mut self, process: ProcessId, cx: &mut Context) {
         let worker = self.pool.worker(process);
         let turn = worker.line.front().map(|turn| (turn.number, turn.slot));
-        worker.lease_waits.retain(|wait| {
+        let driver = worker.job.id.driver();
+        worker.lease_waits.retain_mut(|wait| {
+            let (since, leases) = (wait.since, &mut self.slots.leases);
             if let Some((turn, id)) = turn {
+                // A kill would not end the wait for a driver, since a submitter that is in reach would send the task again.
+                wait.awaits_driver &=
+                    !leases.has_since(driver, since, cx) && !leases.is_overdue(driver, PATIENCE, cx.now);
+                if wait.awaits_driver {
+                    leases.confirm(driver, since, cx);
+                }
                 match self.slots.get(id).and_then(|slot| slot.halt) {
-                    Some(_) if !wait.has_begun => cx.reply(process, Reply::Interrupt { turn }),
+                    Some(_) if wait.purpose == LeasePurpose::Begin => {
+                        cx.reply(process, Reply::Interrupt { turn })
+                    }
                     Some(Halt::Obsolete) => {
                         cx.signal(Signal::Kill(process, Doom::Stopped));
                         return true;
                     }
-                    _ if !self.slots.leases.has(id.submitter, cx) => {
+                    _ if !self.slots.leases.has_since(id.submitter, since, cx) => {
                         if self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
                             cx.signal(Signal::Kill(process, Doom::Stopped));
                         }
-                        self.slots.leases.renew(id.submitter, cx);
+                        self.slots.leases.confirm(id.submitter, since, cx);
                         return true;
                     }
+                    None | Some(Halt::Superseded) if wait.awaits_driver => return true,
                     _ => {}
                 }
             }

@@ -26,11 +26,15 @@ const RENEW_BEFORE: Duration = Duration::from_millis(750);
 pub(super) struct Leases {
     by_submitter: BTreeMap<NodeId, Lease>,
     next_review: Time,
+    /// The answer to a request that was made before this grants nothing, since the machine has been suspended meanwhile.
+    resumed: Time,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Lease {
     until: Time,
+    /// When the last request to have been answered was made.
+    confirmed: Time,
     /// When the request that has yet to be answered was made.
     asked: Option<Time>,
     /// Whether the last answer came after the lease that it granted had ended.
@@ -44,11 +48,21 @@ impl Leases {
 
     /// Asks for a lease, unless one has long to run or has been asked for.
     pub fn renew(&mut self, submitter: NodeId, cx: &mut Context) {
+        self.confirm(submitter, Time::default(), cx);
+    }
+
+    /// Whether there is a lease that was asked for no earlier than `since`. That holds even if every clock here had stopped before.
+    pub fn has_since(&self, submitter: NodeId, since: Time, cx: &Context) -> bool {
+        self.has(submitter, cx) && self.by_submitter.get(&submitter).is_none_or(|it| it.confirmed >= since)
+    }
+
+    /// Renews the lease, and does so too if it is older than `since`.
+    pub fn confirm(&mut self, submitter: NodeId, since: Time, cx: &mut Context) {
         if submitter == cx.me.node || cx.roster.is_dead(submitter) {
             return;
         }
         let lease = self.by_submitter.entry(submitter).or_default();
-        if lease.asked.is_none() && lease.until <= cx.now + RENEW_BEFORE {
+        if lease.asked.is_none() && (lease.until <= cx.now + RENEW_BEFORE || lease.confirmed < since) {
             lease.asked = Some(cx.now);
             cx.send(submitter, Message::AskLease);
         }
@@ -57,10 +71,10 @@ impl Leases {
     /// A late answer may itself have been held up by a cut. Two in a row show a slow submitter, whose tasks must still run.
     fn on_granted(&mut self, submitter: NodeId, now: Time) {
         let Some(lease) = self.by_submitter.get_mut(&submitter) else { return };
-        let Some(asked) = lease.asked.take() else { return };
+        let Some(asked) = lease.asked.take().filter(|&asked| asked >= self.resumed) else { return };
         let is_late = now - asked >= LASTS;
         lease.until = if is_late && lease.was_late { now } else { asked } + LASTS;
-        lease.was_late = is_late;
+        (lease.confirmed, lease.was_late) = (asked, is_late);
     }
 
     pub fn forget(&mut self, submitter: NodeId) {
@@ -80,6 +94,13 @@ impl Leases {
 }
 
 impl Runner {
+    /// The machine has been suspended, so every lease is older than it seems.
+    pub fn end_leases(&mut self, now: Time) {
+        let leases = &mut self.slots.leases;
+        (leases.resumed, leases.next_review) = (now, now);
+        leases.by_submitter.values_mut().for_each(|lease| (lease.until, lease.was_late) = (now, false));
+    }
+
     pub fn on_lease(&mut self, submitter: NodeId, services: &mut Services) {
         self.slots.leases.on_granted(submitter, services.cx.now);
         for id in self.slots.find(|id, slot| id.submitter == submitter && slot.stage == Stage::AwaitingLease)

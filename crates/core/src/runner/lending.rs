@@ -45,6 +45,12 @@ pub(super) struct HeldAnswer {
     yields: bool,
 }
 
+impl HeldAnswer {
+    pub fn has_values_of(&self, read: ReadId) -> bool {
+        self.read == read && self.needs_cpu
+    }
+}
+
 /// The state of a task since one of its reads first timed out.
 #[derive(Clone, Debug)]
 pub(super) struct Polling {

@@ -35,7 +35,6 @@ impl Runner {
         let worker = self.pool.worker(process);
         let (began, is_in_doubt) = (worker.since, !worker.doubts.is_empty());
         let (id, took_us) = worker.finish(ending.followable(), services);
-        let children = std::mem::take(&mut worker.children);
         worker.stop_waiting();
         self.pool.take_cpu(process, &mut self.slots.queue, services.cx.now);
         let slot = self.slots.slot(id);
@@ -47,7 +46,7 @@ impl Runner {
         if let Some(Halt::Cancelled(how)) = slot.halt
             && how.recursive
         {
-            services.cx.signal(Signal::CancelChildren { process, children, how });
+            services.cx.signal(Signal::CancelChildren(id, how));
         }
         let is_orphan = matches!(slot.halt, Some(Halt::OwnerGone | Halt::SubmitterGone));
         if slot.leader == Leader::Met && !is_orphan && !is_in_doubt {
@@ -110,6 +109,11 @@ impl Runner {
         for (position, (id, has_begun)) in unborn.into_iter().chain(in_line).enumerate() {
             let (slot, is_first) = (self.slots.slot(id), position == first);
             if has_begun {
+                if let Some(Halt::Cancelled(how)) = slot.halt
+                    && how.recursive
+                {
+                    services.cx.signal(Signal::CancelChildren(id, how));
+                }
                 let stint =
                     Stint::new(&slot.attempt, process, worker.since, services.cx.now, SpanEnd::WorkerDied);
                 services.cx.memoirs.spans.note(stint, &slot.template);
@@ -237,7 +241,6 @@ impl Runner {
         let worker = self.pool.worker(process);
         if worker.state == State::Busy && worker.line.is_empty() && !worker.is_revoking {
             worker.stop_waiting();
-            worker.children.clear();
             self.pool.end_grant(process, &mut self.slots.queue, cx.now);
             self.pool.rest(process, cx.now);
         }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::demand::Activity;
-use super::{Runner, long_runs};
+use super::halting::Halt;
+use super::{Runner, SlotId, long_runs};
 use crate::context::Context;
 use crate::reads::ReadId;
 use crate::{
-    Ancestry, Attempt, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskSeq, Time,
+    Ancestry, Attempt, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskId, Time,
 };
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
@@ -53,17 +54,30 @@ impl Runner {
     pub fn on_submit(
         &mut self,
         process: ProcessId,
-        task: TaskSeq,
         caller: Caller,
         cx: &Context,
     ) -> (u32, Option<Arc<Ancestry>>) {
         let Some(worker) = self.pool.get_mut(process) else { return (0, None) };
         let Some(parent) = worker.running() else { return (1, None) };
-        if caller == Caller::Task {
-            worker.children.push(task);
-        }
         let parent = &self.slots.slot(parent).attempt;
         (parent.rank.depth.saturating_add(1), ancestry_of_child(parent, caller, cx.me.node))
+    }
+
+    pub fn running_attempt(&self, process: ProcessId) -> Option<(SlotId, TaskId)> {
+        let id = self.pool.get(process)?.running()?;
+        Some((id, self.slots.get(id)?.attempt.task))
+    }
+
+    /// Whether the attempt's submitter will hear of its outcome.
+    pub fn has_submitter(&self, id: SlotId) -> bool {
+        self.slots.get(id).is_some_and(|slot| slot.halt != Some(Halt::SubmitterGone))
+    }
+
+    /// The tasks that the attempt submits from now on are repeats.
+    pub fn count_as_repeat(&mut self, id: SlotId) {
+        if self.slots.get(id).is_some() {
+            Arc::make_mut(self.slots.slot(id).attempt.ancestry.get_or_insert_default()).is_repeat = true;
+        }
     }
 
     /// The running task may have read a value that was made on another kind of platform.

@@ -2,15 +2,18 @@
 //!
 //! The clock runs from when the worker calls the function. Each retry gets a new worker, so a task would never succeed
 //! if slow imports counted against it. A rebuild has no limit, or a result that was once ready could be lost.
+//! The clock stops while only the runtime holds the task up, since a lost node or a busy one must use no retry.
 
 use std::time::Duration;
 
 use super::Runner;
+use super::lending::HeldAnswer;
 use super::slots::Slots;
 use super::worker::{Doom, State, Worker};
 use crate::context::{Context, Signal};
+use crate::reads::{ReadId, Reads};
 use crate::timing::OWN_PAUSE;
-use crate::{ProcessId, Time};
+use crate::{ProcessId, RequestId, Time};
 
 /// The clock starts anyway if the worker has not loaded the function after this long.
 const LOADING_ALLOWANCE: Duration = Duration::from_secs(60);
@@ -27,13 +30,12 @@ impl Runner {
     }
 
     /// Call it on every tick, with the time since the last.
-    pub fn enforce_time_limits(&mut self, gap: Duration, cx: &mut Context) {
+    pub fn enforce_time_limits(&mut self, gap: Duration, reads: &Reads, cx: &mut Context) {
         // If the whole machine was paused, so was the task, and a paused node must cost only time.
         let paused = if gap >= OWN_PAUSE { gap } else { Duration::ZERO };
         for worker in self.pool.iter_mut().filter(|worker| worker.state == State::Busy) {
             let Some(limit) = time_limit(worker, &self.slots) else { continue };
-            // Nor does the time count for which it waits to hear from a submitter that is paused.
-            let paused = if worker.lease_waits.is_empty() { paused } else { gap };
+            let paused = if is_held_up(worker, &self.held_answers, reads) { gap } else { paused };
             let deadline = worker.deadline.map_or(cx.now + LOADING_ALLOWANCE + limit, |it| it + paused);
             worker.deadline = Some(deadline);
             if deadline <= cx.now {
@@ -41,6 +43,17 @@ impl Runner {
             }
         }
     }
+}
+
+/// Whether the task waits only for the runtime: for a lease, to have back what it has lent, or for results that have finished.
+fn is_held_up(worker: &Worker, held_answers: &[HeldAnswer], reads: &Reads) -> bool {
+    let id = |request: &RequestId| ReadId { process: worker.id, request: *request };
+    let is_answered = |read| held_answers.iter().any(|held| held.has_values_of(read));
+    let are_watches_finished = || {
+        !worker.watches.is_empty() && worker.watches.iter().all(|it| reads.has_finished(id(it)) == Some(true))
+    };
+    let is_held = |read| is_answered(read) || reads.has_finished(read).unwrap_or_else(are_watches_finished);
+    !worker.lease_waits.is_empty() || (!worker.reads.is_empty() && worker.reads.iter().map(id).all(is_held))
 }
 
 /// Whether the running task has a limit, and its clock has started.

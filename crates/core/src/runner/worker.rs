@@ -20,7 +20,7 @@ use crate::context::{Context, Services};
 use crate::timing::HICCUP;
 use crate::{
     Argument, Assignment, Defined, Definition, Effect, Extent, Input, Job, NodeId, Payload, ProcessId, Reply,
-    RequestId, ResultId, Sealed, TaskSeq, Template, Time, WorkerGroup,
+    RequestId, ResultId, Sealed, Template, Time, WorkerGroup,
 };
 
 /// A new worker's tasks are taken to be this long, and no longer task counts for more than ten times it.
@@ -63,8 +63,6 @@ pub(super) struct Worker {
     /// When to hurry what those reads wait for.
     pub hurry_at: Time,
     pub hurried_page: HurriedPage,
-    /// The tasks that the running task has submitted.
-    pub children: Vec<TaskSeq>,
     pub parents: Parents,
     /// How many of its line it has finished since it was doomed.
     pub finished_late: usize,
@@ -155,7 +153,6 @@ impl Worker {
             resumed: now,
             hurry_at: now,
             hurried_page: HurriedPage::default(),
-            children: Vec::new(),
             parents: Parents::default(),
             finished_late: 0,
             is_revoking: false,

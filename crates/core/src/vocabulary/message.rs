@@ -199,6 +199,29 @@ pub enum Message {
     /// An `EndGroup` that is answered by `GroupGone` if the receiver has none of the group's workers left.
     IsGroupGone(WorkerGroup),
     GroupGone(WorkerGroup),
+
+    // An attempt's submitter and its runner, about the tasks that it has submitted
+    /// Ahead of its `Ended`: some of its descendants are unfinished.
+    HasChildren(AttemptId),
+    /// That is no longer so.
+    ChildrenEnded {
+        task: TaskId,
+        attempt: AttemptId,
+    },
+    ToChildren {
+        attempt: AttemptId,
+        order: ChildOrder,
+    },
+}
+
+/// What is to become of all the tasks that descend from an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ChildOrder {
+    Cancel(Cancellation),
+    /// Another attempt of the task has returned, and has submitted the same tasks.
+    CountAsRepeats,
+    /// No order can follow, since every ancestor has finished.
+    Forget,
 }
 
 /// A download whose source is far slower than its reader's other sources.
@@ -299,6 +322,8 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
+    /// Whether it or an ancestor does what another attempt has done, so that the end of its job must not cut it short.
+    pub is_repeat: bool,
 }
 
 impl Ancestry {

@@ -180,6 +180,10 @@ impl Channel {
             request
         });
         begun.into_iter().for_each(|id| self.end_read(id));
+        // The cancellation that failed the read may have sent an interrupt too, which would be raised in the task's clean-up.
+        if matches!(reply, Ok(Reply::Got { got: Got::Failed(_), .. })) {
+            py.check_signals()?;
+        }
         reply
     }
 

@@ -3,13 +3,16 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tenure_core::{Caller, Printed, TaskId, Template};
+use pyo3::prelude::*;
+use tenure_core::timing::TICK;
+use tenure_core::{Caller, LeasePurpose, Printed, Request, TaskId, Template};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sigterm;
-use crate::channel::Mailbox;
+use crate::channel::{Channel, Mailbox};
 use crate::output::Lines;
 
 thread_local! {
@@ -35,6 +38,8 @@ pub struct Running {
     template: Arc<Template>,
     lineage: u64,
     children: u64,
+    /// When it was last known to be wanted, by two clocks, since the first leaves out a suspension.
+    wanted_at: (Instant, SystemTime),
     pub was_interrupted: bool,
     pub loaded_names: bool,
 }
@@ -51,6 +56,7 @@ impl Activity {
             template,
             lineage,
             children: 0,
+            wanted_at: (Instant::now(), SystemTime::now()),
             was_interrupted: false,
             loaded_names: false,
         });
@@ -62,6 +68,23 @@ impl Activity {
         let running = running.as_mut().filter(|running| TURN.get() == Some(running.turn))?;
         running.children += 1;
         Some(xxh3_64_with_seed(&running.children.to_le_bytes(), running.lineage))
+    }
+
+    /// Keeps an attempt that may have been given up from submitting a task. A run of calls asks its node once in a tick.
+    pub fn await_lease_to_submit(&self, py: Python<'_>, channel: &Channel) -> PyResult<()> {
+        let is_own = |running: &&mut Running| TURN.get() == Some(running.turn);
+        let Some((instant, date)) = self.running.lock().as_mut().filter(is_own).map(|it| it.wanted_at) else {
+            return Ok(());
+        };
+        if instant.elapsed() < TICK && date.elapsed().is_ok_and(|elapsed| elapsed < TICK) {
+            return Ok(());
+        }
+        let asked = (Instant::now(), SystemTime::now());
+        channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Submit })?;
+        if let Some(running) = self.running.lock().as_mut().filter(is_own) {
+            running.wanted_at = asked;
+        }
+        Ok(())
     }
 
     pub fn end(&self) -> Running {

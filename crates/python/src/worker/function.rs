@@ -138,10 +138,14 @@ impl Function {
         })
     }
 
-    /// Whether `retry_exceptions` covers this exception.
-    pub fn retries(&self, py: Python<'_>, error: &PyErr) -> bool {
-        let Some(classes) = program(&self.template).retry_on else { return false };
-        value::unpickle(&PyBytes::new(py, classes), None, Vec::new())
+    /// Whether `retry_exceptions` covers this exception. If the classes cannot be loaded, that is printed.
+    pub fn retries(&self, py: Python<'_>, session: &Session, error: &PyErr) -> bool {
+        let Program { retry_on: Some(classes), retry_mentions, .. } = program(&self.template) else {
+            return false;
+        };
+        holds::take(py, &session.channel, &retry_mentions, Cover::Attempt)
+            .and_then(|handles| value::unpickle(&PyBytes::new(py, classes), None, handles))
+            .inspect_err(|failure| failure.clone_ref(py).write_unraisable(py, None))
             .is_ok_and(|classes| error.is_instance(py, &classes))
     }
 }

@@ -13,7 +13,9 @@ use pyo3::types::PyBytes;
 use smallvec::SmallVec;
 use tenure_codec::Arguments;
 use tenure_core::timing::TICK;
-use tenure_core::{Argument, Assignment, Blob, CARRIED_BYTES, Ending, Request, StoreFull, TaskId, View};
+use tenure_core::{
+    Argument, Assignment, Blob, CARRIED_BYTES, Ending, LeasePurpose, Request, StoreFull, TaskId, View,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FolderWatch;
@@ -135,7 +137,7 @@ impl<'a> Performer<'a> {
             }
             Err(error) if error.is_instance_of::<PySystemExit>(py) => return Err(error),
             Err(error) => {
-                let retry = function.retries(py, &error);
+                let retry = function.retries(py, session, &error);
                 let (summary, exception) = pack(py, session, error)?;
                 Ending::Raised { summary, exception: exception.map(send), retry }
             }
@@ -205,7 +207,7 @@ fn await_kill(channel: &Channel) -> PyResult<()> {
 /// Fails as an interrupt does, if the task's submitter has given up this attempt.
 fn check_still_wanted(py: Python<'_>, Client { session, activity, .. }: &Client) -> PyResult<()> {
     session.channel.check_open()?;
-    session.channel.ask(py, None, |request| Request::AwaitLease { request, has_begun: false })?;
+    session.channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Begin })?;
     if activity.take_interrupt(session.channel.mailbox()) {
         return Err(PyKeyboardInterrupt::new_err(()));
     }

@@ -233,7 +233,7 @@ fn a_repeat_that_hangs_delays_its_result_only_for_a_while() {
     let mut script = Script::new(2, [sleep(2.0), submit(odd, &[], &[]), read]).at(3.0, pause);
     script.0.nodes[2].starts_after = Duration::from_secs_f32(2.5);
     script.check(|report| {
-        saw(report, "task: run again", 1..=1);
+        saw(report, "task: run again", 2..=2);
         saw(report, "get: expired", ..1);
     });
 }

@@ -1,0 +1,179 @@
+//! Finds a task's descendants, to cancel them or to have them counted as [repeats](crate::owner).
+//!
+//! An attempt's children belong to the worker that ran it, so only its runner knows them. If any is unfinished when the attempt
+//! ends, the runner says so before the outcome, and the submitter keeps a *branch* to it.
+//!
+//! Invariant: from an unfinished task, its attempts and branches lead to every unfinished descendant, unless a node between
+//! them has died. A branch is dropped once nothing is unfinished below it, or nothing above it.
+
+use std::collections::BTreeMap;
+
+use super::Node;
+use crate::context::Context;
+use crate::owner::Owners;
+use crate::runner::SlotId;
+use crate::timing::HEARTBEAT;
+use crate::{AttemptId, ChildOrder, Map, Message, NodeId, ProcessId, Set, TaskId, Time};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Descendants {
+    /// The children of the attempts that are running here.
+    running: Map<SlotId, Family>,
+    /// The same for those that have ended, and have a branch at their submitters.
+    ended: BTreeMap<SlotId, Family>,
+    /// Every child in either.
+    children: Set<TaskId>,
+    /// For the tasks that are owned here.
+    branches: BTreeMap<TaskId, Vec<(NodeId, AttemptId)>>,
+    next_review: Time,
+}
+
+#[derive(Clone, Debug)]
+struct Family {
+    parent: TaskId,
+    children: Vec<TaskId>,
+}
+
+impl Descendants {
+    pub fn on_submit(&mut self, slot: SlotId, parent: TaskId, child: TaskId) {
+        self.running.entry(slot).or_insert(Family { parent, children: Vec::new() }).children.push(child);
+        self.children.insert(child);
+    }
+
+    pub fn has_ended(&self, slot: SlotId) -> bool {
+        self.ended.contains_key(&slot)
+    }
+
+    pub fn add_branch(&mut self, task: TaskId, runner: NodeId, attempt: AttemptId) {
+        self.branches.entry(task).or_default().push((runner, attempt));
+    }
+
+    pub fn remove_branch(&mut self, task: TaskId, runner: NodeId, attempt: AttemptId) {
+        if let Some(branches) = self.branches.get_mut(&task) {
+            branches.retain(|&branch| branch != (runner, attempt));
+            if branches.is_empty() {
+                self.branches.remove(&task);
+            }
+        }
+    }
+
+    /// Passes an order to the children of a task's attempts that have ended.
+    pub fn order(&self, task: TaskId, order: ChildOrder, cx: &mut Context) {
+        for &(runner, attempt) in self.branches.get(&task).into_iter().flatten() {
+            cx.send(runner, Message::ToChildren { attempt, order });
+        }
+    }
+
+    /// One attempt has returned, so the children of the task's others repeat its children's work.
+    pub fn on_returned(&self, task: TaskId, returned: (NodeId, AttemptId), cx: &mut Context) {
+        for &(runner, attempt) in self.branches.get(&task).into_iter().flatten().filter(|it| **it != returned)
+        {
+            cx.send(runner, Message::ToChildren { attempt, order: ChildOrder::CountAsRepeats });
+        }
+    }
+
+    /// That node has died, or this one has.
+    pub fn part_from(&mut self, node: NodeId) {
+        for (_, family) in self.ended.extract_if(.., |slot, _| slot.submitter == node) {
+            family.forget(&mut self.children);
+        }
+        self.branches.retain(|_, branches| {
+            branches.retain(|&(runner, _)| runner != node);
+            !branches.is_empty()
+        });
+    }
+
+    pub fn tick(&mut self, owners: &Owners, cx: &mut Context) {
+        if cx.now < self.next_review {
+            return;
+        }
+        self.next_review = cx.now + HEARTBEAT;
+        for task in self.branches.keys().copied().collect::<Vec<_>>() {
+            self.drop_if_unreachable(task, owners, cx);
+        }
+        let Self { ended, children, branches, .. } = self;
+        ended.retain(|slot, family| {
+            family.drop_finished(children, |child| has_run(child, owners) || branches.contains_key(&child));
+            if family.children.is_empty() {
+                cx.send(
+                    slot.submitter,
+                    Message::ChildrenEnded { task: family.parent, attempt: slot.attempt },
+                );
+            }
+            !family.children.is_empty()
+        });
+    }
+
+    /// Without this, an endless chain of tasks that each submit the next would be remembered for ever.
+    fn drop_if_unreachable(&mut self, task: TaskId, owners: &Owners, cx: &mut Context) {
+        if !has_run(task, owners) && !self.children.contains(&task) {
+            self.order(task, ChildOrder::Forget, cx);
+            self.branches.remove(&task);
+        }
+    }
+}
+
+impl Family {
+    /// It stops at the last child that is needed, so that a review of a large family takes no time.
+    fn drop_finished(&mut self, all: &mut Set<TaskId>, is_needed: impl Fn(TaskId) -> bool) {
+        while let Some(child) = self.children.pop_if(|child| !is_needed(*child)) {
+            all.remove(&child);
+        }
+    }
+
+    fn forget(&self, all: &mut Set<TaskId>) {
+        for child in &self.children {
+            all.remove(child);
+        }
+    }
+}
+
+impl Node {
+    /// The worker's attempt is about to end. Call it before the outcome is sent.
+    pub(super) fn leave_children(&mut self, process: ProcessId) {
+        let Descendants { running, ended, children, branches, .. } = &mut self.descendants;
+        let Some((slot, _)) = self.runner.running_attempt(process) else { return };
+        let Some(mut family) = running.remove(&slot) else { return };
+        family.drop_finished(children, |child| has_run(child, &self.owners) || branches.contains_key(&child));
+        if family.children.is_empty() || !self.runner.has_submitter(slot) {
+            return family.forget(children);
+        }
+        self.services.cx.send(slot.submitter, Message::HasChildren(slot.attempt));
+        ended.insert(slot, family);
+    }
+
+    pub(super) fn order_children(&mut self, slot: SlotId, order: ChildOrder) {
+        let (descendants, services) = (&mut self.descendants, &mut self.services);
+        if order == ChildOrder::Forget {
+            let Some(family) = descendants.ended.remove(&slot) else { return };
+            family.forget(&mut descendants.children);
+            for child in family.children {
+                descendants.drop_if_unreachable(child, &self.owners, &mut services.cx);
+            }
+            return;
+        }
+        if order == ChildOrder::CountAsRepeats {
+            self.runner.count_as_repeat(slot);
+        }
+        let family = descendants.running.get(&slot).or(descendants.ended.get(&slot));
+        for &child in family.into_iter().flat_map(|family| &family.children) {
+            match (self.owners.get_mut(child.owner), order) {
+                // The owner passes this on to the branches itself.
+                (Some(owner), ChildOrder::Cancel(how)) if owner.is_in_first_run(child.seq) => {
+                    owner.cancel(child.seq.first_output(), how, services);
+                    continue;
+                }
+                (Some(owner), ChildOrder::Cancel(how)) => {
+                    owner.cancel(child.seq.first_output(), how, services)
+                }
+                (Some(owner), _) => owner.count_as_repeat(child.seq, &mut services.cx),
+                (None, _) => {}
+            }
+            descendants.order(child, order, &mut services.cx);
+        }
+    }
+}
+
+fn has_run(task: TaskId, owners: &Owners) -> bool {
+    owners.get(task.owner).is_some_and(|owner| owner.is_in_first_run(task.seq))
+}
