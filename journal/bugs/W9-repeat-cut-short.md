@@ -55,7 +55,7 @@ five endings, and each was seen to fail without the fix. Its task writes the fil
 The two `a_repeat_is_waited_for_though…` fail without the wait for `backup=True` and for chains. In the second, the next task counted 0 rows of 50, with no error.
 
 `a_repeat_that_hangs_does_not_leave_the_file_short[never]` was expected to fail, and passes. `a_repeat_that_hangs_delays_its_result_only_for_a_while` pinned
-that such a task runs only twice. It now demands exactly three runs, within the same time.
+that such a task runs only twice. It now demands exactly three runs, and allows 3 s more, which is the length of the third.
 
 ## Cost
 

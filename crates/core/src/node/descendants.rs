@@ -74,9 +74,10 @@ impl Descendants {
 
     /// That node has died, or this one has.
     pub fn part_from(&mut self, node: NodeId) {
-        for (_, family) in self.ended.extract_if(.., |slot, _| slot.submitter == node) {
+        for (_, family) in self.ended.iter().filter(|(slot, _)| slot.submitter == node) {
             family.forget(&mut self.children);
         }
+        self.ended.retain(|slot, _| slot.submitter != node);
         self.branches.retain(|_, branches| {
             branches.retain(|&(runner, _)| runner != node);
             !branches.is_empty()
