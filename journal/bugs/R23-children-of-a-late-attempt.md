@@ -15,7 +15,8 @@ Files and lines are those of e9aff426.
 ## Fix
 
 - **A submit waits for a lease**, as a subprocess does. If the task has succeeded meanwhile, the worker is killed there. A run of calls asks
-  its node once in 50 ms, and a task that is younger than that does not ask.
+  its node once in 50 ms, and a task that is younger than that does not ask. If no answer comes in 1.2 s the call goes ahead,
+  and the child's writes wait for the driver instead. A wait without that end was built first, and kept tasks from submitting while their driver was away.
 - **Descendants of a repeat count as repeats**, so the end of the job waits for them. That covers the children of an earlier try, of an attempt
   that is still out when another returns, and of a rebuild. Those that have not begun by then do not begin, unless something holds their results.
 
@@ -33,7 +34,7 @@ part of [W70](W70-running-attempt-behind-a-cut.md#second-attempt).
 
 ## Cost
 
-While a task's submitter is paused or cut off, the task stops at its next call and keeps its CPU. With no head, it runs again if that lasts 25 s.
+While a task's submitter is paused or cut off, the task's calls may each wait 1.2 s.
 `shutdown` may wait for a repeat's descendants, for 10 s plus three times their longest run.
 
 The protocol has three new messages. An attempt that ends before its children costs two of them, and one that waits for its children costs none.

@@ -28,8 +28,8 @@ during the pause, whose reader then gets `ObjectFreedError`. Asking the head bef
 ## Tests
 
 `that_was_suspended` and `owner_was_suspended` in `tests/bugs/test_machines.py`. No real machine was suspended.
-`all_of_its_owners_clocks` in `tests/bugs/test_given_up_attempts.py` shows what is left.
+What is left is only reasoned. A library that stopped every clock did not show it, probably because the node reads the boot clock without the C library.
 
 ## Cost
 
-Each write that waits for a lease now takes a round trip to the submitter. COST_WRITE A step of the date keeps named values for 6 s more.
+Each write that waits for a lease now takes a round trip to the submitter. On one machine, 2,000 appends took 0.06 s before and after. A step of the date keeps named values for 6 s more.

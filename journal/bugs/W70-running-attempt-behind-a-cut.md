@@ -43,7 +43,7 @@ make that call, and die. Only the file system could refuse the call.
 ## What a user still sees, and how to avoid it
 
 After a cut, the other attempt may still reopen a finished task's file: in native code, in a subprocess that was already running, or in a child task
-that it had already submitted, once the cut has healed or has lasted 25 s. The file is short while it is written again. It stays short if that attempt:
+on its own side of the cut, once that has healed or has lasted 25 s. The file is short while it is written again. It stays short if that attempt:
 
 - closes it between parts, appends to it, or writes at chosen offsets, as HDF5 does;
 - waits in `get` or for a lease before it has closed it, or needs over 30 s more;
@@ -57,7 +57,7 @@ Two attempts that are both within reach may append to one file at once. Have the
 ## Second attempt
 
 A child on its parent's side of the cut had a lease from its parent's node, and so emptied the file even through Python. A write now waits to hear from the
-job's driver as well, and a new child is not submitted at all ([R23](R23-children-of-a-late-attempt.md)). If the cut outlasts the verdict and heals, the child is killed where it waits.
+job's driver as well ([R23](R23-children-of-a-late-attempt.md)). If the cut outlasts the verdict and heals, the child is killed where it waits.
 If it heals sooner, the child writes the file again, and the end of the job waits for it. So while a driver is paused, nested tasks stop at such a write too.
 
 The wait for the driver ends after 25 s, and the child then goes on. Killing it would only have its parent's node send it again, and a wait without end gave the two hangs below.

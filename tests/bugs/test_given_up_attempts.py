@@ -1,4 +1,4 @@
-"""What descends from an attempt that has been given up spoils no file, and a lost node uses no time limit (R23 to R25, W70)."""
+"""What descends from an attempt that has been given up spoils no file, and a lost node uses no time limit (R23, R25, W70)."""
 
 import os
 import time
@@ -10,7 +10,6 @@ from harness.stage import Stage
 
 import tenure
 
-from . import test_machines
 from .test_fencing import cut_off, hold_on, stays_whole, write_in_parts
 from .test_lost_work import flag
 
@@ -40,20 +39,22 @@ def test_a_child_on_its_parents_side_of_a_cut_does_not_empty_a_finished_file(san
     sandboxed(a_child_is_about_to_write_behind_a_cut)
 
 
-def an_attempt_is_about_to_submit_behind_a_cut():
-    stage = Stage(0, networked=True)
+def an_attempt_is_about_to_submit_on_a_stopped_node():
+    stage = Stage(0)
     node = stage.add_node()
     result = submit(submit_after_a_wait, node.name)
     wait_until(flag("held").exists, 30, "the first attempt")
-    cut_off(stage, node)
+    node.process.suspend()
+    stage.add_node()
     tenure.get(result, timeout=60)
     flag("go on").touch()
+    node.process.resume()
     time.sleep(3)
     assert not flag(f"child on {node.name}").exists()
 
 
-def test_an_attempt_behind_a_cut_submits_no_task(sandboxed):
-    sandboxed(an_attempt_is_about_to_submit_behind_a_cut)
+def test_an_attempt_that_has_been_given_up_submits_no_task(sandboxed):
+    sandboxed(an_attempt_is_about_to_submit_on_a_stopped_node)
 
 
 def write_rows_late(is_late):
@@ -122,13 +123,3 @@ def a_timed_task_waits_for_a_child_whose_input_is_lost():
 
 def test_a_rebuild_that_delays_a_child_does_not_count_against_its_parents_time_limit(sandboxed):
     sandboxed(a_timed_task_waits_for_a_child_whose_input_is_lost)
-
-
-def load_a_name_while_every_clock_of_its_owner_stops():
-    stops_one = test_machines.STOPPED_CLOCK
-    test_machines.STOPPED_CLOCK = stops_one.replace("clock == CLOCK_MONOTONIC && ", "")
-    test_machines.load_a_name_of_a_driver_that_is_suspended(clock_stops=True)
-
-
-def test_a_name_that_was_loaded_while_all_of_its_owners_clocks_had_stopped_stays_readable(sandboxed):
-    sandboxed(load_a_name_while_every_clock_of_its_owner_stops)

@@ -5,9 +5,10 @@
 //! so a submitter that is only paused loses no work. If the task turns out to have succeeded, the worker is killed instead.
 //!
 //! A write trusts no clock, and takes a lease that was asked for after it began to wait. It takes one from the job's driver too,
-//! since the submitter may be an attempt that has itself been given up, on this side of a cut.
+//! since the submitter may be an attempt that has itself been given up, on this side of a cut. That fences a child too,
+//! so a submit waits only until its submitter would be suspected, and a job goes on while its driver is away.
 //!
-//! Invariant: a wait ends only under a lease, or because its task has been interrupted or has ended.
+//! Invariant: a wait to begin or to write ends only under a lease, or because its task has been interrupted or has ended.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use super::Runner;
 use super::halting::Halt;
 use super::worker::Doom;
 use crate::context::{Context, Signal};
-use crate::timing::DRIVER_GRACE_PERIOD;
+use crate::timing::{DRIVER_GRACE_PERIOD, SUSPECT_AFTER};
 use crate::{LeasePurpose, ProcessId, Reply, RequestId, Time};
 
 /// A worker is killed if its submitter has not answered for this long. No verdict may ever reach this node, and the task
@@ -26,8 +27,7 @@ const PATIENCE: Duration = DRIVER_GRACE_PERIOD.saturating_add(Duration::from_sec
 pub(super) struct LeaseWait {
     request: RequestId,
     purpose: LeasePurpose,
-    /// The lease must have been asked for since then.
-    since: Time,
+    began: Time,
     /// It has yet to hear from the job's driver.
     awaits_driver: bool,
 }
@@ -48,9 +48,8 @@ impl Runner {
         {
             return answer(process, request, cx);
         }
-        let (since, awaits_driver) =
-            if purpose == LeasePurpose::Write { (cx.now, true) } else { (Time::default(), false) };
-        worker.lease_waits.push(LeaseWait { request, purpose, since, awaits_driver });
+        let awaits_driver = purpose == LeasePurpose::Write;
+        worker.lease_waits.push(LeaseWait { request, purpose, began: cx.now, awaits_driver });
         self.review_waits_of(process, cx);
     }
 
@@ -73,7 +72,8 @@ impl Runner {
         let turn = worker.line.front().map(|turn| (turn.number, turn.slot));
         let driver = worker.job.id.driver();
         worker.lease_waits.retain_mut(|wait| {
-            let (since, leases) = (wait.since, &mut self.slots.leases);
+            let since = if wait.purpose == LeasePurpose::Write { wait.began } else { Time::default() };
+            let leases = &mut self.slots.leases;
             if let Some((turn, id)) = turn {
                 // A kill would not end the wait for a driver, since a submitter that is in reach would send the task again.
                 wait.awaits_driver &=
@@ -89,6 +89,7 @@ impl Runner {
                         cx.signal(Signal::Kill(process, Doom::Stopped));
                         return true;
                     }
+                    _ if wait.purpose == LeasePurpose::Submit && cx.now - wait.began >= SUSPECT_AFTER => {}
                     _ if !self.slots.leases.has_since(id.submitter, since, cx) => {
                         if self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
                             cx.signal(Signal::Kill(process, Doom::Stopped));

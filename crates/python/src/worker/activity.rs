@@ -79,10 +79,9 @@ impl Activity {
         if instant.elapsed() < TICK && date.elapsed().is_ok_and(|elapsed| elapsed < TICK) {
             return Ok(());
         }
-        let asked = (Instant::now(), SystemTime::now());
         channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Submit })?;
         if let Some(running) = self.running.lock().as_mut().filter(is_own) {
-            running.wanted_at = asked;
+            running.wanted_at = (Instant::now(), SystemTime::now());
         }
         Ok(())
     }
