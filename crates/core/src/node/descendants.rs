@@ -85,13 +85,13 @@ impl Descendants {
     }
 
     pub fn tick(&mut self, owners: &Owners, cx: &mut Context) {
+        for task in self.branches.keys().copied().collect::<Vec<_>>() {
+            self.drop_if_unreachable(task, owners, cx);
+        }
         if cx.now < self.next_review {
             return;
         }
         self.next_review = cx.now + HEARTBEAT;
-        for task in self.branches.keys().copied().collect::<Vec<_>>() {
-            self.drop_if_unreachable(task, owners, cx);
-        }
         let Self { ended, children, branches, .. } = self;
         ended.retain(|slot, family| {
             family.drop_finished(children, |child| has_run(child, owners) || branches.contains_key(&child));
@@ -106,8 +106,8 @@ impl Descendants {
     }
 
     /// Without this, an endless chain of tasks that each submit the next would be remembered for ever.
-    fn drop_if_unreachable(&mut self, task: TaskId, owners: &Owners, cx: &mut Context) {
-        if !has_run(task, owners) && !self.children.contains(&task) {
+    pub fn drop_if_unreachable(&mut self, task: TaskId, owners: &Owners, cx: &mut Context) {
+        if self.branches.contains_key(&task) && !has_run(task, owners) && !self.children.contains(&task) {
             self.order(task, ChildOrder::Forget, cx);
             self.branches.remove(&task);
         }

@@ -290,6 +290,7 @@ impl Node {
             self.descendants.on_returned(ended.task, (from, attempt), &mut self.services.cx);
         }
         self.owners.on_ended(from, ended, outcome, &mut self.services);
+        self.descendants.drop_if_unreachable(ended.task, &self.owners, &mut self.services.cx);
     }
 
     fn on_copied(&mut self, from: NodeId, copy: CopyId) {
