@@ -1,4 +1,4 @@
-# R17: a value that needs a writable buffer can never be loaded
+# R17: a value that needs a writable buffer can never be loaded (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -30,3 +30,10 @@ The last two tests of `tests/test_value_fuzzer.py` show that a write reaches no 
 
 All arrays in such a value are writable, also those beside the library's object. A call's arguments count as one value, apart from its handles. Reading a sparse matrix of 80 MB took 0.3 ms instead of 0.2, and each reader takes its own page faults.
 A value that is loaded twice runs the `__setstate__` of its first objects twice.
+
+## Review
+
+Tried, with xarray values of 80 bytes to 24 MB: writes by the driver and by tasks, values that outlive their handles while the store is reused, `shutdown`, and rebuilds of tasks that write to their inputs. No write reached another read.
+
+Left open: an array that was read-only when it was pickled stays so in private memory, since the pickle says that. So a sparse matrix that a task builds from its array arguments still raises in `sum`.
+The pickler could omit that flag for views of the store. `pytest --runxfail tests/bugs -k built_from_its_arguments` shows it.
