@@ -45,9 +45,12 @@ def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
 
 
 def _items_unlike(entries: dict[object, object], items: Items) -> Items | None:
-    """Its class may say that its items are not what it stores, as one does that files them by `id`."""
-    stored = {(id(key), id(value)) for key, value in entries.items()}
-    return None if stored == {(id(key), id(value)) for key, value in items} else items
+    """Its class may file its items under other keys, such as their `id`, which only `__setitem__` can make.
+
+    Under their own keys the entries are right, and may have more than the items show.
+    """
+    stored = set(map(id, entries))
+    return None if all(id(key) in stored for key, _ in items) else items
 
 
 def _attributes_and_slots(state: Any) -> tuple[Any, Any]:
