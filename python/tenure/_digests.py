@@ -234,7 +234,9 @@ class _CanonicalPickler(_ResultPickler):
         if reduce in (_ResultPickler.reduce_array, _ResultPickler.reduce_with_layout):
             form = _canonical.form_for(type(obj))(obj)  # type: ignore[misc]
             # As a state rather than as arguments, so that it may refer back to the object.
-            return type(obj), (), (form, attributes_that_travel(obj)) if is_jobs_array(obj) else form
+            if is_jobs_array(obj):
+                form = form, attributes_that_travel(obj, self.can_travel)
+            return type(obj), (), form
         return super().reducer_override(obj)
 
     def _reduce_in_c_order(self, array: Any) -> Any:

@@ -7,6 +7,7 @@ message a second time.
 import contextlib
 import copyreg
 import pickle
+from collections.abc import Callable
 from types import FunctionType, MemberDescriptorType
 from typing import Any
 
@@ -24,12 +25,13 @@ _NOT_CARRIED = {
 Fields = dict[str, object]
 
 
-def reduce(error: BaseException) -> Any:
+def reduce(error: BaseException, can_travel: Callable[[object], bool]) -> Any:
     registered = copyreg.dispatch_table.get(type(error))
     # Importing Dask registers tblib's reducer for every exception, and with it some lose their fields.
     if registered is not None and getattr(registered, "__module__", None) != "tblib.pickling_support":
         return NotImplemented
-    if not _is_made_of_its_parts(type(error)):
+    # Pickle leaves out slots, and `__init__` fills them anew, also with what cannot be pickled.
+    if not _is_made_of_its_parts(type(error)) or not all(map(can_travel, fields_of(error).values())):
         return error.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
     state = ARGS.__get__(error), vars(error), fields_of(error)
     return blank, (type(error), members_of(error)), state, None, None, set_state

@@ -77,6 +77,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     watches_torch = False
     """Arguments are watched too. Results and fingerprints are not."""
 
+    @functools.cached_property
+    def can_travel(self) -> Callable[[object], bool]:
+        return _Trials().can_travel
+
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is ObjectRef:
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
@@ -102,14 +106,14 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "MISSING",
             )  # A copy would pass for a field's default.
         if issubclass(type(obj), BaseException):
-            return _exception_values.reduce(obj)
+            return _exception_values.reduce(obj, self.can_travel if self.adds_attributes else lambda _: True)
         if is_pipe(type(obj)):
             # Its pickle is a descriptor's bare number, which in another process is some other file.
             raise TypeError("cannot pickle an end of a multiprocessing pipe")
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
-            return _mappings.reduce(obj, _can_travel if self.adds_attributes else lambda _: False)
-        if self.adds_attributes and (array := reduce_with_attributes(obj)) is not None:
-            return array
+            return _mappings.reduce(obj, self.can_travel if self.adds_attributes else lambda _: False)
+        if self.adds_attributes and is_jobs_array(obj):
+            return reduce_with_attributes(obj, self.can_travel)
         if (
             type(type(obj).__new__) is FunctionType
             and (self.skips_new or type(self) is ValuePickler)
@@ -206,16 +210,17 @@ class _PicklerOfVariables(FunctionPickler):
         return reduced
 
 
-def reduce_with_attributes(array: Any) -> Any:
+def reduce_with_attributes(array: Any, can_travel: Callable[[object], bool] | None = None) -> Any:
     """NumPy's pickle leaves out an array's attributes, such as its unit. `None` unless `is_jobs_array`."""
     if not is_jobs_array(array):
         return None
     make, arguments, state = array.__reduce__()
-    return make, arguments, (state, attributes_that_travel(array)), None, None, _set_state_of_array
+    attributes = attributes_that_travel(array, can_travel or _Trials().can_travel)
+    return make, arguments, (state, attributes), None, None, _set_state_of_array
 
 
-def attributes_that_travel(array: object) -> dict[str, object]:
-    return {name: it for name, it in vars(array).items() if _can_travel(it)}
+def attributes_that_travel(array: object, can_travel: Callable[[object], bool]) -> dict[str, object]:
+    return {name: it for name, it in vars(array).items() if can_travel(it)}
 
 
 def is_jobs_array(value: object) -> bool:
@@ -230,14 +235,28 @@ def is_jobs_array(value: object) -> bool:
     return is_jobs and not is_mapped and all(getattr(kind, it) is getattr(array, it) for it in methods)
 
 
-def _can_travel(attribute: object) -> bool:
-    """A lock or a generator must not hold back the numbers."""
-    pickler = _PicklerWithoutGenerators(io.BytesIO(), protocol=5)
-    pickler.adds_attributes = False
-    with contextlib.suppress(Exception):
-        dump(pickler, attribute)
-        return True
-    return False
+class _Trials:
+    """Tries the attributes in one value. They share a memo, so what many of them refer to is pickled once."""
+
+    def __init__(self) -> None:
+        self._pickler: ValuePickler | None = None
+        self._refused: dict[int, object] = {}
+
+    def can_travel(self, attribute: object) -> bool:
+        """A lock or a generator must not hold back the numbers."""
+        if id(attribute) in self._refused:
+            return False
+        if self._pickler is None:
+            self._pickler = _PicklerWithoutGenerators(
+                io.BytesIO(), protocol=5, buffer_callback=lambda _: None
+            )
+            self._pickler.adds_attributes = False
+        try:
+            dump(self._pickler, attribute)
+        except Exception:
+            self._pickler = None  # Its memo has objects that it did not finish.
+            self._refused[id(attribute)] = attribute
+        return self._pickler is not None
 
 
 def _set_state_of_array(array: Any, state: tuple[object, dict[str, object]]) -> None:
