@@ -8,6 +8,7 @@ import copyreg
 import dataclasses
 import gc
 import io
+import logging
 import sys
 import types
 import typing
@@ -18,6 +19,7 @@ from typing import Any
 import cloudpickle
 
 _PARTS_OF_CODE = {
+    logging.Logger,  # It goes by its name. `pickle` refuses one that `getLogger` has not made.
     *(classmethod, staticmethod, property, typing.TypeVar, vars(dataclasses)["_FIELD_BASE"]),
     *(types.CellType, types.CodeType, types.GetSetDescriptorType, types.MethodType, types.ModuleType),
     *(vars(abc)[f"abstract{kind}"] for kind in ("classmethod", "staticmethod", "property")),
