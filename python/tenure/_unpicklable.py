@@ -48,8 +48,10 @@ def mark_of(obj: Any) -> object:
 
 def contents_of(obj: Any) -> object:
     """Raises if they cannot be moved."""
-    if mark_of(obj) is None or type(obj) in _READERS:
-        return mark_of(obj)
+    if mark_of(obj) is None:
+        return None
+    if type(obj) in _READERS:
+        return obj.tell()
     if _marker_of(obj) is _mark_of_database:
         return _contents_of_database(obj)
     raise TypeError(f"a call has changed a {type(obj).__name__!r} object, which cannot be pickled")
@@ -71,8 +73,15 @@ def _marker_of(obj: object) -> Callable[[Any], object] | None:
     if _module_of(kind) == "zlib" and hasattr(kind, "copy"):
         return lambda it: (hash(it.copy().flush()), getattr(it, "eof", None))
     if kind is io.TextIOWrapper and type(cast(Any, obj).buffer) is io.BufferedReader:
-        return io.TextIOWrapper.tell
+        return _mark_of_text_file
     return io.BufferedReader.tell if kind is io.BufferedReader else None
+
+
+def _mark_of_text_file(file: Any) -> object:
+    try:
+        return file.tell()
+    except OSError:  # `next` has disabled that, so only how far it has read ahead is known.
+        return "iterated", file.buffer.tell()
 
 
 def _module_of(kind: type) -> str:
