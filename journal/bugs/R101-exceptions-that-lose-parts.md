@@ -28,3 +28,9 @@ The tester's cases are in `test_calls_and_pools.py`. `pytest tests/bugs -k "ment
 ## Cost
 
 By reasoning: the attributes of a task's exception are pickled three times instead of twice.
+
+## Review
+
+Tried: about 60 exceptions, of the standard library, pydantic, requests, httpx, SQLAlchemy, botocore, attrs and others, as values and raised.
+
+One regression was found and mended. An exception whose `__init__` puts a lock in a slot was refused as a value, where `pickle` has `__init__` make another. One with a slot that cannot be pickled is now left to `pickle`. The case is in `test_delivered_values.py`.

@@ -32,3 +32,7 @@ The tester's cases are in `test_values.py`. `pytest tests/bugs -k "set_to_null o
 Storing a column takes one more copy. On a busy machine, a `put` of 2,000,000 rows (125 MB) took 85 ms instead of 31, and its `get` 0.8 ms instead of 0.5.
 With 1,000 short columns, `put` took 33 ms instead of 23, and `get` 20 instead of 10. A column with a null list is copied when it is read. Each call that compares a global frame makes that one more copy too.
 The sorted flag is no part of the digest, as it was not for the frames that Polars pickled.
+
+## Review
+
+Tried: sorted columns with nulls last, sorted lists, structs and bytes, names that look like patterns, literals, time zones, categories, a write to a delivered column, and rebuilds after a node was killed. Nothing was found.

@@ -26,3 +26,7 @@ The tester's cases are in `test_values.py`. `pytest tests/bugs -k "ten_rows_of_a
 ## Cost
 
 The text of such strings is read in place, but each reader builds 16 bytes of its own for each.
+
+## Review
+
+Tried: rebuilds of filtered, sliced and grouped frames with long strings, after a node was killed. Nothing was found.

@@ -15,7 +15,7 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-A `defaultdict` of the job's class that has a `__setitem__` is sent with its attributes (`_mappings.py`). If a dict's `items` are not what it stores, they go through its `__setitem__`, as in `pickle`.
+A `defaultdict` of the job's class that has a `__setitem__` is sent with its attributes (`_mappings.py`). If the keys of a dict's `items` are not those that it stores, they go through its `__setitem__`, as in `pickle`.
 If that needs attributes that come later, so that `pickle` would fail, the stored entries are used.
 
 Every pickler now sends the attributes of an array of the job's class, as that of modules' variables did. They count in its digest.
@@ -30,3 +30,11 @@ The tester's cases are in `test_client.py` and `test_values.py`. `pytest tests/b
 ## Cost
 
 By reasoning: each such attribute is pickled once more, as a trial.
+
+## Review
+
+Two regressions were found and mended. Their cases are in `test_delivered_values.py`.
+
+- A dict whose `items` show less than it stores, such as the last of several values, was filled again from them and lost the rest. A frozen one could not be loaded. Items now go through `__setitem__` only if their keys are not the stored ones.
+  A dict that both changes its keys and hides values still gets only what `pickle` gives it.
+- Each trial of an attribute pickled again all that it shared with others: 1,000 `defaultdict`s that know their parent took 12 s. The trials of one value now share a memo.

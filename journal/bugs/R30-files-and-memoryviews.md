@@ -14,7 +14,7 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-`_builtin_values.py` names the reducers that are taken from cloudpickle: those for code, and for the views of dicts. Those for `memoryview` and loggers are gone, and a text file is refused unless it is `sys.stdout` or `sys.stderr`.
+`_builtin_values.py` names the reducers that are taken from cloudpickle: those for code, loggers and the views of dicts. That for `memoryview` is gone, and a text file is refused unless it is `sys.stdout` or `sys.stderr`.
 A `MappingProxyType` is sent with the mapping behind it, and not a plain copy. A `WeakSet` holds the members that it arrived with, where it used to arrive empty.
 
 The checkpoints of an executor with one worker move a text file's position, as they do a binary one's, since its copy no longer does (`_unpicklable.py`).
@@ -28,3 +28,13 @@ The tester's cases are in `test_values.py`. `pytest tests/bugs -k "open_text_fil
 ## Cost
 
 A call that passes an open text file or a `memoryview`, or whose function mentions one, now raises. The members that a `WeakSet` arrived with live as long as it does.
+
+## Review
+
+Two regressions were found and mended. Their cases are in `test_delivered_values.py`.
+
+- An executor with one worker read a text file from its start again after its node was lost, if its calls used `next`, which disables `tell`. It raises `BrokenProcessPool` again.
+- A task that mentioned a `logging.Logger("name")` raised. Cloudpickle's reducer for loggers is back, so it goes by its name as any other does.
+
+Left, since `pickle` refuses them too: a `MappingProxyType` of a mapping that cannot be pickled now raises, and a member of a delivered `WeakSet` stays after its last other reference has gone.
+By reading, a checkpoint does not move a text file that is also open for writing, and may miss calls' `next` on one that an import had begun to iterate.

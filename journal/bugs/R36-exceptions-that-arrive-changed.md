@@ -26,3 +26,7 @@ The tester's cases are in `test_client.py`. `pytest tests/bugs -k "raised_it_aga
 ## Cost
 
 None was measured.
+
+## Review
+
+Tried: the exceptions of [R101's review](R101-exceptions-that-lose-parts.md#review), passed down through a parent, and pickled again by their reader. Nothing was found.
