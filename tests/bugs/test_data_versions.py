@@ -1,0 +1,206 @@
+"""Scripts that write in their own package between calls, which makes new versions of its data."""
+
+import pytest
+
+MODEL = """
+import os, pathlib, sqlite3
+HERE = pathlib.Path(__file__).resolve().parent
+AT_IMPORT = (HERE / "factor.txt").read_text()
+def at_import(): return AT_IMPORT
+def process(): return os.getpid()
+def read(name): return (HERE / name).read_text()
+def write(name, text="1"): return (HERE / name).write_text(text)
+def tree(name): return {it.name: it.read_text() for it in (HERE / name).iterdir()}
+def log():
+    with open(HERE / "run.txt", "a") as file:
+        return file.write("line")
+def insert():
+    database = sqlite3.connect(HERE / "run.db")
+    database.executescript("create table if not exists t(a); insert into t values(1)")
+    database.close()
+    return 4
+"""
+
+
+def start(site, script, home="home"):
+    """The node shares the driver's folder unless that is `home`."""
+    site.write(f"{home}/job/.gitignore", "*.log")
+    site.write(f"{home}/job/model/factor.txt", "2")
+    site.write(f"{home}/job/model/late.py")
+    for version in "12":
+        for name in "abcdefgh":
+            site.write(f"{home}/job/model/v{version}/{name}", version)
+    (site.write(f"{home}/job/model/__init__.py", MODEL).parent / "current").symlink_to("v1")
+    site.add_nodes()
+    prelude = "import importlib, model, model.late\nrun(model.process)\nif True:\n        "
+    return site.start(prelude + script.strip(), folder=f"{home}/job")
+
+
+@pytest.mark.parametrize("home", [pytest.param("home", id="control"), "shared"])
+@pytest.mark.parametrize(
+    "change", ["model.write('factor.txt', '5')", "os.remove('model/factor.txt')"], ids=["written", "removed"]
+)
+def test_a_task_has_the_value_of_an_import_whose_file_the_script_has_changed_since(site, change, home):
+    driver = start(site, f"{change}; report(run(model.at_import))", home)
+    assert driver.read() == "2"
+
+
+@pytest.mark.parametrize(
+    ("first", "function"),
+    [
+        pytest.param("pass", "log", id="control"),
+        pytest.param("model.log()", "log", id="python"),
+        pytest.param("pathlib.Path('model/run.db').unlink(True); model.insert()", "insert", id="native"),
+    ],
+)
+def test_tasks_may_write_a_file_that_the_script_has_added(site, first, function):
+    driver = start(site, f"import pathlib; {first}; report([run(model.{function}) for _ in range(2)])")
+    assert driver.read() == [4, 4]
+
+
+def test_a_task_keeps_its_write_to_an_added_file_across_an_import(site):
+    driver = start(
+        site,
+        """
+        model.write("out.txt", "script's")
+        def work():
+            model.write("out.txt", "task's")
+            importlib.import_module("model.late")
+            return model.read("out.txt")
+        report(run(work))
+        """,
+    )
+    assert driver.read() == "task's"
+
+
+@pytest.mark.parametrize("name", [pytest.param("../progress.txt", id="control"), "progress.txt"])
+def test_a_tasks_imports_leave_no_descriptors_open(site, name):
+    for number in range(40):
+        site.write(f"home/job/model/part{number}.py")
+    driver = start(
+        site,
+        f"""
+        def load():
+            before = len(os.listdir("/proc/self/fd"))
+            for number in range(40):
+                importlib.import_module(f"model.part{{number}}")
+            return len(os.listdir("/proc/self/fd")) - before
+        load(), model.write("{name}"), report(run(load))
+        """,
+    )
+    assert driver.read() < 20
+
+
+@pytest.mark.parametrize("home", ["home", "shared"])
+@pytest.mark.parametrize("target", [pytest.param("v1", id="control"), "v2"])
+def test_tasks_follow_a_link_that_the_script_has_pointed_elsewhere(site, target, home):
+    change = "pass" if target == "v1" else "os.remove('model/current'); os.symlink('v2', 'model/current')"
+    driver = start(site, f"{change}; report(run(model.tree, 'current'))", home)
+    assert driver.read() == dict.fromkeys("abcdefgh", target[1])
+
+
+@pytest.mark.parametrize(
+    ("name", "first"),
+    [
+        pytest.param("new", "pass", id="control"),
+        pytest.param("v2", "os.rename('model/v2', 'archive')", id="moved_away"),
+        pytest.param("factor.txt", "os.remove('model/factor.txt')", id="was_a_file"),
+    ],
+)
+def test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew(site, name, first):
+    script = f"{first}; os.mkdir('model/{name}'); model.write('{name}/z'); report(run(model.tree, '{name}'))"
+    assert start(site, script).read() == {"z": "1"}
+
+
+@pytest.mark.parametrize("folder", [pytest.param("out", id="control"), "model/v1"])
+def test_making_a_folder_that_exists_does_not_search_the_heap(site, folder):
+    driver = start(
+        site,
+        f"""
+        process, searches = tenure.remote(model.process), []
+        tenure.get(process.remote())
+        sys.addaudithook(lambda event, _: event == "gc.get_referrers" and searches.append(1))
+        for _ in range(10):
+            os.makedirs("{folder}", exist_ok=True)
+            tenure.get(process.remote())
+        report(len(searches))
+        """,
+    )
+    assert driver.read() == 0
+
+
+@pytest.mark.parametrize("name", [pytest.param("../progress.txt", id="control"), "progress.txt"])
+def test_a_pool_warns_once_of_the_scripts_writes(site, name):
+    driver = start(
+        site,
+        f"""
+        pool = tenure.Executor()
+        for step in range(10):
+            pool.submit(model.process).result()
+            model.write("{name}", str(step))
+        """,
+    )
+    assert driver.finish().count("has changed") <= 1
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param("../progress.txt", id="control"),
+        pytest.param("progress.txt", id="progress"),
+        pytest.param("{step}.log", id="ignored_by_git"),
+    ],
+)
+def test_an_output_that_no_task_reads_does_not_start_a_worker_for_each_call(site, name):
+    driver = start(
+        site,
+        f"""
+        process, workers = tenure.remote(model.process), set()
+        for step in range(12):
+            workers.add(tenure.get(process.remote()))
+            model.write(f"{name}", str(step))
+        report(len(workers))
+        """,
+    )
+    assert driver.read() < 6
+
+
+@pytest.mark.parametrize("folder", [pytest.param(".", id="control"), "model"])
+def test_an_output_that_no_task_reads_is_not_held_once_for_each_function(site, folder):
+    driver = start(
+        site,
+        f"""
+        peak_mib = lambda: int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) >> 10
+        with open("{folder}/out.bin", "wb") as file:
+            file.write(os.urandom(8 << 20))
+        before = peak_mib()
+        functions = [tenure.remote(lambda step=step: step) for step in range(30)]
+        tenure.get([it.remote() for it in functions])
+        report(peak_mib() - before)
+        """,
+    )
+    assert driver.read() < 120
+
+
+@pytest.mark.parametrize("name", [pytest.param("../progress.txt", id="control"), "progress.txt"])
+def test_a_task_finds_what_an_earlier_task_has_written_beside_its_module(site, name):
+    script = f"run(model.write, 'own.txt'); model.write('{name}'); report(run(model.read, 'own.txt'))"
+    assert start(site, script).read() == "1"
+
+
+@pytest.mark.parametrize("is_first", [pytest.param(False, id="control"), pytest.param(True, id="first")])
+def test_a_module_that_came_before_tenure_leaves_no_native_temporary_file(site, is_first):
+    shared = site.write("shared/kept.txt").parent
+    source = f"""
+        import _io, os
+        _io.FileIO(FILE := "{shared}/" + str(os.getpid()), "w").close()
+        os.remove(FILE)
+        def look(): return os.listdir("{shared}")
+        """
+    job = site.write("home/job/model.py", source).parent
+    if is_first:
+        site.write(
+            "driver/site-packages/sitecustomize.py", f"import sys; sys.path += ['{job}']; import model"
+        )
+    site.add_nodes()
+    assert site.start("import model; report(run(model.look))").read() == ["kept.txt"]
