@@ -105,7 +105,8 @@ class Pool:
         self.group: tuple[int, bool] | None = None
         self.backlog = _backlog.Backlog()
         self._data: revisions.History | None = None
-        """That of its workers, or the latest that the program has been warned of."""
+        """That of its workers."""
+        self._has_warned = False
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         script, mentions = self._script, _script.Mentions({}, [])
@@ -116,9 +117,11 @@ class Pool:
         if (code := sender.current) is not None:
             code.note_call()
         with self._lock:
-            if code is not None and self.start is not None and self._data is not revisions.current:
+            if self.start is None:
+                self._data = revisions.current
+            elif code is not None and self._data is not revisions.current and not self._has_warned:
+                self._has_warned = True
                 code.warn_of_old_data()
-            self._data = revisions.current
             # First, so that the closures that share its cells are known.
             initializer = self._describe_initializer() if self.start is None else None
             packed = Deferred(call, pickler)

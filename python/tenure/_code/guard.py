@@ -56,8 +56,10 @@ class Guard:
     def add(self, parcel: Parcel) -> Unpacked:
         copy: Unpacked
         if revisions.has_changed(parcel.digest):
-            copy = revisions.copies.get(parcel.digest) or self._unpack(Revised, parcel)
-            revisions.copies[parcel.digest] = copy
+            if parcel.digest not in revisions.copies:
+                revised = revisions.copies[parcel.digest] = self._unpack(Revised, parcel)
+                writes.watch(revised.folder, revised.release)
+            copy = revisions.copies[parcel.digest]
             revisions.show()
         else:
             copy = self._unpack(Unpacked, parcel)

@@ -135,6 +135,8 @@ class Revisions:
     def before_change(self, path: str, event: str) -> None:
         if os.getpid() != self._process or path.endswith(_NOT_DATA) or "/__pycache__" in path:
             return
+        if event == "os.mkdir" and os.path.lexists(path):  # It will fail, as with `exist_ok`.
+            return
         for package in self._packages:
             if (name := package.name_of(path)) is None:
                 continue
@@ -144,7 +146,8 @@ class Revisions:
                     self.update()
                 if self._pending.keys() <= self._open.keys():
                     self._imported, self._filled = _imports(), _filled_caches()
-                self._pending[path] = package, name + "/" * is_of_a_folder
+                if not (is_of_a_folder and path in self._pending):  # An earlier move covers its files too.
+                    self._pending[path] = package, name + "/" * is_of_a_folder
                 self._open.pop(path, None)
                 self._is_looked_at = False
 

@@ -10,6 +10,7 @@ import json
 import os
 import re
 import threading
+from collections.abc import Iterator
 
 from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
@@ -29,6 +30,8 @@ class Unpacked:
         self._parcel = parcel
         self._client = client
         self.slot = slot
+        self._shared: Slot | None = None
+        """That of the archive. A slot holds a descriptor for good, so it is made once."""
         self.folder = os.path.join(self.slot.path, "files")
         self._verified: dict[str, tuple[int, int, int]] = {}
         """The inode, size and change time that each file had when its content was last found right."""
@@ -86,7 +89,8 @@ class Unpacked:
                     raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", name)
 
     def _archive(self) -> bytes:
-        shared = Slot(self.slot.root, f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
+        name = f"{self._parcel.digest}_archive"
+        shared = self._shared = self._shared or Slot(self.slot.root, name, self._parcel.unpacked_bytes)
         with shared.filling():
             if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
                 shared.write("archive", archive := self._parcel.fetch(self._client))
@@ -164,43 +168,6 @@ class Unpacked:
         return True
 
 
-class Revised(Unpacked):
-    """A copy for one worker, whose data follows the script's changes: see `revisions`."""
-
-    _revision: Revision | None = None
-    _revised: Manifest = {}  # noqa: RUF012 (it is replaced, and never changed)
-
-    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
-        super().__init__(parcel, client, slot)
-        self._first = self.manifest
-
-    def show(self, revision: Revision | None) -> None:
-        """With `None`, the files are as they were first sent."""
-        if revision is self._revision:
-            return
-        old, old_folders, old_revised = self.manifest, self.folders, self._revised
-        self._revised = {} if revision is None else parcels.describe(revision.archive)[0]
-        removed = set(() if revision is None else revision.removed)
-        self.manifest = {name: it for name, it in self._first.items() if name not in removed} | self._revised
-        self._revision = revision
-        self._index()
-        for name in (old.keys() - self.manifest.keys()) | old_revised.keys() | self._revised.keys():
-            self._verified.pop(name, None)
-            if not name.endswith("/"):
-                cache.remove(self._path(name))
-        for folder in sorted(old_folders - self.folders, reverse=True):
-            with contextlib.suppress(OSError):  # A task has made a file there.
-                os.rmdir(self._path(folder))
-        damaged = self.changed.copy()
-        self.repair()
-        self.changed = damaged | (self.changed & old.keys()) - old_revised.keys() - self._revised.keys()
-
-    def _unpack(self, archive: bytes, names: set[str]) -> None:
-        super()._unpack(archive, names - self._revised.keys())
-        if self._revision is not None:
-            super()._unpack(self._revision.archive, names & self._revised.keys())
-
-
 class WorkingDir(Unpacked):
     """A copy whose files the job's tasks may also change.
 
@@ -258,8 +225,60 @@ class WorkingDir(Unpacked):
         return True
 
     def _unpack(self, archive: bytes, names: set[str]) -> None:
+        with self._unpacking():
+            super()._unpack(archive, names)
+
+    @contextlib.contextmanager
+    def _unpacking(self) -> Iterator[None]:
+        """What this thread changes meanwhile is not a task's doing."""
         self._unpacking_threads.add(thread := threading.get_ident())
         try:
-            super()._unpack(archive, names)
+            yield
         finally:
             self._unpacking_threads.discard(thread)
+
+
+class Revised(WorkingDir):
+    """A copy for one worker, whose data follows the script's changes: see `revisions`.
+
+    Tasks may change a file that the script has added, such as a log, since they could have added it too.
+    """
+
+    _revision: Revision | None = None
+    _revised: Manifest = {}  # noqa: RUF012 (it is replaced, and never changed)
+
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
+        super().__init__(parcel, client, slot)
+        self._first, self._first_folders = self.manifest, self.folders
+
+    def release(self, path: str, is_moved: bool) -> None:
+        if path not in self._first and path not in self._first_folders:
+            super().release(path, is_moved)
+
+    def show(self, revision: Revision | None) -> None:
+        """With `None`, the files are as they were first sent."""
+        if revision is self._revision:
+            return
+        old, old_folders, old_revised = self.manifest, self.folders, self._revised
+        self._revised = {} if revision is None else parcels.describe(revision.archive)[0]
+        removed = set(() if revision is None else revision.removed)
+        self.manifest = {name: it for name, it in self._first.items() if name not in removed} | self._revised
+        self._revision = revision
+        self._index()
+        stale = (old.keys() - self.manifest.keys()) | old_revised.keys() | self._revised.keys()
+        with self._unpacking():
+            for name in sorted(stale):  # A link goes first, or files would be removed through it.
+                self._verified.pop(name, None)
+                if not name.endswith("/") and not self._is_released(name):
+                    cache.remove(self._path(name))
+            for folder in sorted(old_folders - self.folders, reverse=True):
+                with contextlib.suppress(OSError):  # A task has made a file there.
+                    os.rmdir(self._path(folder))
+        damaged = self.changed.copy()
+        self.repair()
+        self.changed = damaged | (self.changed & old.keys()) - old_revised.keys() - self._revised.keys()
+
+    def _unpack(self, archive: bytes, names: set[str]) -> None:
+        super()._unpack(archive, names - self._revised.keys())
+        if self._revision is not None:
+            super()._unpack(self._revision.archive, names & self._revised.keys())
