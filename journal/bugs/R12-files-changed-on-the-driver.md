@@ -25,3 +25,7 @@ So no result relies on a rebuild that the driver's files could refuse. The check
 ## Cost
 
 All later results of a worker that has read a file of its node's own checkout are kept.
+
+## Review
+
+The change was read, and nothing was found. No rebuild was tried beyond its own tests.

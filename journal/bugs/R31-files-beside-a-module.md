@@ -25,3 +25,7 @@ A file that git ignores and that a task has written anew stays too. A later work
 ## Cost
 
 Each job unpacks and compiles its modules once on each node. What Numba keeps in `__pycache__` there no longer outlasts the job.
+
+## Review
+
+The two replaced tests are as strict about fetching and eviction. A task's file is lost to later tasks once [the script changes the package's data](W331-data-that-the-script-rewrites.md#review-of-the-versions).

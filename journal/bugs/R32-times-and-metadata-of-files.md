@@ -29,3 +29,7 @@ A node fetches a package again if only its times have changed. Each worker of a 
 ## Leads
 
 Only the time of modification travels, and not that of a zip file's members. Nor does the metadata of an install that is added to `sys.path` after `init`.
+
+## Review
+
+Tasks wrote through, moved and removed links in a working directory that also had links in a cycle. Nothing was found. Editable installs were only read.

@@ -24,3 +24,8 @@ For any other, the driver compares the package's list of files when it next send
 ## Cost
 
 One `stat` for each folder of a package when a function is sent, and a listing if one has changed.
+
+## Review
+
+See [W331's](W331-data-that-the-script-rewrites.md#review-of-the-versions). Most of what that leaves comes from files that the script adds as outputs.
+The warning also comes for a file that a task has written in a folder which its node shares with the driver.

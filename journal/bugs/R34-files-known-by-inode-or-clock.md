@@ -1,4 +1,4 @@
-# R34: files are told apart by inode or by the clock
+# R34: files are told apart by inode or by the clock (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -40,3 +40,10 @@ No real network file system was tried.
 ## Leads
 
 By reading: an import no longer removes a shared file that an earlier job's worker left, since that looks like the driver's output.
+
+## Review
+
+Imports that make and remove temporary files and folders in a shared folder were tried. One regression is left (`leaves_no_native_temporary_file` in `tests/bugs/test_data_versions.py`).
+If the module was imported before tenure, the driver does not know in which folders it removed something. A file that native code makes in a worker's import then passes for the driver's, and stays.
+
+The four cases of `tests/test_job_files.py` about checkouts and imports pass before the fix too. They guard what worked.

@@ -62,3 +62,26 @@ The old bug is worse when it happens, but not likelier, and now has a warning. S
 `script_has_rewritten` in `tests/test_neighbours.py` passes, as do the first cases of `tests/test_job_files.py`. There `however_the_script_has_rewritten_it` has what is left, and is expected to fail.
 `tests/test_rewritten_data.py` has the warnings, and programs like those above. Its first test expected a warning after the script's own write, and was replaced:
 `sees_a_rewrite_or_warns` expects the new value and no warning for a task, and the old value and a warning in the other three cases.
+
+## Review of the versions
+
+Scripts that write in their package between calls were compared with the build before, on nodes that share the folder and on others. The cases are in `tests/bugs/test_data_versions.py`.
+
+Mended:
+
+- A task failed if it wrote a file that the script had added, such as a common log. Such a file is now released, as in a working directory.
+- Every task failed once the script had pointed a link at another folder, since files were removed through the old link.
+- A folder that was moved away and made anew kept its old files. If a folder replaced a file, every task failed.
+- `makedirs(exist_ok=True)` counted as a change, and searched the heap before each call: 60 ms with 3 million objects.
+- A pool warned at every call that followed a write. Each import in a task leaked a descriptor.
+
+Left, and all right before the fix:
+
+- **A wrong answer, with no warning.** On a node that shares the folder, a new worker's import reads the driver's live file and not the copy. It gets 5 where the driver has 2, or fails if the file has gone.
+  Before, only a worker that happened to be new did so, and the driver warned of a rewrite.
+- A task fails if its native code, such as SQLite, writes a file that the script has added.
+- A file that a task has written beside its module is missing for later tasks, since each version's workers have private copies.
+- A progress file or a log for each step starts a worker for each call, even if git ignores it: 150 calls took 5.5 s for 0.4 s.
+- Each function's pickle holds the script's outputs. With 20 MiB of them and 20 functions, the driver took 650 MiB for 53.
+
+Also, a file that an import keeps open has its old contents in tasks, as before, but the driver no longer warns.
