@@ -43,7 +43,10 @@ By reading: an import no longer removes a shared file that an earlier job's work
 
 ## Review
 
-Imports that make and remove temporary files and folders in a shared folder were tried. One regression is left (`leaves_no_native_temporary_file` in `tests/bugs/test_data_versions.py`).
+Imports that make and remove temporary files and folders in a shared folder were tried. Two regressions are left. The first concerns those (`leaves_no_native_temporary_file` in `tests/bugs/test_data_versions.py`).
 If the module was imported before tenure, the driver does not know in which folders it removed something. A file that native code makes in a worker's import then passes for the driver's, and stays.
+
+The second is `reads_back_its_output`. A folder that a task makes in a checkout is not watched, so what native code or a forked child writes there is no output, and is refused if the driver has an older file.
+A fix to try: count all that is in a folder which a worker has made.
 
 The four cases of `tests/test_job_files.py` about checkouts and imports pass before the fix too. They guard what worked.

@@ -204,3 +204,30 @@ def test_a_module_that_came_before_tenure_leaves_no_native_temporary_file(site, 
         )
     site.add_nodes()
     assert site.start("import model; report(run(model.look))").read() == ["kept.txt"]
+
+
+@pytest.mark.parametrize("writer", [pytest.param("in_python", id="control"), "natively", "in_a_child"])
+def test_a_task_reads_back_its_output_from_a_folder_that_it_has_made_in_a_checkout(site, writer):
+    for home in ("home", "node/home"):
+        site.write(f"{home}/job/main.py")
+    site.write("home/job/out/result.txt", "of an earlier run")
+    site.add_nodes()
+    driver = site.start(f"""
+        import ctypes
+        def in_python(path):
+            with open(path, "w") as file:
+                file.write("own")
+        def natively(path):
+            libc = ctypes.CDLL(None)
+            libc.write(libc.creat(path.encode(), 0o644), b"own", 3)
+        def in_a_child(path):
+            if not (child := os.fork()):
+                in_python(path), os._exit(0)
+            os.waitpid(child, 0)
+        def work(here):
+            os.mkdir(here + "/out")
+            {writer}(path := here + "/out/result.txt")
+            return open(path).read()
+        report(run(work, os.getcwd()))
+        """)
+    assert driver.read() == "own"
