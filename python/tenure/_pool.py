@@ -116,7 +116,8 @@ class Pool:
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
         self._data: revisions.History | None = None
-        """That of its workers, or the latest that the program has been warned of."""
+        """That of its workers."""
+        self._has_warned = False
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         def reduce(obj: Any) -> Any:
@@ -132,9 +133,11 @@ class Pool:
         if (code := sender.current) is not None:
             code.note_call()
         with self._lock:
-            if code is not None and self.start is not None and self._data is not revisions.current:
+            if self.start is None:
+                self._data = revisions.current
+            elif code is not None and self._data is not revisions.current and not self._has_warned:
+                self._has_warned = True
                 code.warn_of_old_data()
-            self._data = revisions.current
             # First, so that the closures that share its cells are known.
             initializer = self._describe_initializer() if self.start is None else None
             packed = Deferred(call, pickler)
