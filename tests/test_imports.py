@@ -14,6 +14,7 @@ import tenure
 from support.processes import command
 from support.tasks import get
 from support.trace import eventually
+from tenure._code import questions
 
 # Its first lines note each import on a node.
 COUNTED = """
@@ -48,6 +49,16 @@ class Library:
 
     def imports(self) -> int:
         return self.tally.stat().st_size
+
+
+@pytest.fixture(autouse=True)
+def driver_that_accepts_preloading(monkeypatch):
+    """These tests are about the node. Their driver is pytest, whose imports and variables other tests decide.
+
+    So it answers that it has imported the node's modules, with no variable set. `test_preload_conditions` has
+    drivers of their own, which answer for themselves.
+    """
+    monkeypatch.setattr(questions, "_import_variables", lambda preloaded, loaded: [])
 
 
 @pytest.fixture
@@ -135,9 +146,9 @@ def test_generators_are_as_random_or_as_fixed_as_without_preloading(cluster, lib
             children = [np.random.default_rng(parent.spawn(1)[0]) for parent in parents]
             return [[each.random() for each in kind] for kind in (unseeded + children, seeded)]
     """)
-    library.add_node()
+    node = library.add_node()
     (unseeded, seeded), (unseeded_again, seeded_again) = (in_new_job(cluster, "draw()") for _ in range(2))
-    assert library.imports() == 1
+    assert "library is not preloaded, because its import takes random numbers" in node.log.read_text()
     assert [one == other for one, other in zip(unseeded, unseeded_again, strict=True)] == [False] * 7
     assert seeded == seeded_again
 
@@ -170,7 +181,7 @@ def test_a_jobs_own_module_wins_over_a_preloaded_one(cluster, library, tmp_path,
     assert in_new_job(cluster, "RATE", **runtime_env) == "job"
 
 
-def test_a_module_that_is_sent_is_kept_if_it_is_the_preloaded_one_exactly(
+def test_a_module_that_is_sent_comes_from_the_driver_even_if_it_is_the_preloaded_one_exactly(
     cluster, library, tmp_path, monkeypatch
 ):
     for library.folder in (tmp_path / "driver", tmp_path / "node"):
@@ -179,7 +190,7 @@ def test_a_module_that_is_sent_is_kept_if_it_is_the_preloaded_one_exactly(
     library.add_node()
     monkeypatch.syspath_prepend(tmp_path / "driver")
     tenure.init(address=cluster.address)
-    assert get(evaluate.remote(IS_PRELOADED))
+    assert not get(evaluate.remote(IS_PRELOADED))
     library.write("RATE = 2", "library/late.py")
     assert get(evaluate.remote("RATE", "library.late")) == 1
 

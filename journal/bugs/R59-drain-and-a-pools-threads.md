@@ -1,4 +1,4 @@
-# R59: a drain kills a pool's workers before their threads and finalizers end (open)
+# R59: a drain kills a pool's workers before their threads and finalizers end
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,17 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A draining node sends `Finish` to its idle workers, and has drained only when all have exited (`Runner::finish_workers`). A worker then ends as a process pool's does: it runs
+its finalizers, and waits for its threads, unless they are daemons. `Retire` would not do, since a plain task's worker refuses that for as long as it has any thread.
+
+A pool's workers are told as soon as they are idle. The others are told when nothing else remains, since they may own results. The node keeps what any of them owns as it exits.
 
 ## Tests
 
-The 4 cases of R59 in `tests/bugs/open.txt`, from `test_operating.py`. `pytest --runxfail tests/bugs -k "threads_and_finalizers"` runs those and their controls.
+- `test_a_drain_lets_a_pools_worker_finish_its_threads_and_finalizers` in `tests/bugs/test_operating.py`.
+- `tests/bugs/test_drained_workers.py` has a plain task's thread, and a daemon.
+
+## Cost
+
+A thread that never ends and is no daemon, or a frozen worker, holds `tenure drain` up for ever, and SIGTERM until `--drain-timeout`. The node's log then says that such writes are lost.
+It still exits with 0, and the job is not told. The protocol has a new message.

@@ -1,4 +1,4 @@
-# R60: `--preload` changes answers (open)
+# R60: `--preload` changes answers
 
 Found by a tester, in the review of e9aff426.
 
@@ -16,8 +16,30 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A worker is forked with the preloaded modules only if its driver says that it has imported them all, with the default arithmetic and no library option set, and with variables
+that equal the node's (`Preloaded.suits`, and the question `import_variables`). So a module cannot affect a job that does not import it, whatever it does. Any other worker starts afresh.
+
+A module is left out, with a warning, if its import takes random numbers from the system, reads `sys.argv` or the current directory, asks another program, makes a temporary
+file, or changes a variable, a setting or a global generator. [The list](../../docs/operating.md#slow-imports).
+
+Two rules were deleted. No generator is seeded afresh, which also fixes [R84](R84-preloaded-generators-of-one-seed.md). And a module that the driver sends never stands in for a preloaded
+copy, since workers repeat much of the driver's history around such an import. That replaces the rule of [R82](R82-preloaded-checkouts-data.md).
 
 ## Tests
 
-The 6 cases of R60 in `tests/bugs/open.txt`, from `test_operating.py`. `pytest --runxfail tests/bugs -k "test_a_preloaded_module"` runs those and their controls.
+The cases of `test_a_preloaded_module` in `tests/bugs/test_operating.py`, and `tests/bugs/test_preload_conditions.py`.
+
+In `tests/test_imports.py`, these pinned the old behaviour:
+
+- `test_a_module_that_is_sent_is_kept_if_it_is_the_preloaded_one_exactly` now requires that it is not kept, and has a new name.
+- `test_generators_are_as_random_or_as_fixed_as_without_preloading` checks the same draws, and requires the warning in place of a single import.
+- That file's driver is pytest, which does not import the nodes' modules. A fixture answers the new question for it, so that the tests still reach the node's own checks.
+
+## Cost
+
+These jobs gain nothing from `--preload`, and each of their workers starts a new interpreter: one that imports only some of the modules, or imports them only in tasks; one that sets a variable
+before the imports; and one that sends a preloaded module. A worker's start on a node that preloads takes one more question to the driver.
+
+## What the node cannot see
+
+An import that records the time or its process id, or takes random numbers in native code. SciPy draws the examples in its docstrings as it is imported, and that one module's draws are ignored.

@@ -12,6 +12,8 @@ The node had preloaded the job's package from a checkout of its own, whose sent 
 
 ## Fix
 
+Since [R60](R60-preload-changes-answers.md), a module that the driver sends is never the preloaded one. The first fix was narrower.
+
 The worker starts a fresh interpreter if the package has any file but Python source, or its source mentions `__file__`, unless it was preloaded from the driver's very own folder (`_preload.py`).
 
 ## Tests

@@ -12,12 +12,13 @@ Only the modules' own files were compared with what they had been at the import.
 
 ## Fix
 
-During the import, an audit hook stamps each file that is opened for reading, whether or not it exists, and each folder that is listed (`_preload.py`). If a stamp has changed, the worker starts a fresh interpreter.
+During the import, an audit hook stamps each file that is opened for reading, whether or not it exists, and each folder that is listed (`_preload.py`). So is each path that Python code gives to `stat`, `lstat`, `access` or `readlink`, and the file of a descriptor that it opens. If a stamp has changed, the worker starts a fresh interpreter.
 
 ## Tests
 
 - `test_a_preloaded_module_has_the_file_that_it_reads_as_that_is_when_the_job_starts` in `tests/bugs/test_procedures.py`.
 - `test_a_preloaded_module_sees_a_file_that_has_appeared_since` in `tests/test_imports.py`.
+- `tests/bugs/test_preloaded_inputs.py`, and `test_a_job_that_imports_a_preloaded_module_has_its_file_as_it_is_now` in `tests/bugs/test_preload_conditions.py`.
 
 ## Cost
 
@@ -25,8 +26,8 @@ A worker's start takes one `stat` for each such file. The hook cannot be removed
 
 ## What is left
 
-Python raises no audit event for `stat`, or for a file that native code opens. So a module that only asks whether a file exists, or reads it with PyArrow or HDF5, still keeps what it saw.
-`test_a_preloaded_module_has_a_file_that_native_code_reads_as_it_is_now` in `tests/bugs/test_preloaded_inputs.py` shows it.
+A file whose path and descriptor only native code uses, as with `pyarrow.fs`, is still not seen. The `native` case of the last test shows it.
+Observing Python's own calls was tried, and covers the libraries that check a path first. What is left to try is tracing the import's system calls with `ptrace`, which containers may forbid.
 
 ## Review
 

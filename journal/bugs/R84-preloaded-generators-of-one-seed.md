@@ -1,4 +1,4 @@
-# R84: `--preload` parts two generators of one seed (open)
+# R84: `--preload` parts two generators of one seed
 
 Found by a tester of the operator's tools, at e9aff426.
 
@@ -14,8 +14,8 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+No generator is seeded afresh any more. A module whose import takes random numbers from the system is not preloaded, so each worker imports it. See [R60](R60-preload-changes-answers.md), also for the cost.
 
 ## Tests
 
-The case of R84 in `tests/bugs/open.txt`, from `test_procedures.py`. `pytest --runxfail tests/bugs -k "generators_of_one_seed"` runs those and their controls.
+`test_a_preloaded_modules_generators_of_one_seed_draw_the_same_numbers` in `tests/bugs/test_procedures.py`.

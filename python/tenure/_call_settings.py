@@ -180,6 +180,11 @@ def _imported_with(installed: str) -> dict[str, Any]:
     return _import_context.of_packages.get(installed, _first.parts)
 
 
+def was_imported_with_defaults(installed: str) -> bool:
+    then = _imported_with(installed)
+    return (then["decimal"], then["numpy"]) == (_DEFAULT_DECIMAL, DEFAULT_ERROR_MODES)
+
+
 def imported_already(reach: _reach.Reach | None, script_code: Iterable[CodeType]) -> dict[str, Context]:
     """What the driver's modules were imported with, if tasks may make a setting and import them after it."""
     if _classes.running is not None:

@@ -21,7 +21,7 @@ def main() -> None:
     _none_hash.fix()
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
         del sys.argv[1:]
-        _worker.run(_native.Newborn.inherit(descriptors), [])
+        _worker.run(_native.Newborn.inherit(descriptors))
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     for variable in ("OMP_NUM_THREADS", "POLARS_MAX_THREADS"):
         os.environ.setdefault(variable, "1")
@@ -29,7 +29,8 @@ def main() -> None:
     preloaded = _preload.Preloaded(modules.split(",")) if modules else None
     newborn = _native.fork_workers(_fork)
     if newborn is not None:
-        _worker.run(newborn, _worker.restart_if_needed(newborn, preloaded, _warm_up()))
+        _worker.restart_if_needed(newborn, preloaded, _warm_up())
+        _worker.run(newborn)
 
 
 def _fork() -> int:

@@ -333,15 +333,14 @@ def has_threads() -> bool:
 
 
 def finish() -> None:
-    """A pool's own worker ends as a process pool's does, after its finalizers, threads and executors."""
-    if has_this_worker():
-        if (util := sys.modules.get("multiprocessing.util")) is not None:
-            # The idle processes of a pool that a call has left open would be waited for next.
-            for module in filter(None, map(sys.modules.get, _PROCESS_POOLS)):
-                getattr(module, "_python_exit", int)()
-            util._exit_function()
-        threading._shutdown()  # type: ignore[attr-defined]
-        _session.finish_executors()
+    """Ends a worker as a process pool's ends, after its finalizers, threads and executors."""
+    if (util := sys.modules.get("multiprocessing.util")) is not None:
+        # The idle processes of a pool that a call has left open would be waited for next.
+        for module in filter(None, map(sys.modules.get, _PROCESS_POOLS)):
+            getattr(module, "_python_exit", int)()
+        util._exit_function()
+    threading._shutdown()  # type: ignore[attr-defined]
+    _session.finish_executors()
 
 
 def pack_result(value: object) -> Writable:

@@ -1,28 +1,31 @@
 """`tenure node --preload`: modules that the fork server imports once, for all its workers.
 
-**A task gets a preloaded module only if importing it afresh would load the same code.** Otherwise its worker
-restarts in a new interpreter. A module is not preloaded at all if its import leaves something behind that
-forked processes cannot share.
+**A job gets the preloaded modules only if its driver has imported them all, under the node's conditions.**
+Otherwise its worker restarts in a new interpreter. A module is not preloaded at all if its import depends on
+the process that makes it, changes that process's settings, or leaves what forked processes cannot share.
 
 Run as a program, this checks that the modules exist, so that a node with a misspelt one does not start.
 """
 
 import contextlib
-import gc
+import functools
 import importlib
 import importlib.util
 import json
 import os
+import posix
 import random
+import stat
 import sys
 import traceback
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import PathFinder
-from typing import Any, NamedTuple, NoReturn
+from types import ModuleType
+from typing import Any, NoReturn
 
-from tenure._code import cache, folders, local, packages
-from tenure._code.parcels import Archive
+from tenure import _environment, _import_context, _settings
+from tenure._code import cache, folders, local, packages, questions
 from tenure._code.sources import Source
 from tenure._native import add_audit_hook, die_with_node, make_private_folder
 from tenure._setup import Setup
@@ -36,73 +39,51 @@ _HARMLESS_THREADS = {"jemalloc_bg_thd"}
 _NEVER_RELOADED = sys.stdlib_module_names | {"__main__", "tenure"}
 _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
 _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
-
-
-class _LocalModule(NamedTuple):
-    """One that is not installed, and so may be the very module that a driver sends."""
-
-    digest: str
-    stamps: dict[str, tuple[int, int] | None]
-    locations: list[str]
-    has_data: bool
-    """Whether it has any file but Python source, sent or not, or may look for one near its `__file__`."""
-
-    @classmethod
-    def read(cls, name: str, locations: list[str]) -> "_LocalModule":
-        files = local.files_of(name, locations)
-        archive = Archive.of_files(files, withheld := local.withheld_from(name, locations))
-        has_data = bool(withheld) or any(
-            not member.endswith((".py", "/")) or "__file__" in _read(path) for member, path in files.items()
-        )
-        return cls(archive.parcel.manifest_checksum, _stamps(files), locations, has_data)
-
-    def can_stand_in_for(self, source: Source) -> bool:
-        """The paths that it has made from `__file__` lead to the node's checkout, whose data may differ."""
-        is_same_code = source.parcel is not None and source.parcel.manifest_checksum == self.digest
-        return is_same_code and (not self.has_data or self.locations == [source.shared_location()])
+# SciPy draws the examples in its docstrings. The others are renewed in a forked process, or meant for it.
+_HARMLESS_CALLERS = {"multiprocessing.process", "scipy.stats._distribution_infrastructure", "tempfile"}
+_PASS_CALLS_ON = {__name__, "pathlib", "posixpath", "random", "secrets", "uuid"}
+_UNREPEATABLE_EVENTS = {
+    "os.system": "runs a program",
+    "socket.connect": "connects to a server",
+    "sqlite3.connect": "opens a database",
+    "subprocess.Popen": "runs a program",
+    "tempfile.mkdtemp": "makes a temporary folder",
+    "tempfile.mkstemp": "makes a temporary file",
+}
 
 
 class Preloaded:
     def __init__(self, modules: list[str]) -> None:
         """Imports them. If one cannot be preloaded, the fork server starts again without it."""
         die_with_node()
-        self._environment = dict(os.environ)
+        self._modules, self._environment = modules, dict(os.environ)
+        self._folder, self._umask = folders.current(), os.umask(0)
+        os.umask(self._umask)
         self._packages = _installed()
-        before = _top_level_modules()
-        self._inputs = _Inputs()
-        with _noting_unseeded_generators() as self._unseeded:
-            for name in modules:
-                if (problem := _import_for_forking(name, self._inputs)) is not None:
-                    print(f"tenure: warning: {name} is not preloaded, because {problem}", file=sys.stderr)
-                    self._start_again([other for other in modules if other != name])
+        with contextlib.suppress(Exception):  # If it is broken, the module that imports it will say so.
+            importlib.import_module("numpy.random")  # So that a change of its settings shows.
+        before, self._inputs = set(sys.modules), _Inputs()
+        for name in modules:
+            if (problem := _import_for_forking(name, self._inputs)) is not None:
+                print(f"tenure: warning: {name} is not preloaded, because {problem}", file=sys.stderr)
+                self._start_again([other for other in modules if other != name])
         _flush()
-        loaded = {name: local.spec_of(name) for name in _top_level_modules() - before}
-        specs = {name: spec for name, spec in loaded.items() if spec is not None and spec.name == name}
-        found = {name: local.locations(spec) for name, spec in specs.items()}
-        self._local = {name: _LocalModule.read(name, paths) for name, paths in found.items() if paths}
+        self._loaded = sorted(sys.modules.keys() - before)
         self._files = LoadedFiles()
-        self._origins = {name: spec and spec.origin for name, spec in loaded.items()}
+        specs = {name: local.spec_of(name) for name in _top_level(sys.modules) - _top_level(before)}
+        self._origins = {name: spec and spec.origin for name, spec in specs.items()}
 
-    def match(self, setup: Setup, want: Callable[[str], bytes]) -> list[str] | None:
-        """`None` if the job's worker must restart. Otherwise, the modules that its driver sends unchanged.
-
-        `want` asks the driver, with the keys of `_code.sender`.
-        """
-        if setup.replaced_modules or not self._is_current():
-            return None
+    def suits(self, setup: Setup, want: Callable[[str], bytes]) -> bool:
+        """Otherwise the job's worker must restart. `want` asks the driver, with the keys of `_code.sender`."""
+        if setup.replaced_modules or not self._is_current() or self._is_hidden_by_shared_folders(setup):
+            return False
         if not self._origins.keys().isdisjoint(json.loads(want("runtime_env_names"))):
-            return None
+            return False
         candidates = sorted(self._origins.keys() & json.loads(want("names")))
-        sources = {name: Source.decode(want(f"module/{name}")) for name in candidates}
-        sent = {name: it for name, it in sources.items() if it is not None}
-        is_same = all(name in self._local and self._local[name].can_stand_in_for(sent[name]) for name in sent)
-        return list(sent) if is_same and self._hidden_by_shared_folders(setup) <= sent.keys() else None
-
-    def reseed(self) -> None:
-        """Otherwise every worker would draw the same numbers from a generator that a module made."""
-        for generator in self._unseeded:
-            # Unlike a new state, initialising one of NumPy's also renews what `spawn` derives from.
-            (generator.seed if isinstance(generator, random.Random) else generator.__init__)()
+        if any(Source.decode(want(f"module/{name}")) is not None for name in candidates):
+            return False
+        variables = json.loads(want(questions.key_of("import_variables", self._modules, self._loaded)))
+        return variables is not None and all(self._environment.get(name) == it for name, it in variables)
 
     def restore_environment(self) -> None:
         """A module may have set variables as it was imported."""
@@ -110,23 +91,20 @@ class Preloaded:
         os.environ.update(self._environment)
 
     def _is_current(self) -> bool:
-        if self._files.have_changed() or self._inputs.have_changed():
-            return False
-        return self._packages == _installed() and all(
-            module.stamps == _stamps(local.files_of(name, module.locations))
-            for name, module in self._local.items()
-        )
+        is_stale = self._files.have_changed() or self._inputs.have_changed()
+        return not is_stale and self._packages == _installed()
 
-    def _hidden_by_shared_folders(self, setup: Setup) -> set[str]:
+    def _is_hidden_by_shared_folders(self, setup: Setup) -> bool:
         """A worker imports from a folder of the driver's that it can see, even what is never sent."""
         shared = [path for path, identity in setup.import_paths if folders.is_same(path, identity)]
         specs = (PathFinder.find_spec(name, shared) for name in self._origins)
-        return {
-            spec.name for spec in specs if spec and spec.loader and spec.origin != self._origins[spec.name]
-        }
+        return any(spec and spec.loader and spec.origin != self._origins[spec.name] for spec in specs)
 
     def _start_again(self, modules: list[str]) -> NoReturn:
         _flush()
+        os.umask(self._umask)
+        if self._folder is not None:
+            folders.return_to(self._folder)
         os.execve(sys.executable, sys.orig_argv, self._environment | {VARIABLE: ",".join(modules)})
 
 
@@ -144,36 +122,105 @@ class LoadedFiles:
 
 
 class _Inputs:
-    """The files that imports have read or tried to read, and the folders that they have listed."""
+    """What imports take from outside: the files that they look at, and what another import would not share."""
 
     def __init__(self) -> None:
         self._stamps: dict[str, tuple[int, int] | None] = {}
         self._is_importing = False
-        add_audit_hook(["open", "os.listdir", "os.scandir"], self._note)
+        self.unrepeatable: set[str] = set()
+        """Each completes the phrase "its import ..."."""
+        add_audit_hook(["open", "os.listdir", "os.scandir", *_UNREPEATABLE_EVENTS], self._note_event)
 
     def import_module(self, name: str) -> None:
-        self._is_importing = True
-        try:
-            importlib.import_module(name)
-        finally:
-            self._is_importing = False
+        def note_entropy(*_: object) -> None:
+            self._note_unrepeatable("takes random numbers from the system")
+
+        def note_seed(generator: object, a: object = None, *_: object) -> None:
+            if a is None:
+                note_entropy()
+
+        def note_path(path: Any = None, *_: object) -> None:
+            self._note_path(path)
+
+        with contextlib.ExitStack() as stack:
+            for owner, attribute, note in [
+                (random.Random, "seed", note_seed),
+                (random, "_urandom", note_entropy),  # NumPy's seeds come from this too.
+                (os, "urandom", note_entropy),
+                (os, "getcwd", lambda: self._note_unrepeatable("reads the current directory")),
+                *((os, function, note_path) for function in ("access", "lstat", "readlink", "stat")),
+            ]:
+                stack.enter_context(_observing(owner, attribute, note))
+            stack.enter_context(_observing_argv(lambda: self._note_unrepeatable("reads sys.argv")))
+            self._is_importing = True
+            try:
+                importlib.import_module(name)
+            finally:
+                self._is_importing = False
 
     def have_changed(self) -> bool:
         return _stamps({path: path for path in self._stamps}) != self._stamps
 
-    def _note(self, event: str, args: tuple[Any, ...]) -> None:
-        if not self._is_importing or isinstance(args[0], int):
+    def _note_unrepeatable(self, what: str) -> None:
+        if self._is_importing:
+            callers = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
+            if (caller := next(it for it in callers if it not in _PASS_CALLS_ON)) not in _HARMLESS_CALLERS:
+                self.unrepeatable.add(f"{what} (in {caller})")
+
+    def _note_event(self, event: str, args: tuple[Any, ...]) -> None:
+        if not self._is_importing:
             return
-        path = os.fsdecode(args[0] or ".")
-        if event == "open" and args[2] & os.O_ACCMODE != os.O_RDONLY:
+        if event in _UNREPEATABLE_EVENTS:
+            self.unrepeatable.add(_UNREPEATABLE_EVENTS[event])
+        elif event != "open" or args[2] & os.O_ACCMODE == os.O_RDONLY:
+            # `LoadedFiles` has what Python reads to find and load modules.
+            is_pythons = sys._getframe(1).f_code.co_filename.startswith("<frozen importlib.")
+            if not is_pythons or (event == "open" and not str(args[0]).endswith((".py", ".pyc"))):
+                self._note_path("." if args[0] is None else args[0], is_listed=event != "open")
+
+    def _note_path(self, path: Any, is_listed: bool = False) -> None:
+        if not self._is_importing:
             return
-        # `LoadedFiles` has what Python reads to find and load modules.
-        is_pythons = sys._getframe(1).f_code.co_filename.startswith("<frozen importlib.")
-        if is_pythons and (event != "open" or path.endswith((".py", ".pyc"))):
-            return
-        with contextlib.suppress(OSError, ValueError):  # The call itself is about to fail.
-            if not (path := os.path.abspath(path)).startswith(_KERNELS_FILES):
+        with contextlib.suppress(OSError, TypeError, ValueError):  # The call itself is about to fail.
+            path = posix.readlink(f"/proc/self/fd/{path}") if isinstance(path, int) else os.fsdecode(path)
+            if not os.path.isabs(path):
+                self._note_unrepeatable(f"looks for {path!r} in the current directory")
+            elif not path.startswith(_KERNELS_FILES):
+                # A folder such as /tmp changes all the time, and an import that has not listed it cannot tell.
+                path = os.path.join(path, "") if is_listed else path.rstrip("/")
                 self._stamps.setdefault(path, _stamps({path: path})[path])
+
+
+@contextlib.contextmanager
+def _observing(owner: object, name: str, observe: Callable[..., None]) -> Iterator[None]:
+    function = getattr(owner, name)
+
+    @functools.wraps(function)
+    def observed(*args: Any, **options: Any) -> Any:
+        observe(*args)
+        return function(*args, **options)
+
+    setattr(owner, name, observed)
+    try:
+        yield
+    finally:
+        if getattr(owner, name) is observed:
+            setattr(owner, name, function)
+
+
+@contextlib.contextmanager
+def _observing_argv(observe: Callable[[], None]) -> Iterator[None]:
+    class Observed(ModuleType):
+        def __getattribute__(self, name: str) -> Any:
+            if name == "argv":
+                observe()
+            return super().__getattribute__(name)
+
+    kind, sys.__class__ = type(sys), Observed
+    try:
+        yield
+    finally:
+        sys.__class__ = kind
 
 
 def _installed() -> dict[str, tuple[int, int] | None]:
@@ -190,7 +237,7 @@ def fork() -> int:
 
 def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
     """Returns what is wrong, if workers must not be forked from this process any longer."""
-    before = _shared_state()
+    before, settings = _shared_state(), _process_settings()
     # If the import kills this process, the node starts another, which finds this file.
     marker = f"preloading.{name}"
     with contextlib.suppress(OSError), folders.held(make_private_folder(cache.on_disk())) as folder:
@@ -211,7 +258,25 @@ def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
             cache.remove(os.path.join(folder, marker))
     if left := sorted(_shared_state() - before):
         return f"forked workers could not share what importing it leaves: {', '.join(left)}."
+    if inputs.unrepeatable:
+        return f"its import {', and '.join(sorted(inputs.unrepeatable))}."
+    if changed := sorted({name for name, _ in _process_settings().items() ^ settings.items()}):
+        return f"its import changes what belongs to each job: {', '.join(changed)}."
     return None
+
+
+def _process_settings() -> dict[str, str]:
+    """Those that a worker takes from its driver, and the states of the global generators."""
+    parts = _import_context.snapshot().parts
+    variables = {
+        f"${os.fsdecode(name)}": it
+        for name, it in parts.pop("environment").items()
+        if not _environment._OF_ONE_PROCESS.fullmatch(name)
+    }
+    options = {
+        f"{name} options": it for name, (it, is_default) in _settings.options().items() if not is_default
+    }
+    return {name: repr(it) for name, it in (parts | variables | options).items()}
 
 
 def _shared_state() -> set[str]:
@@ -229,56 +294,18 @@ def _shared_state() -> set[str]:
     return found | {f"shared memory at {span}" for span, access, *_ in mappings if access == "rw-s"}
 
 
-@contextlib.contextmanager
-def _noting_unseeded_generators() -> Iterator[list[Any]]:
-    """Fills a list with the random generators that get no seed, and so would differ in each import."""
-    unseeded: list[Any] = []
-    seeded_last_by_system: dict[int, random.Random | None] = {}
-    entropies: set[int] = set()
-    numpy: Any = None
-    with contextlib.suppress(Exception):  # If it is broken, the module that imports it will say so.
-        numpy = importlib.import_module("numpy.random.bit_generator")
-    seed = random.Random.seed
-    randbits: Any = getattr(numpy, "randbits", None)
-
-    def note_seed(self: random.Random, a: Any = None, version: int = 2) -> None:
-        seed(self, a, version)
-        seeded_last_by_system[id(self)] = self if a is None else None
-
-    def note_entropy(bits: int) -> int:
-        entropy: int = randbits(bits)
-        entropies.add(entropy)
-        return entropy
-
-    with _replacing(random.Random, "seed", note_seed), _replacing(numpy, "randbits", note_entropy):
-        yield unseeded
-    unseeded += filter(None, seeded_last_by_system.values())
-    for each in gc.get_objects() if entropies else ():
-        sequence = each._seed_seq if issubclass(type(each), numpy.BitGenerator) else each
-        entropy = sequence.entropy if type(sequence) is numpy.SeedSequence else None
-        if isinstance(entropy, int) and entropy in entropies:
-            unseeded.append(each)
-
-
-@contextlib.contextmanager
-def _replacing(owner: object, name: str, replacement: object) -> Iterator[None]:
-    if (original := getattr(owner, name, None)) is not None:
-        setattr(owner, name, replacement)
-    yield
-    if original is not None:
-        setattr(owner, name, original)
-
-
-def _top_level_modules() -> set[str]:
-    return {name.partition(".")[0] for name in sys.modules}
+def _top_level(modules: Iterable[str]) -> set[str]:
+    return {name.partition(".")[0] for name in modules}
 
 
 def _stamps(files: dict[str, str]) -> dict[str, tuple[int, int] | None]:
+    """A folder's contents count only if its path ends with a slash."""
     stamps: dict[str, tuple[int, int] | None] = dict.fromkeys(files)
     for name, path in files.items():
         with contextlib.suppress(OSError):
-            status = os.stat(path)
-            stamps[name] = status.st_size, status.st_ctime_ns
+            status = posix.stat(path)  # During an import, that of `os` is observed.
+            is_bare_folder = stat.S_ISDIR(status.st_mode) and not path.endswith("/")
+            stamps[name] = (status.st_mode, 0) if is_bare_folder else (status.st_size, status.st_ctime_ns)
     return stamps
 
 

@@ -76,8 +76,8 @@ class Setup(NamedTuple):
 
         return {**os.environ, **{name: expand(value) for name, value in self.env_vars.items()}}
 
-    def apply(self, client: Client, preloaded: list[str]) -> FolderWatch:
-        """Prepares a worker that has these modules of the job's, and returns the watch on its files."""
+    def apply(self, client: Client) -> FolderWatch:
+        """Prepares a worker, and returns the watch on its files."""
         imports.stop_recording()
         sys.argv[:] = self.command_line or sys.argv
         _command_line.follow_driver()
@@ -96,15 +96,13 @@ class Setup(NamedTuple):
         # Before the driver's paths are added, since a subprocess does not have those.
         for name, identity in self.editable_modules.items():
             importer.prefer_drivers(name, identity)
-        for name in preloaded:
-            importer.adopt(name)
         fetched = [entry for entry in sys.path if guard.is_sent(entry)]
         paths = [
             folders.shared_path(path, identity) if os.path.isabs(path) else os.path.abspath(path)
             for path, identity in self.import_paths
         ]
         sys.path[:] = dict.fromkeys([*fetched, *sent, *filter(None, paths), *sys.path])
-        _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
+        _forget({*self.replaced_modules, *_stale_startup_modules(importer)})
         sys.meta_path.insert(0, importer)
         importer.note_start()
         revisions.on_entering.append(importer.fetch_revised)
@@ -112,9 +110,9 @@ class Setup(NamedTuple):
         return guard.watch
 
 
-def _stale_startup_modules(importer: Importer, adopted: list[str]) -> set[str]:
+def _stale_startup_modules(importer: Importer) -> set[str]:
     """What the node's `sitecustomize` or `.pth` files have imported, if the job has its own of any of it."""
-    loaded = {name.partition(".")[0] for name in sys.modules} - _PRELOADED - local.NEVER_SENT - set(adopted)
+    loaded = {name.partition(".")[0] for name in sys.modules} - _PRELOADED - local.NEVER_SENT
     if not (replaced := importer.drivers_among(loaded)):
         return set()
     # The others may have imported those. They are loaded again too, unless native code rules that out.

@@ -54,18 +54,12 @@ _TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
 """The return codes of a process that SIGTERM has ended, and of a shell whose command it has."""
 
 
-def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> list[str]:
-    """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced.
-
-    If the worker need not restart, this returns the job's own modules that are loaded already.
-    """
+def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
+    """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced."""
     setup = Setup.decode(newborn.setup)
-    if not setup.env_vars and "numpy" not in setup.replaced_modules and not loaded.have_changed():
-        if preloaded is None:
-            return []
-        if (own_modules := preloaded.match(setup, newborn.want)) is not None:
-            preloaded.reseed()
-            return own_modules
+    is_usable = not setup.env_vars and "numpy" not in setup.replaced_modules and not loaded.have_changed()
+    if is_usable and (preloaded is None or preloaded.suits(setup, newborn.want)):
+        return
     if preloaded is not None:
         preloaded.restore_environment()
     for number in SURVIVED_SIGNALS:
@@ -74,7 +68,7 @@ def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: Loa
     os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
 
 
-def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
+def run(newborn: Newborn) -> NoReturn:
     code = 1
     # A dying worker cannot forward its output. Its first stderr is a file that the node forwards afterwards.
     crash_log = os.fdopen(os.dup(2), "w", buffering=1)
@@ -82,11 +76,12 @@ def run(newborn: Newborn, own_modules: list[str]) -> NoReturn:
     try:
         setup = Setup.decode(newborn.setup)
         worker = newborn.start()
-        files = setup.apply(worker.client, own_modules)
+        files = setup.apply(worker.client)
         _changes.start_afresh()
         _prepare(worker, setup)
-        worker.serve(_has_work, _pool.has_this_worker, files)
-        _pool.finish()
+        is_draining = worker.serve(_has_work, _pool.has_this_worker, files)
+        if is_draining or _pool.has_this_worker():
+            _pool.finish()
         code = 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)

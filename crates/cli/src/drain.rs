@@ -67,7 +67,8 @@ fn describe(Remains { tasks, copies, owned, submitted }: Remains) -> String {
         (owned, "results that its workers own, which must be dropped"),
     ];
     let left = parts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{what}: {count}"));
-    left.reduce(|all, part| format!("{all}; {part}")).unwrap_or_else(|| "its peers' goodbyes".into())
+    left.reduce(|all, part| format!("{all}; {part}"))
+        .unwrap_or_else(|| "its workers' threads and finalizers, or its peers' goodbyes".into())
 }
 
 /// A hostname stands for all the nodes there, apart from drivers.

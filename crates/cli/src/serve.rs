@@ -129,7 +129,10 @@ fn drain(node: &RunningNode, timeout: Duration) {
     info!("draining for up to {timeout:?}; signal again to stop at once");
     node.drain();
     if node.wait_until_stopped(timeout).is_none() {
-        warn!("stopping before it has drained, so some tasks will run again; see --drain-timeout");
+        warn!(
+            "stopping before it has drained, so some tasks will run again, and what its workers' threads \
+             and finalizers have yet to write is lost; see --drain-timeout"
+        );
         node.stop();
     }
 }

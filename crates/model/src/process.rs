@@ -71,7 +71,7 @@ impl Process {
             _ if self.is_doomed => {}
             Reply::Run(assignment) => self.assignments.push_back(assignment),
             // The node retires only a worker that holds nothing and owns nothing.
-            Reply::Retire => self.doom(),
+            Reply::Retire | Reply::Finish => self.doom(),
             Reply::Interrupt { turn } => self.threads.iter_mut().for_each(|thread| thread.interrupt(turn)),
             Reply::Got { request, got } => self.asker(request).on_got(got),
             Reply::Held { request, refused } => self.asker(request).on_held(&refused),

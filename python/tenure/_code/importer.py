@@ -74,17 +74,6 @@ class Importer:
         specs = (PathFinder.find_spec(name, sent) for name in names)
         return names & {*self._places, *self._unsent} | {spec.name for spec in specs if spec and spec.loader}
 
-    def adopt(self, name: str) -> None:
-        """The node has preloaded an exact copy of this module. The rest of it must come from the parcel."""
-        if name not in self._places:
-            self._fetch(name)
-        for loaded in [each for each in sys.modules if each.partition(".")[0] == name]:
-            spec = local.spec_of(loaded)
-            # A namespace package has no origin, and works out its path from its parent's.
-            if spec and spec.name == loaded and spec.origin and spec.submodule_search_locations:
-                folder = os.path.join(self._places[name].import_path, *loaded.split("."))
-                spec.submodule_search_locations[0] = folder
-
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:

@@ -19,17 +19,22 @@ PREFIX = "question/"
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"claim", "has_imported", "imported", "sees", "shares"}
+_SAFE_SUBJECTS = {"claim", "has_imported", "import_variables", "imported", "sees", "shares"}
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 
 
 def ask(client: Client, subject: str, *arguments: object) -> Any:
-    """`None` if the driver cannot tell. Each key is unique, so that no old answer is given."""
+    """`None` if the driver cannot tell."""
     if not client.is_open:
         return None
     if subject not in _SAFE_SUBJECTS:
         note_doubt("its worker has looked at the driver's folders")
-    return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))
+    return json.loads(client.want(key_of(subject, *arguments)))
+
+
+def key_of(subject: str, *arguments: object) -> str:
+    """Each is unique, so that no old answer is given."""
+    return PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])
 
 
 def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
@@ -39,6 +44,7 @@ def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
         "has_imported": lambda name: name in sys.modules,
+        "import_variables": _import_variables,
         "claim": _claim,
         "shares": _shares,
         "size": os.path.getsize,
@@ -76,6 +82,24 @@ def _imported(module: str) -> object:
     from tenure._code import import_results  # That module needs this one.
 
     return import_results.of_the_driver(module)
+
+
+def _import_variables(preloaded: list[str], loaded: list[str]) -> list[tuple[str, str | None]] | None:
+    """The values that the program had given to variables as it imported any of the `loaded` modules.
+
+    `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions.
+    """
+    from tenure import _call_settings, _environment, _library_options, _modules  # Those need this one.
+
+    imported = sys.modules.copy().keys() & loaded
+    if not sys.modules.copy().keys() >= set(preloaded) or _library_options.of_this_thread():
+        return None
+    if not imported.isdisjoint(_modules.records.copy()):  # The program may have changed what they import.
+        return None
+    if not all(map(_call_settings.was_imported_with_defaults, imported)):
+        return None
+    found = _environment.values_at_imports(imported)
+    return [(os.fsdecode(name), None if it is None else os.fsdecode(it)) for name, it in found]
 
 
 def _claim(module: str, path: str, inode: int) -> object:

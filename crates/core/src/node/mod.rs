@@ -241,7 +241,7 @@ impl Node {
         self.route_signals();
     }
 
-    /// Whether the node, as of the last poll, can leave without any task being run again or any owner lost.
+    /// Whether the node, as of the last poll, can leave without any task being run again, any owner lost or any worker killed.
     pub fn is_drained(&self) -> bool {
         self.is_drained
     }
@@ -441,10 +441,13 @@ impl Node {
         self.services.store.poll(&mut self.services.cx);
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
-        self.is_drained = self.runner.is_draining()
-            && self.services.store.hand_over(&mut self.services.cx)
-            && self.runner.has_parted()
-            && self.owners.is_empty();
+        if self.runner.is_draining() {
+            let has_only_workers = self.services.store.hand_over(&mut self.services.cx)
+                && self.runner.has_parted()
+                && self.owners.is_empty();
+            self.is_drained =
+                self.runner.finish_workers(has_only_workers, &mut self.services.cx) && has_only_workers;
+        }
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();
         if has_signals || !self.owners.is_idle() || !self.reads.is_idle() {

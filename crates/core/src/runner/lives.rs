@@ -216,11 +216,24 @@ impl Runner {
         }
     }
 
+    /// Ends a draining node's idle workers, and returns whether all have exited. Killing them would lose what their threads
+    /// and finalizers have yet to write. A pool's go at once, so that their finalizers run even if the drain runs out of
+    /// time. The others may own results, and stay until they `are_all_that_is_left`.
+    pub fn finish_workers(&mut self, are_all_that_is_left: bool, cx: &mut Context) -> bool {
+        let idle = self.pool.iter().filter(|worker| matches!(worker.state, State::Idle | State::Suspended));
+        let due = idle.filter(|worker| are_all_that_is_left || worker.is_stateful());
+        for process in due.map(|worker| worker.id).collect::<Vec<_>>() {
+            self.pool.set_state(process, State::Retiring, cx.now);
+            cx.reply(process, Reply::Finish);
+        }
+        self.pool.iter().next().is_none()
+    }
+
     /// Whether a worker that has exited was asked to, by its node or by a shutdown. The node then inherits its table.
     pub fn leaves_its_table(&self, process: ProcessId, exit: Exit) -> bool {
         self.pool.get(process).is_some_and(|worker| match worker.state {
             State::Doomed(_) => false,
-            State::Retiring => worker.is_stateful() || worker.has_declined,
+            State::Retiring => worker.is_stateful() || worker.has_declined || self.is_draining(),
             _ => exit == Exit::SIGTERM,
         })
     }

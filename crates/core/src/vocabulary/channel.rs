@@ -295,6 +295,8 @@ pub enum Reply {
         request: RequestId,
         blob: Blob,
     },
+    /// The node is draining. Run the finalizers, wait for the threads that are not daemons, and exit.
+    Finish,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

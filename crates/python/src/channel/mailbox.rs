@@ -188,7 +188,12 @@ impl Contents {
                 self.answers.insert(request, reply);
                 Topic::Answer(request)
             }
-            Reply::Welcome { .. } | Reply::Define(_) | Reply::UndefineAll | Reply::Run(_) | Reply::Retire => {
+            Reply::Welcome { .. }
+            | Reply::Define(_)
+            | Reply::UndefineAll
+            | Reply::Run(_)
+            | Reply::Retire
+            | Reply::Finish => {
                 self.orders.push_back(reply);
                 Topic::Orders
             }

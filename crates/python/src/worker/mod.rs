@@ -63,13 +63,15 @@ impl Worker {
     }
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
+    ///
+    /// Returns whether its node is draining, and so waits for it to finish what its tasks have left.
     fn serve(
         &self,
         py: Python<'_>,
         has_work: &Bound<'_, PyAny>,
         is_a_pools: &Bound<'_, PyAny>,
         files: &FolderWatch,
-    ) -> PyResult<()> {
+    ) -> PyResult<bool> {
         let session = &self.client.get().session;
         let (channel, mut numbered) = (&session.channel, session.number(0));
         let pipes = self.pipes.get().expect("its output is forwarded first");
@@ -101,10 +103,11 @@ impl Worker {
                     let is_busy = has_work(has_declined)?;
                     let numbered_before = mem::replace(&mut numbered, session.number(0));
                     if !is_busy && numbered == numbered_before {
-                        return Ok(());
+                        return Ok(false);
                     }
                     channel.post(Request::Stay);
                 }
+                Some(Reply::Finish) => return Ok(true),
                 Some(other) => unreachable!("{other:?} is not an order"),
             }
             if collect_at.take_if(|due| *due <= Instant::now()).is_some() && channel.has_leases() {

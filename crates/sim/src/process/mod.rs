@@ -191,7 +191,12 @@ impl Process {
                 self.work(scene)
             }
             Reply::Interrupt { turn } => self.interrupt(turn, scene),
-            Reply::Retire => {
+            // A real worker waits for its threads in silence. This one is asked again until they have ended.
+            Reply::Finish if self.threads.is_empty() => {
+                scene.oracle.inherited(self.client.id, scene.env);
+                self.die(Death::Retired, scene)
+            }
+            Reply::Retire | Reply::Finish => {
                 if !self.client.has_named_more() && self.threads.is_empty() {
                     if self.worker.has_declined {
                         scene.oracle.inherited(self.client.id, scene.env);

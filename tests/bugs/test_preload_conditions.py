@@ -1,0 +1,94 @@
+"""When a job gets the modules that its node has preloaded, and when its workers start afresh."""
+
+import pytest
+
+IS_PRELOADED = "run(lambda: book.IMPORTED_BY != os.getpid())"
+
+
+def add_node(site, source):
+    """It has run a task, so it has done its preloading. Drivers have the same `book` installed."""
+    for side in ("node", "driver"):
+        site.write(f"{side}/site-packages/book.py", f"import os\nIMPORTED_BY = os.getpid()\n{source}\n")
+    path = f"PYTHONPATH={site.root}/node/site-packages"
+    node = site.cluster.add_node(
+        prefix=["env", "-C", "/", path, "sh", "-c", 'exec "$@" --preload=book', "sh"]
+    )
+    assert in_new_job(site, "report(run(int))") == 0
+    return node
+
+
+def in_new_job(site, script):
+    driver = site.start(script)
+    answer = driver.read()
+    driver.finish()
+    return answer
+
+
+def test_only_a_job_that_imports_a_preloaded_module_has_its_patches(site):
+    add_node(site, "import math\nmath.tau = 6")
+    assert in_new_job(site, "report(run(lambda: __import__('math').tau))") > 6
+    assert in_new_job(site, f"import book; report({IS_PRELOADED})") is True
+
+
+def test_a_variable_counts_with_the_value_that_it_had_at_the_drivers_import(site):
+    add_node(site, "SHOCK = os.environ.get('SHOCK')")
+    answer = f"report([run(lambda: book.SHOCK), {IS_PRELOADED}])"
+    assert in_new_job(site, f"import book; os.environ['SHOCK'] = '1'; {answer}") == [None, True]
+    undone = "os.environ['SHOCK'] = '1'; import book; del os.environ['SHOCK']"
+    assert in_new_job(site, f"{undone}; {answer}") == ["1", False]
+
+
+@pytest.mark.parametrize(
+    ("source", "reason"),
+    [
+        ("import uuid; RUN = uuid.uuid4()", "takes random numbers"),
+        ("import numpy as np; PATHS = np.random.default_rng().normal(size=3)", "takes random numbers"),
+        ("import random; DRAW = random.random()", "belongs to each job: random"),
+        ("import numpy as np; np.random.seed(1)", "belongs to each job: numpy.random"),
+        ("os.environ.setdefault('MODE', 'test')", "belongs to each job: $MODE"),
+        ("import tempfile; os.rmdir(tempfile.mkdtemp())", "makes a temporary folder"),
+        ("import subprocess; DAY = subprocess.check_output('date')", "runs a program"),
+        ("HAS_RATES = os.path.exists('rates.csv')", "looks for 'rates.csv' in the current directory"),
+        ("HERE = os.path.abspath('')", "reads the current directory"),
+        ("from sys import argv", "reads sys.argv"),
+    ],
+)
+def test_a_module_whose_import_belongs_to_one_process_is_not_preloaded(site, source, reason):
+    node = add_node(site, source)
+    assert in_new_job(site, f"import book; report({IS_PRELOADED})") is False
+    assert reason in node.log.read_text()
+
+
+def test_a_module_that_is_left_out_leaves_no_umask_behind(site):
+    add_node(site, "os.umask(0o777 - 0o711)")
+    assert in_new_job(site, "report(run(lambda: os.umask(0)))") != 0o777 - 0o711
+
+
+@pytest.mark.parametrize(
+    "reads",
+    [
+        "os.path.getsize(RATES)",
+        "len(open(ctypes.CDLL(None).open(RATES.encode(), os.O_RDONLY)).read())",
+        "len(__import__('pyarrow').OSFile(RATES).read())",
+        "__import__('pyarrow.fs').fs.LocalFileSystem().get_file_info(RATES).size",
+    ],
+    ids=["stat", "descriptor", "arrow", "native"],
+)
+def test_a_job_that_imports_a_preloaded_module_has_its_file_as_it_is_now(site, reads):
+    rates = site.write("rates.txt", "3")
+    add_node(site, f"import ctypes\nRATES = {str(rates)!r}\nSIZE = {reads}")
+    job = "import book; report(run(lambda: book.SIZE))"
+    assert in_new_job(site, job) == 1
+    rates.write_text("50")
+    assert in_new_job(site, job) == 2
+
+
+def test_real_libraries_stay_preloaded_for_a_job_that_imports_them(site):
+    add_node(site, "import pandas, pyarrow.compute, scipy.stats, sklearn.cluster")
+    assert in_new_job(site, f"import book; report({IS_PRELOADED})") is True
+
+
+def test_a_module_is_imported_afresh_for_a_job_that_had_set_an_option(site):
+    add_node(site, "import pandas")
+    script = "import pandas; pandas.set_option('display.precision', 2); import book"
+    assert in_new_job(site, f"{script}; report({IS_PRELOADED})") is False
