@@ -180,9 +180,25 @@ def _imported_with(installed: str) -> dict[str, Any]:
     return _import_context.of_packages.get(installed, _first.parts)
 
 
-def was_imported_with_defaults(installed: str) -> bool:
-    then = _imported_with(installed)
-    return (then["decimal"], then["numpy"]) == (_DEFAULT_DECIMAL, DEFAULT_ERROR_MODES)
+def variables_at_imports(installed: Iterable[str]) -> list[tuple[str, str | None]] | None:
+    """Those that were not as inherited, with checksums. `None` if the arithmetic was not the default."""
+    known, found = _import_context.of_packages, set[tuple[bytes, bytes | None]]()
+    inherited = {
+        os.fsencode(name): os.fsencode(it) for name, it in _surroundings._inherited_variables().items()
+    }
+    # A module that came before tenure, or is native code alone, has no record.
+    unknown = [_first.parts, _first.parts | {"environment": dict(os.environb)}]
+    for name in installed:
+        if (package := name.partition(".")[0]) in _modules._ALWAYS_IMPORTED_ALIKE:
+            continue
+        recorded = known.get(name) or known.get(f"{package}.*")
+        for then in [recorded] if recorded else unknown:
+            if (then["decimal"], then["numpy"]) != (_DEFAULT_DECIMAL, DEFAULT_ERROR_MODES):
+                return None
+            found.update(
+                (it, then["environment"].get(it)) for it, _ in then["environment"].items() ^ inherited.items()
+            )
+    return [(os.fsdecode(name), None if it is None else checksum(it)) for name, it in found]
 
 
 def imported_already(reach: _reach.Reach | None, script_code: Iterable[CodeType]) -> dict[str, Context]:

@@ -200,21 +200,6 @@ def history() -> History | None:
     return _recorder.history() if _recorder.is_on else _adopted
 
 
-def values_at_imports(modules: set[str]) -> set[tuple[bytes, bytes | None]]:
-    """Each variable and value that a worker would be given while it imports one of these."""
-    if (sent := history()) is None:
-        return set()
-    found, later = (
-        set[tuple[bytes, bytes | None]](),
-        {it for it in modules if it.partition(".")[0] not in _ALWAYS_LOADED},
-    )
-    for compressed, values in sent.imports:
-        if names := later.intersection(zlib.decompress(compressed).decode().split()):
-            found.update(values.items())
-            later -= names
-    return found.union(sent.now.items() if later else ())
-
-
 def without_set_ups(sent: History | None, codes: Container[CodeType]) -> History | None:
     """Leaves out the variables that these have set. A task's code must not take its set-up for done."""
     if sent is None:

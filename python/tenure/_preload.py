@@ -27,7 +27,7 @@ from typing import Any, NoReturn
 from tenure import _environment, _import_context, _settings
 from tenure._code import cache, folders, local, packages, questions
 from tenure._code.sources import Source
-from tenure._native import add_audit_hook, die_with_node, make_private_folder
+from tenure._native import add_audit_hook, checksum, die_with_node, make_private_folder
 from tenure._setup import Setup
 
 VARIABLE = "TENURE_PRELOAD"
@@ -74,7 +74,7 @@ class Preloaded:
         self._origins = {name: spec and spec.origin for name, spec in specs.items()}
 
     def suits(self, setup: Setup, want: Callable[[str], bytes]) -> bool:
-        """Otherwise the job's worker must restart. `want` asks the driver, with the keys of `_code.sender`."""
+        """If not, the job's worker must restart. `want` asks the driver, with `_code.sender`'s keys."""
         if setup.replaced_modules or not self._is_current() or self._is_hidden_by_shared_folders(setup):
             return False
         if not self._origins.keys().isdisjoint(json.loads(want("runtime_env_names"))):
@@ -83,12 +83,17 @@ class Preloaded:
         if any(Source.decode(want(f"module/{name}")) is not None for name in candidates):
             return False
         variables = json.loads(want(questions.key_of("import_variables", self._modules, self._loaded)))
-        return variables is not None and all(self._environment.get(name) == it for name, it in variables)
+        return variables is not None and all(it in self._checksums_of(name) for name, it in variables)
 
     def restore_environment(self) -> None:
         """A module may have set variables as it was imported."""
         os.environ.clear()
         os.environ.update(self._environment)
+
+    def _checksums_of(self, variable: str) -> list[str | None]:
+        """Before the imports and after them. The driver's own imports have made the same changes."""
+        values = self._environment.get(variable), os.environ.get(variable)
+        return [None if it is None else checksum(os.fsencode(it)) for it in values]
 
     def _is_current(self) -> bool:
         is_stale = self._files.have_changed() or self._inputs.have_changed()
@@ -122,7 +127,7 @@ class LoadedFiles:
 
 
 class _Inputs:
-    """What imports take from outside: the files that they look at, and what another import would not share."""
+    """What imports take from outside: the files that they look at, and what differs for each process."""
 
     def __init__(self) -> None:
         self._stamps: dict[str, tuple[int, int] | None] = {}
@@ -186,7 +191,7 @@ class _Inputs:
             if not os.path.isabs(path):
                 self._note_unrepeatable(f"looks for {path!r} in the current directory")
             elif not path.startswith(_KERNELS_FILES):
-                # A folder such as /tmp changes all the time, and an import that has not listed it cannot tell.
+                # A folder such as /tmp changes all the time, which matters only if it was listed.
                 path = os.path.join(path, "") if is_listed else path.rstrip("/")
                 self._stamps.setdefault(path, _stamps({path: path})[path])
 

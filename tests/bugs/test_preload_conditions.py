@@ -92,3 +92,19 @@ def test_a_module_is_imported_afresh_for_a_job_that_had_set_an_option(site):
     add_node(site, "import pandas")
     script = "import pandas; pandas.set_option('display.precision', 2); import book"
     assert in_new_job(site, f"{script}; report({IS_PRELOADED})") is False
+
+
+def test_a_variable_that_the_jobs_own_import_sets_is_seen_by_a_preloaded_module(site):
+    add_node(site, "SHOCK = os.environ.get('SHOCK')")
+    site.write("home/job/model.py", "import os\nos.environ['SHOCK'] = '1'\nimport book\nSHOCK = book.SHOCK")
+    assert in_new_job(site, "import model; report(run(lambda: model.SHOCK))") == "1"
+
+
+def test_a_change_that_the_jobs_own_import_makes_to_a_library_is_seen_by_a_preloaded_module(site):
+    for side in ("node", "driver"):
+        site.write(f"{side}/site-packages/config.py", "RATE = 1")
+    add_node(site, "from config import RATE")
+    site.write(
+        "home/job/model.py", "import config\nconfig.RATE = 5\nimport book\ndef rate(): return book.RATE"
+    )
+    assert in_new_job(site, "import model; report(run(model.rate))") == 5

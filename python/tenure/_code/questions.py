@@ -85,21 +85,18 @@ def _imported(module: str) -> object:
 
 
 def _import_variables(preloaded: list[str], loaded: list[str]) -> list[tuple[str, str | None]] | None:
-    """The values that the program had given to variables as it imported any of the `loaded` modules.
+    """The variables that this process had changed as it imported any of the `loaded` modules, with checksums.
 
     `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions.
     """
-    from tenure import _call_settings, _environment, _library_options, _modules  # Those need this one.
+    from tenure import _call_settings, _library_options, _modules  # Those modules need this one.
 
-    imported = sys.modules.copy().keys() & loaded
-    if not sys.modules.copy().keys() >= set(preloaded) or _library_options.of_this_thread():
+    modules = sys.modules.copy().keys()
+    if not modules >= set(preloaded) or _library_options.of_this_thread():
         return None
-    if not imported.isdisjoint(_modules.records.copy()):  # The program may have changed what they import.
-        return None
-    if not all(map(_call_settings.was_imported_with_defaults, imported)):
-        return None
-    found = _environment.values_at_imports(imported)
-    return [(os.fsdecode(name), None if it is None else os.fsdecode(it)) for name, it in found]
+    if (imported := modules & loaded) & _modules.records.copy().keys():
+        return None  # The program may have changed what its own modules import.
+    return _call_settings.variables_at_imports(imported)
 
 
 def _claim(module: str, path: str, inode: int) -> object:
