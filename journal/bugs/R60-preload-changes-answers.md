@@ -1,4 +1,4 @@
-# R60: `--preload` changes answers
+# R60: `--preload` changes answers (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -16,8 +16,8 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-A worker is forked with the preloaded modules only if its driver says that it has imported them all, with the default arithmetic and no library option set, and with variables
-that equal the node's (`Preloaded.suits`, and the question `import_variables`). So a module cannot affect a job that does not import it, whatever it does. Any other worker starts afresh.
+A worker is forked with the preloaded modules only if its driver says that it has imported them all, with the default arithmetic and no library option set, and with no variable
+changed to another value than the node's. The modules' public constants must be equal in both processes too (`Preloaded.suits`, and the question `import_variables`). So a module cannot affect a job that does not import it, whatever it does. Any other worker starts afresh.
 
 A module is left out, with a warning, if its import takes random numbers from the system, reads `sys.argv` or the current directory, asks another program, makes a temporary
 file, or changes a variable, a setting or a global generator. [The list](../../docs/operating.md#slow-imports).
@@ -38,8 +38,14 @@ In `tests/test_imports.py`, these pinned the old behaviour:
 ## Cost
 
 These jobs gain nothing from `--preload`, and each of their workers starts a new interpreter: one that imports only some of the modules, or imports them only in tasks; one that sets a variable
-before the imports; and one that sends a preloaded module. A worker's start on a node that preloads takes one more question to the driver.
+before the imports; one that sends a preloaded module; and one whose copy has another public constant, such as a path. A worker's start on a node that preloads takes one more question to the driver.
 
-## What the node cannot see
+## What is left
 
-An import that records the time or its process id, or takes random numbers in native code. SciPy draws the examples in its docstrings as it is imported, and that one module's draws are ignored.
+Nothing observes a program that assigns to one installed module and then imports another that copies the value. Nor an import that records the time or its process id, or takes random numbers in native code.
+Comparing constants finds these if the value is in a public variable, as numbers and text or small lists and dictionaries of those. It does not if the value is private or inside an object.
+The `private` case of `test_a_change_that_the_jobs_own_import_makes_to_a_library` shows that.
+
+Comparing private variables too was tried. pandas, scikit-learn and joblib have ones that differ in every process, so no job would keep them preloaded.
+
+SciPy draws the examples in its docstrings as it is imported, and that one module's draws are ignored.

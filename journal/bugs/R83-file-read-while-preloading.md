@@ -26,7 +26,8 @@ A worker's start takes one `stat` for each such file. The hook cannot be removed
 
 ## What is left
 
-A file whose path and descriptor only native code uses, as with `pyarrow.fs`, is still not seen. The `native` case of the last test shows it.
+A file whose path and descriptor only native code uses, as with `pyarrow.fs`, is still not seen. The change is noticed if it shows in a public constant of the driver's copy ([R60](R60-preload-changes-answers.md)).
+Otherwise it is not, as the `native-private` case of the last test shows.
 Observing Python's own calls was tried, and covers the libraries that check a path first. What is left to try is tracing the import's system calls with `ptrace`, which containers may forbid.
 
 ## Review

@@ -84,18 +84,25 @@ def _imported(module: str) -> object:
     return import_results.of_the_driver(module)
 
 
-def _import_variables(preloaded: list[str], loaded: list[str]) -> list[tuple[str, str | None]] | None:
+def _import_variables(
+    preloaded: list[str], loaded: dict[str, dict[str, str]]
+) -> list[tuple[str, str | None]] | None:
     """The variables that this process had changed as it imported any of the `loaded` modules, with checksums.
 
-    `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions.
+    `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions. A
+    constant that differs from the node's shows that, whatever the cause. `loaded` has those, by module.
     """
-    from tenure import _call_settings, _library_options, _modules  # Those modules need this one.
+    from tenure import _call_settings, _library_options, _modules, _preload  # Those modules need this one.
 
     modules = sys.modules.copy().keys()
     if not modules >= set(preloaded) or _library_options.of_this_thread():
         return None
     if (imported := modules & loaded) & _modules.records.copy().keys():
         return None  # The program may have changed what its own modules import.
+    for module in imported:
+        own = _preload.constants_of(module)
+        if any(own.get(name, it) != it for name, it in loaded[module].items()):
+            return None
     return _call_settings.variables_at_imports(imported)
 
 

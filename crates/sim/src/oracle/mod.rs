@@ -374,7 +374,7 @@ impl Oracle {
     pub fn died(&mut self, process: OwnerId, death: Death, task: Option<TaskId>, env: &mut Env) -> Checked {
         if death == Death::Retired && !self.history.life(process).is_inherited {
             self.check_unneeded(process, env)?;
-        } else {
+        } else if death != Death::Finished {
             self.history.has_had_mishap = true;
         }
         if let Some(task) = task {
@@ -392,6 +392,7 @@ impl Oracle {
             Death::Stillborn => "process: failed to start",
             Death::Crashed => "process: crashed",
             Death::Retired => "process: retired",
+            Death::Finished => "process: finished in a drain",
             Death::Killed => "process: killed by its node",
             Death::OutOfMemory => "process: killed for memory",
             Death::ByKernel => "process: killed by the kernel",

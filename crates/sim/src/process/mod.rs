@@ -50,6 +50,8 @@ pub enum Death {
     Stillborn,
     Crashed,
     Retired,
+    /// After its threads, because its node drains. The node keeps its table.
+    Finished,
     /// By its node, through no fault of its task.
     Killed,
     /// By its node, for its memory.
@@ -66,6 +68,8 @@ pub struct Process {
     threads_started: u32,
     /// It has been sent the signal that will kill it.
     is_deaf: bool,
+    /// It exits once its threads have ended.
+    is_finishing: bool,
     death: Option<Death>,
     pub frozen_until: Time,
 }
@@ -79,6 +83,7 @@ impl Process {
             threads: BTreeMap::new(),
             threads_started: 0,
             is_deaf: false,
+            is_finishing: false,
             death: None,
             frozen_until: Time::default(),
         }
@@ -151,7 +156,7 @@ impl Process {
 
     pub fn next_event(&mut self) -> Option<Event> {
         let exit = self.death.map(|death| match death {
-            Death::Retired => Exit::Code(0),
+            Death::Retired | Death::Finished => Exit::Code(0),
             Death::Stillborn | Death::WithNode => Exit::Unknown,
             Death::Crashed => Exit::Signal(11),
             Death::Killed | Death::OutOfMemory | Death::ByKernel => Exit::Signal(9),
@@ -168,7 +173,9 @@ impl Process {
         let id = self.client.id;
         let site = Site::Node(id.node);
         match death {
-            Death::Retired | Death::WithNode => scene.env.note(site, format_args!("{id:?} ends: {death:?}")),
+            Death::Retired | Death::Finished | Death::WithNode => {
+                scene.env.note(site, format_args!("{id:?} ends: {death:?}"))
+            }
             _ => scene.env.announce(site, format_args!("process {} dies: {death:?}", id.process.0)),
         }
         self.death = Some(death);
@@ -191,12 +198,11 @@ impl Process {
                 self.work(scene)
             }
             Reply::Interrupt { turn } => self.interrupt(turn, scene),
-            // A real worker waits for its threads in silence. This one is asked again until they have ended.
-            Reply::Finish if self.threads.is_empty() => {
-                scene.oracle.inherited(self.client.id, scene.env);
-                self.die(Death::Retired, scene)
+            Reply::Finish => {
+                self.is_finishing = true;
+                self.exit_if_finished(scene)
             }
-            Reply::Retire | Reply::Finish => {
+            Reply::Retire => {
                 if !self.client.has_named_more() && self.threads.is_empty() {
                     if self.worker.has_declined {
                         scene.oracle.inherited(self.client.id, scene.env);
@@ -321,6 +327,14 @@ impl Process {
                 }
             }
         }
-        Ok(())
+        self.exit_if_finished(scene)
+    }
+
+    fn exit_if_finished(&mut self, scene: &mut Scene) -> Checked {
+        if !self.is_finishing || self.is_dying() || !self.threads.is_empty() {
+            return Ok(());
+        }
+        scene.oracle.inherited(self.client.id, scene.env);
+        self.die(Death::Finished, scene)
     }
 }

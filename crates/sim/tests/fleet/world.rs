@@ -320,7 +320,7 @@ impl<P: Program> World<P> {
             Effect::Reply(process, Reply::Retire) if P::CALLS_TASKS => {
                 self.request_as(OwnerId { node, process }, [Request::Stay])
             }
-            Effect::Reply(process, Reply::Retire) => {
+            Effect::Reply(process, Reply::Retire | Reply::Finish) => {
                 let claimed = self.workers.remove(&OwnerId { node, process }).expect("it lives").claimed();
                 self.after(DELAY, Step::Node(node, Event::Exited { process, exit: Exit::Code(0), claimed }));
             }
