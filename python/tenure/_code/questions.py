@@ -19,17 +19,22 @@ PREFIX = "question/"
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"claim", "has_imported", "imported", "sees", "shares"}
+_SAFE_SUBJECTS = {"claim", "has_imported", "import_variables", "imported", "sees", "shares"}
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 
 
 def ask(client: Client, subject: str, *arguments: object) -> Any:
-    """`None` if the driver cannot tell. Each key is unique, so that no old answer is given."""
+    """`None` if the driver cannot tell."""
     if not client.is_open:
         return None
     if subject not in _SAFE_SUBJECTS:
         note_doubt("its worker has looked at the driver's folders")
-    return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))
+    return json.loads(client.want(key_of(subject, *arguments)))
+
+
+def key_of(subject: str, *arguments: object) -> str:
+    """Each is unique, so that no old answer is given."""
+    return PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])
 
 
 def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
@@ -39,6 +44,7 @@ def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
         "has_imported": lambda name: name in sys.modules,
+        "import_variables": _import_variables,
         "claim": _claim,
         "shares": _shares,
         "size": os.path.getsize,
@@ -76,6 +82,28 @@ def _imported(module: str) -> object:
     from tenure._code import import_results  # That module needs this one.
 
     return import_results.of_the_driver(module)
+
+
+def _import_variables(
+    preloaded: list[str], loaded: dict[str, dict[str, str]]
+) -> list[tuple[str, str | None]] | None:
+    """The variables that this process had changed as it imported any of the `loaded` modules, with checksums.
+
+    `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions. A
+    constant that differs from the node's shows that, whatever the cause. `loaded` has those, by module.
+    """
+    from tenure import _call_settings, _library_options, _modules, _preload  # Those modules need this one.
+
+    modules = sys.modules.copy().keys()
+    if not modules >= set(preloaded) or _library_options.of_this_thread():
+        return None
+    if (imported := modules & loaded) & _modules.records.copy().keys():
+        return None  # The program may have changed what its own modules import.
+    for module in imported:
+        own = _preload.constants_of(module)
+        if any(own.get(name, it) != it for name, it in loaded[module].items()):
+            return None
+    return _call_settings.variables_at_imports(imported)
 
 
 def _claim(module: str, path: str, inode: int) -> object:
