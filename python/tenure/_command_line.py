@@ -233,11 +233,13 @@ def for_workers(at_start: list[str]) -> str:
 
 _is_worker = False
 _known = ""
+_of_the_job: list[str] = []
 
 
 def follow_driver() -> None:
     global _is_worker
     _is_worker = True
+    _of_the_job[:] = sys.argv
     _imports.clear()
 
 
@@ -279,4 +281,6 @@ def around_import(
     if not _is_worker:
         return _noting(name, sources)
     _learn(pins.now().command_lines)
+    if is_first and _under_way:  # The driver lists no import that had the job's command line.
+        _imports.setdefault(name, _Import(_of_the_job, [], []))
     return _repeating(name, _imports[name]) if is_first and name in _imports else contextlib.nullcontext()
