@@ -114,6 +114,9 @@ def reduce(cls: type, is_dated: bool) -> Any:
         return reduced
     make, arguments, (body, _), *_ = reduced
     body = _whole_body(cls, body)
+    if cls in _of_modules and is_made_by_a_task(_IDS.get(cls, "")):
+        # Its id is being worked out. Each process has made its own, perhaps in the order of a set.
+        body = dict(sorted(body.items()))
     is_plain = all(it.__module__ in ("__main__", "abc", "builtins") for it in inspect.getmro(type(cls)))
     if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
