@@ -443,6 +443,14 @@ def assign(cls: type, name: str, value: Any) -> None:
         next(it for it in installed if "__setattr__" in vars(it)).__setattr__(cls, name, value)
 
 
+def reorder(cls: type, names: list[str]) -> None:
+    for name in names:
+        with contextlib.suppress(AttributeError, KeyError, TypeError):  # It is absent, or is native code's.
+            value = vars(cls)[name]
+            type.__delattr__(cls, name)
+            type.__setattr__(cls, name, value)
+
+
 def set_member(member: enum.Enum, attributes: Attributes) -> None:
     value = attributes.get("_value_", member.value)
     is_scalar = isinstance(member, int | float | str) or type(member.value) is int

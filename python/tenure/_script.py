@@ -193,7 +193,7 @@ class _Walk:
     def __init__(self, script: Script) -> None:
         self._script = script
         self.pieces: list[_Piece] = []
-        self._state = State({}, {}, [], [])
+        self._state = State({}, {}, [], [], {})
         self._seen: set[tuple[int, str]] = set()
         self._constants: list[tuple[int, str, int, int]] = []
         self._members: list[tuple[int, str, int, int]] = []
@@ -210,6 +210,8 @@ class _Walk:
             self.visit_piece(recipe)
             if isinstance(holder, type) and not isinstance(holder, enum.EnumType):
                 self._state.classes.append(id(holder))
+            if isinstance(holder, type):
+                self._state.orders[id(holder)] = [it for it in list(vars(holder)) if it[:2] != "__"]
             for variable in list(_variables_of(holder)):
                 self.visit_variable(*variable)
 
@@ -257,9 +259,10 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
             yield from _variables_of_members(holder)
         attributes = _classes.reduce(holder, False)[2][1]
-        # Loading an instance may need the special ones, and any other may lead to an instance.
-        names = sorted(attributes, key=lambda name: not name.startswith("__"))
-        yield from ((holder, name, attributes[name]) for name in names if name != "__slotnames__")
+        # Constants, special methods and private helpers sort before the methods that may lead to an instance.
+        yield from (
+            (holder, name, attributes[name]) for name in sorted(attributes) if name != "__slotnames__"
+        )
 
 
 def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:

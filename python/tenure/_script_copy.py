@@ -65,6 +65,8 @@ class State(NamedTuple):
     """The holders to make first, while no base has an `__init_subclass__` to run a second time."""
     variables: list[tuple[int, str, int, int]]
     """Holder, name, piece, and how often the caller has assigned to it. In the order to set them in."""
+    orders: dict[int, list[str]]
+    """The order that each class's attributes are to have once they are set."""
 
 
 class _Piece:
@@ -124,7 +126,7 @@ class Copy:
         self._pieces: WeakValueDictionary[int, _Piece] = WeakValueDictionary()
         self._of_initializer: set[tuple[int, str]] = set()
         """The variables that it can reach. Had it set one to the value that it had, that would not show."""
-        self._state = State({}, {}, [], [])
+        self._state = State({}, {}, [], [], {})
         self._new_pieces: list[_Piece] = []
         self._used_modules: Container[str] = ()
         self._changed_by_calls: set[int] = set()
@@ -141,7 +143,7 @@ class Copy:
             for variable in state.variables:
                 self._update_variable(*variable)
             for key in state.holders.keys() - self._filled:
-                self.holder(key)
+                _classes.reorder(self.holder(key), state.orders.get(key, []))
                 self._filled.add(key)
             return None if wanted is None else self._piece(wanted)
         finally:
