@@ -34,7 +34,7 @@ def is_converting(kind: type) -> bool:
 
 def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
     if type(type(mapping).__setitem__) is not FunctionType and vars(mapping) is not mapping:
-        return NotImplemented  # Pickle is right, and is faster and nests twice as deep.
+        return NotImplemented  # Pickle's own way is faster, and nests twice as deep.
     make, arguments, state, _, items = mapping.__reduce_ex__(5)
     base = _base_of(mapping)
     entries = {key: dict.__getitem__(mapping, key) for key in base.__iter__(mapping)}
