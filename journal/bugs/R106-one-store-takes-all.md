@@ -1,4 +1,4 @@
-# R106: one store spills while the others are empty
+# R106: one store spills while the others are empty (open)
 
 Found by CI, where `test_a_storm_of_readers_runs_each_lost_call_once_and_spills_nothing` spilled 4.5 MiB.
 
@@ -25,3 +25,8 @@ A job that is submitting, and whose nodes are all filling, borrows an idle one t
 ## Cost
 
 A field in `Load`, and so a new protocol number. A small job that holds much now starts workers on more nodes.
+
+## Review
+
+Left, a regression: a pool's calls move on too when their node's store is half full, with no fault and with CPUs free. `Executor(1)` then raises `BrokenProcessPool` if its state cannot be pickled,
+and meets [R51](R51-pool-of-one-that-moves.md) otherwise (`pool_of_one_keeps_its_worker` in `tests/bugs/test_pinned_programs_and_classes.py`). A pool's call could prefer a node that has one of its workers.

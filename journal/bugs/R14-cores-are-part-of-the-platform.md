@@ -1,4 +1,4 @@
-# R14: machines with different cores or packages counted as one platform
+# R14: machines with different cores or packages counted as one platform (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -25,3 +25,9 @@ A node describes itself as it starts, so an upgrade of packages needs a restart 
 ## Cost
 
 A mixed fleet has more kinds. A rebuild has fewer nodes to prefer, and more tasks with children on another kind have their results kept.
+
+## Review
+
+Left, a regression: a rebuild waits for a busy node of its kind, for as long as that node's task lasts, while a node that differs only in its cores is idle
+(`differs_only_in_its_cores` in `tests/bugs/test_pinned_programs_and_classes.py`). `NodeOfAnotherPlatform` allows that wait, but it used to take other processors or numeric libraries.
+After a few seconds the rebuild could be tried on another kind, since a value that differs there is not final.

@@ -27,3 +27,10 @@ A pool's worker outlasts such changes, so it asks for the latest, as before.
 
 Each such change starts new workers, which have none of the old ones' caches. If the driver has changed `sys.argv` since `init`, so does each import of a local module.
 A job's first workers ask the driver's node once for each top-level module that they import.
+
+## Review
+
+Late modules were right in tasks, `put` values, initializers, joblib, Dask and a second session. The cases are in `tests/bugs/test_pinned_programs_and_classes.py`.
+
+- Mended: the pins leave out each import that had the job's command line. Inside an import that had another, a worker gave such a module that other one, and tasks had wrong numbers (`keeps_its_command_line`).
+- Left, as a cost: a loop that registers a new class for each call starts a worker for each call.

@@ -1,4 +1,4 @@
-# R21: a module in a folder that tasks add was never frozen
+# R21: a module in a folder that tasks add was never frozen (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -24,3 +24,12 @@ Only the modules on the driver's own path were frozen, and never an absence.
 ## Cost
 
 A question to the driver for each such module in each worker. A module that a task's *subprocess* writes again in the job's folders keeps its first text, as one beside the script always has.
+
+## Review
+
+An edit in place, and a module that a task writes again or moves into place, were right. These are left, in `tests/bugs/test_pinned_programs_and_classes.py`:
+
+- Only the text of a file that a worker finds is pinned, and not whether it finds one. If the module is removed or added, or its folder is replaced, an unread result is rebuilt with another value
+  (`tasks_own_folder_had`). The driver could list each such folder once, and answer by path and not by the folder's identity.
+- A regression: if the script, or a task's forked process, generates such a module again, later tasks have its first text and nobody is warned (`generates_again`). The script's writes could count as a task's do.
+- A regression with no test: a task that writes any `.py` file tells the driver first, and so waits while that is paused.

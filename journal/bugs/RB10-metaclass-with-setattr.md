@@ -21,3 +21,7 @@ Files and lines are those of fb957a63.
 ## Tests
 
 In `test_client_programs.py`. `pytest tests/bugs -k "metaclass_forbids_assignments"` runs the cases, which failed before, and their controls.
+
+## Review
+
+A metaclass that converts what is assigned, with a class that has a hash of its own, was right in tasks and in an Executor. Nothing was found.

@@ -17,8 +17,18 @@ Files and lines are those of fb957a63.
 ## Fix
 
 The body is sent and assigned in the order of `vars(cls)` (`_classes._whole_body`). Special methods that loading needs early keep their early place.
-An Executor's worker assigns methods before data, and special names before others, and has each of those in order.
+An Executor's worker puts them in order once it has loaded them (`_classes.reorder`).
 
 ## Tests
 
 In `test_client_programs.py`. `pytest tests/bugs -k "attributes_in_their_order"` runs the cases, which failed before, and their controls.
+
+## Review
+
+Enums, protocols, dataclasses, attributes shared with a base and converting metaclasses were right. Two regressions were mended, in `tests/bugs/test_pinned_programs_and_classes.py`:
+
+- The id of a class that a module makes under another name depended on the order of its attributes. If those came from a set, workers had two classes and `isinstance` was false (`come_from_a_set`).
+- An Executor's worker loaded a table of keys before a private helper's globals, or a constant, that their hash needed (`a_hash_may_need`). It loads in the order of the alphabet again,
+  and then puts the attributes in the class's order, methods and data together (`in_one_order`).
+
+Left: a hash that needs data whose name sorts after the table's still fails in an Executor.

@@ -21,3 +21,7 @@ A built-in method that is bound to an object is no constant (`_script._is_bound`
 ## Tests
 
 In `test_client_programs.py`. `pytest tests/bugs -k "bound_method_in_a_global or bound_append_in_a_global"` runs the cases, which failed before, and their controls.
+
+## Review
+
+Only the code was read. Nothing was found.

@@ -21,3 +21,7 @@ Files and lines are those of fb957a63.
 ## Tests
 
 In `test_client_programs.py`. `pytest tests/bugs -k "that_its_base_has_too"` runs the cases, which failed before, and their controls.
+
+## Review
+
+Lists, methods, properties and class methods that a base has too were right in tasks and in an Executor, also in a circle. So were enums, protocols and dataclasses with slots. Nothing was found.

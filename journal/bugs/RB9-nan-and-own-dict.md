@@ -23,3 +23,8 @@ None has been tried for `numpy.nan`. `pickle` asks no reducer about a float, so 
 ## Tests
 
 The cases of RB9 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "still_numpys_nan or own_dict_of_attributes"` runs those and their controls.
+
+## Review
+
+Mended: every dict of the job's class went through `_mappings.reduce`. That made a `put` of many three times as slow, and a trie of 300 levels could no longer be sent
+(`nest_as_deep` in `tests/bugs/test_pinned_programs_and_classes.py`). One with no `__setitem__` now does so only if it is its own `__dict__`.
