@@ -3,6 +3,7 @@
 What arrives must behave as the original does in every respect in which pickle's copy does.
 """
 
+import builtins
 import collections
 import datetime
 import gc
@@ -23,7 +24,7 @@ from scipy import sparse, stats
 
 import tenure
 from support.tasks import get
-from tenure import _builtin_values, _columns, _digests, _native, _pickling, _task_errors
+from tenure import _builtin_values, _columns, _digests, _native, _pickling, _task_errors, _unpicklable
 from test_store import permissions
 
 PICKLERS = {
@@ -300,6 +301,14 @@ def test_what_no_copy_could_stand_for_is_refused(route):
     assert delivered(logging.getLogger("risk"), route) is logging.getLogger("risk")
 
 
+def test_a_checkpoint_moves_a_text_files_position(tmp_path):
+    (path := tmp_path / "amounts.csv").write_bytes("amount €\r\n125\r\n".encode())
+    with open(path, encoding="utf-8") as old, open(path, encoding="utf-8") as new:
+        old.readline()
+        _unpicklable.put_contents(*_unpicklable.found_in([new]), _unpicklable.contents_of(old))
+        assert new.read() == "125\n"
+
+
 def test_every_reducer_of_data_is_fuzzed_here():
     """Add a case above for a new one."""
     of_data = _builtin_values._REDUCERS.keys() - _builtin_values._PARTS_OF_CODE - _builtin_values._VIEWS
@@ -397,6 +406,18 @@ def test_exceptions():
         first.add_note("passed on")
         for second in (raised(first), delivered(first)):
             assert isinstance(second, type(error)) and facts(second) == facts(first), seed
+
+
+def test_a_subclass_of_each_built_in_exception():
+    for base in vars(builtins).values():
+        if isinstance(base, type) and issubclass(base, Exception) and base is not ExceptionGroup:
+            for bases in {(base,), (PrivateError, base), (base, OSError), (base, MemoryError)}:
+                try:
+                    kind = type("Derived", bases, {"__init__": PrivateError.__init__})
+                except TypeError:  # Their layouts or their orders conflict.
+                    continue
+                check(error := kind("7"), [type, str, facts])
+                assert isinstance(first := raised(error), kind) and facts(first) == facts(error), bases
 
 
 def test_an_error_says_which_of_its_parts_were_left_out():

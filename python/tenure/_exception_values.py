@@ -7,6 +7,7 @@ message a second time.
 import contextlib
 import copyreg
 import pickle
+from collections.abc import Callable
 from types import FunctionType, MemberDescriptorType
 from typing import Any
 
@@ -24,12 +25,13 @@ _NOT_CARRIED = {
 Fields = dict[str, object]
 
 
-def reduce(error: BaseException) -> Any:
+def reduce(error: BaseException, can_travel: Callable[[object], bool]) -> Any:
     registered = copyreg.dispatch_table.get(type(error))
     # Importing Dask registers tblib's reducer for every exception, and with it some lose their fields.
     if registered is not None and getattr(registered, "__module__", None) != "tblib.pickling_support":
         return NotImplemented
-    if not _is_made_of_its_parts(type(error)):
+    # Pickle leaves out slots, and `__init__` fills them anew, also with what cannot be pickled.
+    if not _is_made_of_its_parts(type(error)) or not all(map(can_travel, fields_of(error).values())):
         return error.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
     state = ARGS.__get__(error), vars(error), fields_of(error)
     return blank, (type(error), members_of(error)), state, None, None, set_state
@@ -62,9 +64,7 @@ def members_of(error: BaseException) -> tuple[object, ...]:
 
 def blank(kind: type[BaseException], members: tuple[object, ...]) -> Any:
     """Makes one without running any code of its class."""
-    base = _native_base(kind)
-    # The `__new__` of `MemoryError` refuses a class whose first base is another.
-    return (BaseException if base is MemoryError else base).__new__(kind, *members)
+    return _native_base(kind).__new__(kind, *members)
 
 
 def _slots_of(kind: type) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -22,6 +23,7 @@ from tenure._writable import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
+_ABORT_GRACE_S = 5.0
 _INITIALIZER_OPTIONS = {"initializer", "initargs"}
 _TASK_OPTIONS = set(Options._fields)
 
@@ -29,11 +31,19 @@ _Shared = dict[int, tuple[weakref.ref[Any], ObjectRef[Any]]]
 """The large arrays that have been put, by `id`. An entry goes with its array."""
 
 
-def _reduce_large_array(shared: _Shared, obj: Any) -> Any:
+class _SharedInBatchError(Exception):
+    """The calls of a batch would get one copy of a large array, and see each other's writes to it."""
+
+
+def _reduce_large_array(shared: _Shared, is_for_one_call: bool, obj: Any) -> Any:
     """A search gives one training set to every fit. It is stored once, and sent once to each node."""
     numpy = sys.modules.get("numpy")
     if numpy is None or type(obj) not in (numpy.ndarray, numpy.memmap) or obj.nbytes < _SHARED_FROM_BYTES:
         return None
+    if obj.dtype.hasobject:  # Its copy would have the stored objects themselves.
+        return None
+    if not is_for_one_call and not writes_to_shared_memory(obj):
+        raise _SharedInBatchError
     if (key := id(obj)) not in shared:
         shared[key] = weakref.ref(obj, lambda _: shared.pop(key, None)), put(numpy.asarray(obj))
     return _view_of if writes_to_shared_memory(obj) else _copy_of, (shared[key][1],)
@@ -47,6 +57,11 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
     return get(array).copy(order="K")
 
 
+def _load_and_call(load: Callable[[], Any]) -> object:
+    function, args, kwargs = load()
+    return function(*args, **kwargs)
+
+
 class _Batches(Executor):
     """One call of a `Parallel`. Its pool may serve the next too."""
 
@@ -56,8 +71,14 @@ class _Batches(Executor):
         self._is_aborted = False
         self.shared: _Shared = {}
 
-    def _pack(self, call: Callable[[], object]) -> _pool.Call:
-        return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared))
+    def _pack(self, call: functools.partial[Any]) -> _pool.Call:
+        batch: Any = call.func
+        try:
+            return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
+        except _SharedInBatchError:
+            batch = copy.copy(batch)
+            batch.items = [(_load_and_call, (_pool.Apart(item),), {}) for item in batch.items]
+        return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
 
     def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
         super()._start(future, call, name)
@@ -79,9 +100,19 @@ class _Batches(Executor):
         self._cancel_running()
 
     def _cancel_running(self) -> None:
-        with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
-            for handle in list(self._running.values()):
-                cancel(handle)
+        """Native code may never notice the interrupt, so its worker is then killed, as loky's are at once."""
+        if handles := list(self._running.values()):
+            _cancel(handles, force=False)
+            killer = threading.Timer(_ABORT_GRACE_S, _cancel, (handles, True))
+            killer.name, killer.daemon = "tenure-abort", True
+            with contextlib.suppress(RuntimeError):  # The program is exiting, which ends its tasks.
+                killer.start()
+
+
+def _cancel(handles: list[ObjectRef[Any]], force: bool) -> None:
+    with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
+        for handle in handles:
+            cancel(handle, force=force)
 
 
 class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]

@@ -19,7 +19,7 @@ import zlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
 from tenure import (
@@ -67,6 +67,8 @@ class State(NamedTuple):
     """Holder, name, piece, and how often the caller has assigned to it. In the order to set them in."""
     orders: dict[int, list[str]]
     """The order that each class's attributes are to have once they are set."""
+    deleted: tuple[tuple[int, str], ...] = ()
+    """Those of its holders' variables that earlier calls had, and that the caller has no longer."""
 
 
 class _Piece:
@@ -120,6 +122,7 @@ class Copy:
         self.is_only_worker = False
         """Then any later worker goes on from this one's values, and so cannot disagree with it."""
         self._holders: dict[int, Any] = {}
+        self._ids_of_holders: set[int] = set()
         self._filled: set[int] = set()
         """The holders that have been given their variables."""
         self._variables: dict[tuple[int, str], _Variable] = {}
@@ -140,6 +143,8 @@ class Copy:
         try:
             for key in state.classes:
                 self.holder(key)
+            for key, name in state.deleted:
+                self._delete(key, name)
             for variable in state.variables:
                 self._update_variable(*variable)
             for key in state.holders.keys() - self._filled:
@@ -154,11 +159,13 @@ class Copy:
 
     def complete(self, state: State) -> None:
         """Takes only the variables that are missing. Calls may have brought later values of the others."""
-        self.update(state._replace(variables=[it for it in state.variables if it[:2] not in self._variables]))
+        missing = [it for it in state.variables if it[:2] not in self._variables]
+        self.update(state._replace(variables=missing, deleted=()))
 
     def holder(self, key: int) -> Any:
         if key not in self._holders:
             self._holders[key] = self._piece(self._state.holders[key]).value
+            self._ids_of_holders.add(id(self._holders[key]))
         return self._holders[key]
 
     def note_initializer(self, state: State) -> None:
@@ -166,6 +173,9 @@ class Copy:
 
     def keys_by_id(self) -> dict[int, int]:
         return {id(holder): key for key, holder in self._holders.items()}
+
+    def is_holder(self, obj: object) -> bool:
+        return id(obj) in self._ids_of_holders
 
     def pieces(self) -> dict[int, _Piece]:
         return dict(self._pieces)
@@ -185,6 +195,17 @@ class Copy:
 
     def assign(self, key: int, name: str, value: object) -> None:
         _write(self._holders[key], name, value)
+
+    def _delete(self, key: int, name: str) -> None:
+        """Unless this worker's calls or initializer have made it their own."""
+        last, holder = self._variables.get((key, name)), self._holders.get(key)
+        is_callers = last and last.piece and (key, name) not in self._of_initializer
+        if last and is_callers and _read(holder, name) is last.value:
+            del self._variables[key, name]
+            if isinstance(holder, dict):
+                del holder[name]
+            else:
+                type.__delattr__(cast(type, holder), name)
 
     def _update_variable(self, key: int, name: str, number: int, assignments: int) -> None:
         last = self._variables.get((key, name))
@@ -395,7 +416,7 @@ class _Unpickler(pickle.Unpickler):
         return self._needs[place[0]].objects[place[1]]
 
 
-class _FingerprintPickler(_pickling.ValuePickler):
+class FingerprintPickler(_pickling.ValuePickler):
     def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
         if left_out:  # It is called for every object, which is slow.
             self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None
@@ -412,7 +433,7 @@ class _FingerprintPickler(_pickling.ValuePickler):
 
 def fingerprint(value: object, left_out: Container[int] = ()) -> object:
     """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
-    data, buffers, handles = _pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
+    data, buffers, handles = _pickling.dump_value(value, functools.partial(FingerprintPickler, left_out))
     return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]
 
 

@@ -1,8 +1,8 @@
 """The contents of objects that cannot be pickled, for the checkpoints of an executor with one worker.
 
 The initializer or an import makes such an object again in a new worker, but without what calls have put in
-it. For the kinds here, that is noticed. It is then moved, or the new worker raises. Any other kind is
-taken for a connection, whose state is outside the process.
+it. For the kinds here, that is noticed. It is then moved, or the new worker raises. `_survey` looks at
+any other kind.
 """
 
 import contextlib
@@ -39,6 +39,10 @@ def found_in(value: object) -> list[object]:
     return found
 
 
+def is_known(obj: object) -> bool:
+    return _marker_of(obj) is not None
+
+
 def mark_of(obj: Any) -> object:
     """Changes when its contents do."""
     with contextlib.suppress(Exception):  # It is closed, or belongs to another thread.
@@ -48,8 +52,10 @@ def mark_of(obj: Any) -> object:
 
 def contents_of(obj: Any) -> object:
     """Raises if they cannot be moved."""
-    if mark_of(obj) is None or type(obj) in _READERS:
-        return mark_of(obj)
+    if mark_of(obj) is None:
+        return None
+    if type(obj) in _READERS:
+        return obj.tell()
     if _marker_of(obj) is _mark_of_database:
         return _contents_of_database(obj)
     raise TypeError(f"a call has changed a {type(obj).__name__!r} object, which cannot be pickled")
@@ -71,8 +77,15 @@ def _marker_of(obj: object) -> Callable[[Any], object] | None:
     if _module_of(kind) == "zlib" and hasattr(kind, "copy"):
         return lambda it: (hash(it.copy().flush()), getattr(it, "eof", None))
     if kind is io.TextIOWrapper and type(cast(Any, obj).buffer) is io.BufferedReader:
-        return io.TextIOWrapper.tell
+        return _mark_of_text_file
     return io.BufferedReader.tell if kind is io.BufferedReader else None
+
+
+def _mark_of_text_file(file: Any) -> object:
+    try:
+        return file.tell()
+    except OSError:  # `next` has disabled that, so only how far it has read ahead is known.
+        return "iterated", file.buffer.tell()
 
 
 def _module_of(kind: type) -> str:
