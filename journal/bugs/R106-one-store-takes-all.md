@@ -1,4 +1,4 @@
-# R106: one store spills while the others are empty (open)
+# R106: one store spills while the others are empty
 
 Found by CI, where `test_a_storm_of_readers_runs_each_lost_call_once_and_spills_nothing` spilled 4.5 MiB.
 
@@ -28,5 +28,6 @@ A field in `Load`, and so a new protocol number. A small job that holds much now
 
 ## Review
 
-Left, a regression: a pool's calls move on too when their node's store is half full, with no fault and with CPUs free. `Executor(1)` then raises `BrokenProcessPool` if its state cannot be pickled,
-and meets [R51](R51-pool-of-one-that-moves.md) otherwise (`pool_of_one_keeps_its_worker` in `tests/bugs/test_pinned_programs_and_classes.py`). A pool's call could prefer a node that has one of its workers.
+A pool's calls moved on too when their node's store was half full, with no fault and with CPUs free. `Executor(1)` then raised `BrokenProcessPool` if its state could not be pickled.
+The fix to [R51](R51-pool-of-one-that-moves.md) keeps such a pool on its worker (`pool_of_one_keeps_its_worker` in `tests/bugs/test_pinned_programs_and_classes.py`).
+A larger pool still moves, and runs its initializer again there.
