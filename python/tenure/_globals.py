@@ -305,12 +305,10 @@ def file_of(module: str) -> str:
     return str(vars(sys.modules[module]).get("__file__") or "")
 
 
-def moved(value: object, callers_file: str, module: str) -> object:
-    """With the paths that the caller made from the module's `__file__` leading to this worker's copy."""
-    values = {"": value}
+def move_paths(values: Namespace, callers_file: str, module: str) -> None:
+    """The paths that the caller made from the module's `__file__` are to lead to this worker's copy."""
     if (move := _Move.between(callers_file, file_of(module), module)) is not None:
         move.apply(values)
-    return values[""]
 
 
 def are_equal(one: object, other: object) -> bool:

@@ -20,7 +20,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _command_line, _copies, _import_context, _open_files, _surroundings
+from tenure import _command_line, _copies, _heap, _import_context, _open_files, _surroundings
 from tenure._code import local
 from tenure._summaries import Summary, read_in_parts, reading_tables_once, serial_of, summary_of
 
@@ -76,8 +76,6 @@ class Record:
         self.changes: dict[Path, Change] = {}
         self.changes_found: dict[Variable, Mark | None] = {}
         """The changed variables of the modules that it uses, as its import found them."""
-        self.shared: dict[Path, dict[tuple[Any, ...], int]] = {}
-        """By variable and keys, the ids of the objects that an import left in more than one place."""
         self.is_program = False
         """Whether its import used a pool, in which case no worker may repeat it."""
         self.predates_tenure = False
@@ -127,6 +125,7 @@ class Record:
 
 records: dict[str, Record] = {}
 """In the order in which the imports began."""
+changes_seen = 0
 _since_last_import: dict[Variable, Version] = {}
 _large: dict[int, tuple[str, Summary]] = {}
 """By `id`, with a module that had the value. So a table is not read again for each module that imports it."""
@@ -187,6 +186,12 @@ def watch() -> None:
     with contextlib.suppress(ValueError):
         sys.meta_path.remove(_watcher)
     sys.meta_path.insert(0, _watcher)
+    note_unwatched()
+
+
+def note_unwatched() -> None:
+    """The modules that were imported before tenure, or loaded by their paths."""
+    ended = []
     for name, module in sys.modules.copy().items():
         spec = local.spec_of(name) if type(module) is ModuleType and name not in records else None
         if spec is not None and spec.name == name and _is_users(spec):
@@ -197,6 +202,10 @@ def watch() -> None:
             else:
                 record.predates_tenure = True
                 _note_end(name)
+                ended.append(name)
+    for name in ended:
+        _heap.note_import(name)
+        _heap.unwatched.add(name)
 
 
 class _UnfinishedSpec(ModuleSpec):
@@ -208,6 +217,7 @@ class _UnfinishedSpec(ModuleSpec):
             object.__setattr__(self, "__class__", ModuleSpec)
             with contextlib.suppress(Exception):
                 _note_end(self.name)
+                _heap.note_import(self.name)
                 if not any(type(local.spec_of(each)) is _UnfinishedSpec for each in list(records)):
                     look(list(records), importer=self.name, is_thorough=True)
 
@@ -241,6 +251,9 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
     context = _import_context.of_the_caller.get(name) if old is None else None
     has_moved = old is None and name in _import_context.moving
+    from tenure._patching import Import  # That module needs this one.
+
+    patching = Import(name)
     try:
         with (
             _import_context.within(context) if context else contextlib.nullcontext(),
@@ -250,6 +263,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         ):
             with contextlib.suppress(Exception):
                 _note_start(name)
+            patching.begin()
             loader.exec_module(module)
             with contextlib.suppress(Exception):
                 _note_end(name, old)
@@ -257,6 +271,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
                 records[name].end_time = time.time()
                 if _open_files.written_by_imports != files_before and _may_write_natively(name):
                     _open_files.written_by_imports &= files_before
+            patching.note_end()
     finally:
         if is_outermost:
             _importing.stack.close()
@@ -265,6 +280,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
                 # Also inside the large values that it has made or read, such as a registry.
                 made = set(itertools.islice(_large.copy(), large_before, None))
                 look(used - {name}, importer=name, inside=made | read)
+        patching.end()
 
 
 # `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
@@ -285,6 +301,7 @@ def _may_write_natively(name: str) -> bool:
 
 
 def _add_record(spec: ModuleSpec) -> Record:
+    _heap.job_modules.add(spec.name)
     record = records[spec.name] = Record(spec.origin or "", spec.parent or "")
     return record
 
@@ -362,10 +379,6 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         marks[path] = _mark(name, value, known)
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
-    with contextlib.suppress(Exception):  # Another thread is changing a value.
-        from tenure._parts import note_shared  # That module needs this one.
-
-        note_shared(name)
     record.follows_a_change = any(
         it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))
@@ -477,6 +490,7 @@ def compare_with_source(name: str) -> None:
             literal = ast.literal_eval(literals[path])
             if type(literal) is not type(value) or literal != value:
                 record.changes.setdefault(path, Change(is_in_place=True, is_by_imports=False))
+                _heap.forget_value(name, path[0])
 
 
 def _mark(name: str, value: object, known: dict[int, Summary]) -> Mark:
@@ -488,7 +502,8 @@ def _mark(name: str, value: object, known: dict[int, Summary]) -> Mark:
 
 
 def _note_change(variable: Variable, change: Change, mark: Mark | None, value: object) -> None:
-    changes = records[variable[0]].changes
+    global changes_seen
+    changes, changes_seen = records[variable[0]].changes, changes_seen + 1
     so_far = changes.get(variable[1], change)
     changes[variable[1]] = Change(*(old and new for old, new in zip(so_far, change, strict=True)))
     if not change.is_by_imports:

@@ -5,7 +5,6 @@ its holds before it unpickles anything.
 """
 
 import contextlib
-import copy
 import copyreg
 import functools
 import importlib
@@ -25,7 +24,6 @@ from tenure import (
     _arguments,
     _circles,
     _classes,
-    _globals,
     _mappings,
     _originals,
     _quoted,
@@ -36,7 +34,7 @@ from tenure import (
 from tenure._code import local, sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
-from tenure._reach import Reach, Variable
+from tenure._reach import Reach
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 """The pickle, the buffers that were left out of it, and the handles that it mentions."""
@@ -239,14 +237,6 @@ def _set_state_of_array(array: Any, state: tuple[object, dict[str, object]]) -> 
     vars(array).update(state[1])
 
 
-def attributes_of_arrays_in(value: object) -> object:
-    """A digest does not see them."""
-    pickler = _PicklerOfVariables(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
-    with contextlib.suppress(Exception):
-        dump(pickler, value)
-    return pickler.attributes
-
-
 class _PicklerWithoutGenerators(_PicklerOfVariables):
     """The generator that fitting has left in an estimator of scikit-learn's is only part of that model."""
 
@@ -296,23 +286,6 @@ def measure(value: object, with_generators: bool) -> tuple[int, object]:
     return len(data) + sum(map(len, buffers)), checksums
 
 
-class _PicklerOfChanges(_PicklerOfVariables):
-    """A module's sentinel is compared by identity, so the reader takes its own, if that is equal."""
-
-    is_original: Callable[[Variable], bool]
-
-    def reducer_override(self, obj: object) -> Any:
-        homes = filter(self.is_original, self._homes.get(id(obj), ())) if is_token(obj) else iter(())
-        if (home := next(homes, None)) is not None and (twin := copy.copy(obj)) is not obj:
-            return _globals.unite, (twin, home)
-        return super().reducer_override(obj)
-
-    @functools.cached_property
-    def _homes(self) -> dict[int, list[Variable]]:
-        modules = _classes.modules_of_the_job()
-        return _globals.objects_of_modules({id(it) for each in modules for it in vars(each).copy().values()})
-
-
 def is_token(value: object) -> bool:
     """An object that equals only itself, and has no parts but numbers and strings."""
     if type(value) is object:
@@ -324,14 +297,6 @@ def is_token(value: object) -> bool:
     return all(
         type(it) in (bool, float, int, str, NoneType) for it in getattr(value, "__dict__", {}).values()
     )
-
-
-@despite_threads
-def freeze(value: object, is_original: Callable[[Variable], bool]) -> tuple[bytes, list[ObjectRef[Any]]]:
-    pickler = _PicklerOfChanges(file := io.BytesIO(), protocol=5)
-    pickler.is_original = is_original
-    handles = dump(pickler, value)
-    return file.getvalue(), handles
 
 
 def dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:

@@ -17,12 +17,11 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice, pairwise
 from types import CodeType, FunctionType, MappingProxyType, ModuleType, NoneType
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from tenure import _caches, _classes, _modules, _unimported
 from tenure._summaries import _attribute_of
-from tenure._watch import Watch
 from tenure._wrappers import Cached
 
 _MOST_PARTS = 1000
@@ -115,8 +114,8 @@ class Reach:
             imports = _imports_in(function.__code__, namespace.get("__package__") or "")
             self.names.update(f"import {it}" for it in (namespace.get("__name__"), *imports))
 
-    def explore(self) -> Watch:
-        """Works out `variables` and `functions`. Once started, the watch says when to do that again."""
+    def explore(self) -> None:
+        """Works out `variables` and `functions`."""
         self.variables, self.functions = {}, {}
         loaded = (name for name in list(_modules.records) if type(sys.modules.get(name)) is ModuleType)
         modules = [name for name in loaded if _classes.is_importable(sys.modules[name])]
@@ -140,23 +139,9 @@ class Reach:
                     self._note_unimported(unread)
                 if is_wanted == self._is_named and _READS_PICKLES in self.names:
                     self._name_pickled_classes(modules)
-        watch = Watch()
-        watch.add_length(sys.modules)
-        for module in filter(self._is_named, modules):
-            watch.add_length(vars(sys.modules[module]))
         for variable in list(self.variables):
-            value = variable.read()
-            watch.add_variables(vars(variable.holder()), variable.path)
-            if type(value) is FunctionType:
-                watch.add_registry(value)
-            elif not issubclass(type(value), enum.EnumType):
-                self._add_attributes(variable, watch)
-        for part in visited.values():  # A variable may hold the script's code, which travels by value.
-            if type(part) is FunctionType and part.__globals__.get("__name__") == "__main__":
-                watch.add_function(part)
-            elif issubclass(type(part), type) and part.__module__ == "__main__":
-                watch.add_class(cast(type, part))
-        return watch
+            if not issubclass(type(variable.read()), enum.EnumType):
+                self._add_attributes(variable)
 
     def _note_unimported(self, unread: dict[str, Sequence[_unimported.Statement]]) -> None:
         """A task may import a module inside a function. `unread` has its statements that are not noted."""
@@ -172,14 +157,11 @@ class Reach:
                 if is_named or it.is_import:
                     self.names.update(f"import {name}" for name in _imports_in(it.code, it.package))
 
-    def _add_attributes(self, variable: Variable, watch: Watch) -> None:
+    def _add_attributes(self, variable: Variable) -> None:
         """Those that a class of the module has, or had when it was imported."""
         if not issubclass(type(cls := variable.read()), type) or cls.__module__ != variable.module:
             return
         attributes = dict(_modules._attributes_of(cls, variable.path))
-        classes = {path: it for path, it in attributes.items() if issubclass(type(it), type)}
-        for each in cast(list[type], [cls, *classes.values()]):
-            watch.add_class(each)
         marks = _modules.records[variable.module].marks or {}
         deleted = (path for path in marks if path[:-1] == variable.path)
         self.variables |= {Variable(variable.module, path): None for path in (*attributes, *deleted)}

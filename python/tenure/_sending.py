@@ -243,7 +243,7 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     steps: list[object] = []
     reach = None
     if (caller := _changes.caller) is not None:
-        caller.update(is_thorough=True)
+        caller.update()
         reach, sending.caller = caller.reach, weakref.ref(caller)
     code = {*_code_reached_by(caller), *pickler.script_code}
     if (settings := sending.settings) is not None:

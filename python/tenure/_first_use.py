@@ -1,0 +1,189 @@
+"""The changes that a worker makes for itself: logs, large caches, and the notes that a set-up has run.
+
+These are guesses, and the only ones that keep a change from travelling without an error. A flag that says
+"set up" may stand for an effect in a library, which the worker must have too, or for one that it must not repeat.
+Nothing that the runtime can see tells the two apart.
+"""
+
+import contextlib
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator
+from types import CellType, FunctionType, NoneType
+from typing import Any
+
+from tenure import _heap, _loaders, _patches, _pickling
+from tenure._edits import Difference, Heap, Left, is_definition
+from tenure._patches import Name, Patch
+from tenure._reach import Reach, Variable, uses_in
+
+_LARGEST_LOADED_BYTES = 16 << 20
+"""A larger value is left to the worker if the task's code would load it, unless the script has set it."""
+_WITH_NUMBERS = {"datetime", "decimal", "fractions"}
+
+
+def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, list[Variable]]:
+    """Also returns the logs among them that are dicts."""
+    difference = Difference(heap)
+    if not difference.edits:
+        return Left(), []
+    changed = _changed_among(heap, difference, reach)
+    logs = {it for it in changed if _is_log(it, reach)}
+    if logs:  # Tasks may read one through another variable.
+        held = heap.led_to(it.read() for it in reach.variables if not reach.is_only_added_to(it))
+        logs = {it for it in logs if id(it.read()) not in held}
+    left = set(logs)
+    for loader in list(_loaders.among(reach, changed - logs)):
+        if is_task:
+            left |= loader.written | loader.given
+        else:
+            sizes = {it: _patches.size_of(heap, it.read()) for it in loader.written | loader.given}
+            left |= _left_by(loader, sizes, changed) or set()
+    filled, attributes = _caches(reach)
+    caches = (it for it in changed if id(it.read()) in filled or it.path[-1] in attributes)
+    # The handles in a driver's own registry would be held for as long as the workers live.
+    left.update(it for it in caches if is_task or _may_have_handles(it.read()))
+    objects = {id(it) for it in _heap.objects_among(it.read() for it in left) if _is_data(it)}
+    places = {(id(it.holder()), it.path[-1]) for it in left}
+    for key, edit in difference.edits.items() if is_task else ():
+        own = heap.objects[key][1].attributes
+        places.update(
+            (key, name) for name in attributes & {*own, *edit.deleted} if not is_definition(own.get(name))
+        )
+    objects.update(_notes_of_set_ups(heap, difference))
+    tables = sorted(it for it in logs if type(it.read()) is dict)
+    return Left(frozenset(objects), frozenset(places)), tables
+
+
+def _is_data(value: object) -> bool:
+    return not is_definition(value) and _heap.original_of(value) is not None
+
+
+def _changed_among(heap: Heap, difference: Difference, reach: Reach) -> set[Variable]:
+    touched, waiting = set[int](), list(difference.edits)
+    while waiting:
+        if (key := waiting.pop()) not in touched and not is_definition(heap.objects[key][0]):
+            touched.add(key)
+            waiting += heap.holders.get(key, ())
+    places = {(key, name) for key, it in difference.edits.items() for name in (*it.attributes, *it.deleted)}
+    return {
+        it for it in reach.variables if id(it.read()) in touched or (id(it.holder()), it.path[-1]) in places
+    }
+
+
+def _notes_of_set_ups(heap: Heap, difference: Difference) -> Iterator[int]:
+    """A flag that only one closure has, as under a `once` decorator, and singletons that have no data."""
+    for key, edit in difference.edits.items():
+        value, state = heap.objects[key]
+        if type(value) is CellType and type(edit.attributes.get("cell_contents")) is bool:
+            holders = [heap.objects[it][0] for it in heap.holders[key]]
+            if len(holders) == 1 and type(holders[0]) is FunctionType:
+                cells = [it for it in holders[0].__closure__ or () if len(heap.holders[id(it)]) == 1]
+                yield from map(id, cells)
+                parts = _heap.objects_among(it for cell in cells for it in heap.objects[id(cell)][1].parts())
+                yield from (id(it) for it in parts if _is_data(it) and len(heap.holders[id(it)]) == 1)
+        elif state.keys and state.items and edit.items and all(map(_is_bare, state.keys, state.items)):
+            yield key
+
+
+def _is_bare(kind: object, instance: object) -> bool:
+    return type(instance) is kind and _heap.state_of(instance) == _heap.State({}, fixed=(kind,))
+
+
+def _is_log(variable: Variable, reach: Reach) -> bool:
+    """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
+    if not reach.is_only_added_to(variable):
+        return False
+    if type(log := variable.read()) in (int, float):
+        return True
+    if type(log) not in (list, dict, deque, Counter, defaultdict):
+        return False
+    # In `TABLES[key].append(x)`, the method of any other class may return something that depends on it.
+    kinds = set(map(type, log.values() if isinstance(log, dict) else log)) - {list, deque}
+    return _heap.original_of(log) is not None and not any(hasattr(it, "append") for it in kinds)
+
+
+def _caches(reach: Reach) -> tuple[set[int], set[str]]:
+    """The objects and the attributes that the reached code writes to.
+
+    They differ after every task, so a parent that passed them on would always need new workers.
+    """
+    objects, attributes = set[int](), set[str]()
+    for function in reach.functions.values():
+        namespace, uses = function.__globals__, uses_in(function.__code__)
+        objects.update(id(namespace[name]) for name in uses.filled if name in namespace)
+        if function.__name__ in reach.names and function.__name__[:2] != "__":
+            attributes |= uses.attributes
+    return objects, attributes
+
+
+def _left_by(
+    loader: _loaders.Loader, sizes: dict[Variable, float], changed: set[Variable]
+) -> set[Variable] | None:
+    """The variables that a worker is to load for itself, or `None` if all the loader's travel together."""
+    size = sum(sizes.values())
+    if not loader.is_for_one_process and size <= _LARGEST_LOADED_BYTES:
+        return None
+    left = loader.written | {it for it in loader.given if _LARGEST_LOADED_BYTES < sizes[it] < math.inf}
+    # A flag or a set may stand for an effect that the script has had by itself.
+    data = (it for it in left & changed if size < math.inf and type(it.read()) not in (bool, set))
+    chosen = set(filter(_loaders.is_set_by_the_script, data))
+    return left - chosen if loader.is_for_one_process or not chosen else None
+
+
+def _may_have_handles(value: object) -> bool:
+    with contextlib.suppress(Exception):
+        return bool(_pickling.dump_value(value, _pickling.FunctionPickler)[2])
+    return True
+
+
+class Logs:
+    """Tasks that only add to a dict, as `COUNTS[key] += 1` does, need its keys but not its values."""
+
+    def __init__(self) -> None:
+        self._known: dict[Variable, tuple[object, Patch]] = {}
+
+    def patches(self, logs: list[Variable]) -> dict[Name, Patch]:
+        """Each is the same until a key is added."""
+        known, self._known = self._known, {}
+        for log in logs:
+            with contextlib.suppress(Exception):  # It contains itself, or cannot be pickled.
+                _, keys = _pickling.measure(_emptied(log.read(), lambda it: None), with_generators=False)
+                if log not in known or known[log][0] != keys:
+                    known[log] = (
+                        keys,
+                        _patches.adding_keys((log.module, *log.path), _emptied(log.read(), _to_add_to)),
+                    )
+                self._known[log] = known[log]
+        return {patch.name: patch for _, patch in self._known.values()}
+
+
+def _emptied(table: dict[Any, Any], empty: Callable[[Any], object]) -> dict[Any, object]:
+    """It has no object of the job's, for which a worker would import a module that no task needs."""
+    entries = ((key, it) for key, it in table.copy().items() if _is_of_a_library(key) and _is_addable(it))
+    return {key: _emptied(it, empty) if type(it) is dict else empty(it) for key, it in entries}
+
+
+def _is_of_a_library(value: Any) -> bool:
+    if type(value) in (tuple, frozenset):
+        return all(map(_is_of_a_library, value))
+    if (module := str(type(value).__module__)) == "numpy":  # Like a frame, an array can hold any object.
+        return hasattr(value, "dtype") and not value.dtype.hasobject
+    if module.partition(".")[0] == "pandas":
+        return type(value).__name__ in ("Period", "Timedelta", "Timestamp")
+    return type(value) in (str, bytes, bool, int, float, complex, NoneType) or module in _WITH_NUMBERS
+
+
+def _is_addable(value: Any) -> bool:
+    if type(value) is defaultdict:
+        return value.default_factory in (int, float, list)
+    return type(value) in (dict, list, deque, Counter) or _is_of_a_library(value)
+
+
+def _to_add_to(value: Any) -> object:
+    """A handle would be held for as long as the workers live."""
+    if type(value) is defaultdict:
+        return defaultdict(value.default_factory)
+    if type(value) in (str, list, tuple, deque, Counter):
+        return type(value)()
+    return value if type(value) in (int, float) or not _may_have_handles(value) else None

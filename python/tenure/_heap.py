@@ -1,0 +1,534 @@
+"""The objects that the imports of the job's modules have made, each with its parts as that import ended.
+
+Such an *original* has an address: a module, and the keys that led to it. A worker's import makes the same
+object at the same address, so `_patches` sends only what has changed in it.
+
+This runs in every program that imports tenure. So it knows an object by its `id`, and keeps only constants
+alive. A new object of the same class may get that `id`, but only once nothing refers to the first.
+"""
+
+import contextlib
+import functools
+import gc
+import io
+import sys
+import threading
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
+from enum import Enum, auto
+from itertools import chain
+from types import (
+    BuiltinFunctionType,
+    CellType,
+    FunctionType,
+    MappingProxyType,
+    MemberDescriptorType,
+    MethodType,
+    MethodWrapperType,
+    ModuleType,
+    SimpleNamespace,
+)
+from typing import Any, NamedTuple
+
+from cloudpickle import cloudpickle
+
+from tenure import _summaries
+from tenure._summaries import _attribute_of, is_data_of, serial_of
+from tenure._watch import _CONSTANTS, _slots_in
+
+Step = tuple[str, Any]
+"""One of `attribute`, `key`, `part`, `item` or `unordered`, and a name or a position."""
+
+ABSENT: Any = object()
+
+_SIMPLE = {id(it) for it in (str, int, float, bool, bytes, type(None))}
+_NUMBERS_AND_TEXT = (str, int, float, bytes, complex)
+_COLLECTIONS = (list, set, deque)
+_BOUND = (BuiltinFunctionType, MethodType, MethodWrapperType)
+_FROZEN = (
+    tuple,
+    frozenset,
+    functools.partial,
+    MappingProxyType,
+    property,
+    staticmethod,
+    classmethod,
+    *_BOUND,
+)
+_TAKEN_APART = {
+    id(it)
+    for it in (
+        *(*_FROZEN, *_COLLECTIONS, *_NUMBERS_AND_TEXT, dict, OrderedDict, defaultdict, SimpleNamespace),
+        *(object, type, CellType, FunctionType, functools._lru_cache_wrapper),
+        *(functools.cached_property, functools.partialmethod, functools.singledispatchmethod),
+    )
+}
+_OF_CONSTANTS = {"dataclasses", "tenure", "typing", "typing_extensions", "__future__"}
+_OF_A_PROCESS = {
+    *("_contextvars", "_queue", "_thread", "asyncio", "concurrent", "logging", "mmap", "multiprocessing"),
+    *("os", "queue", "selectors", "socket", "sqlite3", "subprocess", "tempfile", "threading", "unittest"),
+    *("weakref", "_weakrefset"),
+}
+_OF_PYTHON = {
+    *("__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"),
+    *("__annotations__", "__dict__", "__slotnames__", "__weakref__", "_abc_impl", "_value2member_map_"),
+    *("cache_clear", "__pydantic_parent_namespace__"),
+}
+_NATIVE_SLOTS: dict[type, tuple[str, ...]] = {
+    FunctionType: ("__code__", "__defaults__", "__kwdefaults__"),
+    CellType: ("cell_contents",),
+    defaultdict: ("default_factory",),
+}
+_IMMUTABLE_TYPE = 1 << 8
+
+
+class Form(Enum):
+    """How the objects of a class are compared."""
+
+    CONSTANT = auto()
+    OPEN = auto()
+    """By their parts, all of which are known."""
+    ARRAY = auto()
+    OPAQUE = auto()
+    """By a checksum of what the library would pickle."""
+    OWN = auto()
+    """Not at all. Each process has its own locks, connections and random generators."""
+
+
+class State(NamedTuple):
+    """The parts of one object."""
+
+    attributes: dict[str, Any]
+    keys: tuple[Any, ...] | None = None
+    items: tuple[Any, ...] | None = None
+    """For a dict, its values."""
+    fixed: tuple[Any, ...] = ()
+    """Those that cannot be assigned."""
+    digest: object = None
+
+    def parts(self) -> Iterator[Any]:
+        return chain(self.attributes.values(), self.keys or (), self.items or (), self.fixed)
+
+
+class Id(int):
+    """In a noted state, it stands for a part that is no constant."""
+
+    __slots__ = ()
+
+
+UNKNOWN = Id(0)
+
+
+class Original:
+    __slots__ = "is_sure", "kind", "module", "parent", "serial", "state", "step"
+
+    def __init__(
+        self, value: object, state: State, module: str, parent: "Original | None", step: Step
+    ) -> None:
+        self.kind, self.serial, self.state = type(value), _serial_of(value), marked(state)
+        self.module, self.parent, self.step = module, parent, step
+        self.is_sure: bool = step[0] == "module" or (
+            parent is not None and parent.is_sure and step[0] not in ("item", "unordered")
+        )
+        """Whether its address is free of positions, since a worker's import may give another order."""
+
+    def line(self) -> list["Original"]:
+        """From its module down to itself."""
+        line = [self]
+        while line[-1].parent is not None:
+            line.append(line[-1].parent)
+        return line[::-1]
+
+    def label(self) -> str:
+        """Tells it from its neighbours in a list."""
+        return repr([it for it in self.state.parts() if type(it) in (str, int, float)][:16])
+
+
+Objects = dict[int, tuple[Any, State]]
+"""By `id`."""
+
+originals: dict[int, Original] = {}
+roots: dict[str, ModuleType] = {}
+"""The modules, in the order in which their imports ended."""
+job_modules: set[str] = set()
+"""They include those whose imports are under way."""
+unwatched: set[str] = set()
+"""The modules that were imported before tenure, which may have changed before they were noted."""
+settled: dict[int, State] = {}
+"""In a worker, the noted states of the objects that it has patched."""
+kept: dict[int, object] | None = None
+"""A worker that has patches keeps the originals alive, since an address may lead through a replaced one."""
+version = 0
+lock = threading.RLock()
+
+_forms: dict[int, tuple[type, Form, dict[str, Any]]] = {}
+
+
+# What an object is made of
+
+
+def module_of(kind: type) -> str:
+    return str(_attribute_of(kind, "__dict__").get("__module__") or _attribute_of(kind, "__module__"))
+
+
+def _is_jobs(module: object) -> bool:
+    return module == "__main__" or (type(module) is str and module in job_modules)
+
+
+def form_of(value: object) -> Form:
+    kind = type(value)
+    if id(kind) in _SIMPLE:
+        return Form.CONSTANT
+    if (known := _forms.get(id(kind))) is None:
+        known = _forms[id(kind)] = kind, _form_of_class(kind), _slots_of_class(kind)
+    return Form.CONSTANT if known[1] is not Form.CONSTANT and _is_constant(value, kind) else known[1]
+
+
+def _is_constant(value: Any, kind: type) -> bool:
+    if kind is tuple:
+        return _SIMPLE.issuperset(map(id, map(type, value)))
+    if kind is FunctionType:
+        return not _is_jobs(value.__globals__.get("__name__")) and not _is_jobs(value.__module__)
+    if kind is BuiltinFunctionType:
+        return value.__self__ is None or issubclass(type(value.__self__), ModuleType | type)
+    if kind is dict:
+        return value is sys.modules or "__builtins__" in value
+    if kind is list:
+        return value is sys.path or value is sys.argv or value is sys.meta_path
+    return issubclass(kind, type) and not _is_jobs(module_of(value))
+
+
+def _form_of_class(kind: type) -> Form:
+    bases, name, module = _attribute_of(kind, "__mro__"), _attribute_of(kind, "__qualname__"), module_of(kind)
+    package = module.partition(".")[0]
+    if issubclass(kind, type) or kind is object:
+        return Form.OPEN
+    if issubclass(kind, ModuleType) or name in _CONSTANTS.get(package, "").split():
+        return Form.CONSTANT
+    if package in _OF_CONSTANTS or (module == "datetime" and name in ("datetime", "time")):
+        return Form.CONSTANT
+    is_stream = any(module_of(it) in ("_io", "io") for it in bases) and kind not in (io.StringIO, io.BytesIO)
+    is_generator = name in ("Generator", "Random", "RandomState") and not _is_jobs(module)
+    if is_stream or is_generator or any(module_of(it).partition(".")[0] in _OF_A_PROCESS for it in bases):
+        return Form.OWN
+    native = next(it for it in bases if _attribute_of(it, "__flags__") & _IMMUTABLE_TYPE)
+    if module_of(native) == "_random" or name == "memmap":
+        return Form.OWN
+    if native is getattr(sys.modules.get("numpy"), "ndarray", None) and (native is kind or _is_jobs(module)):
+        return Form.ARRAY
+    is_plain = id(native) in _TAKEN_APART or issubclass(kind, BaseException)
+    is_open = is_plain and (_is_jobs(module) or module == "argparse" or issubclass(kind, tuple | Enum))
+    return Form.OPEN if is_open or id(kind) in _TAKEN_APART else Form.OPAQUE
+
+
+def _slots_of_class(kind: type) -> dict[str, Any]:
+    bases = _attribute_of(kind, "__mro__")
+    slots = {
+        name: vars(base)[name]
+        for base, names in _NATIVE_SLOTS.items()
+        for name in names
+        if issubclass(kind, base)
+    }
+    if any("__slots__" in _attribute_of(it, "__dict__") for it in bases):
+        slots |= _slots_in(kind)
+    return slots
+
+
+def slots_of(value: object) -> dict[str, Any]:
+    return _forms.get(id(type(value)), (None, None, {}))[2]
+
+
+def namespace_of(value: Any) -> dict[str, Any] | None:
+    """Its `__dict__`. It runs none of the user's code."""
+    kind = type(value)
+    if issubclass(kind, type):
+        return gc.get_referents(_attribute_of(value, "__dict__"))[0]  # type: ignore[no-any-return]
+    if _attribute_of(kind, "__dictoffset__"):
+        for base in _attribute_of(kind, "__mro__"):
+            getter = _attribute_of(base, "__dict__").get("__dict__")
+            if type(getter) is _GETTER or type(getter) is MemberDescriptorType:
+                return getter.__get__(value)  # type: ignore[no-any-return]
+    return None
+
+
+_GETTER = type(vars(type)["__dict__"])
+
+
+def state_of(value: Any) -> State:
+    kind = type(value)
+    if issubclass(kind, ModuleType):
+        own = _attributes_in(namespace_of(value))
+        inner = f"{own.get('__name__')}."
+        return State({key: it for key, it in own.items() if sys.modules.get(inner + key, ABSENT) is not it})
+    if (form := form_of(value)) is Form.OWN:
+        return State({})
+    if form is Form.OPAQUE:
+        return _state_of_opaque(value)
+    attributes = _attributes_in(namespace_of(value))
+    for name, slot in slots_of(value).items():
+        with contextlib.suppress(AttributeError, ValueError):
+            attributes[name] = slot.__get__(value)
+    if issubclass(kind, dict):
+        entries = dict.copy(value) if kind is dict else None
+        if entries is None:
+            pairs = list((OrderedDict if issubclass(kind, OrderedDict) else dict).items(value))
+            return State(attributes, tuple(it[0] for it in pairs), tuple(it[1] for it in pairs), (kind,))
+        return State(attributes, tuple(entries), tuple(entries.values()))
+    if issubclass(kind, _COLLECTIONS):
+        base: Any = base_of(kind)
+        return State(attributes, None, tuple(base.__iter__(value)), (kind,))
+    if kind is FunctionType:
+        return _state_of_function(value, attributes)
+    if form is Form.ARRAY:
+        return _state_of_array(value, attributes)
+    if issubclass(kind, type):
+        return State(attributes, fixed=(kind, *_attribute_of(value, "__bases__")))
+    if issubclass(kind, _FROZEN):
+        namespace = namespace_of(value)
+        return State(attributes, fixed=tuple(it for it in gc.get_referents(value) if it is not namespace))
+    if issubclass(kind, _NUMBERS_AND_TEXT):
+        base = next(it for it in _NUMBERS_AND_TEXT if issubclass(kind, it))
+        return State(attributes, fixed=(kind, base.__getnewargs__(value)))
+    return State(attributes, fixed=(kind,))
+
+
+def base_of(kind: type) -> type:
+    return next(it for it in (OrderedDict, dict, *_COLLECTIONS) if issubclass(kind, it))
+
+
+def _attributes_in(namespace: dict[str, Any] | None) -> dict[str, Any]:
+    found = dict.copy(namespace) if namespace else {}
+    if found and not (_OF_PYTHON.isdisjoint(found) and _SIMPLE.issuperset(map(id, map(type, found)))):
+        return {key: it for key, it in found.items() if type(key) is str and key not in _OF_PYTHON}
+    return found
+
+
+def _state_of_function(function: FunctionType, attributes: dict[str, Any]) -> State:
+    """The script's travels with the globals that it mentions. A library's wrapper has only what it was given."""
+    namespace, cells = function.__globals__, function.__closure__ or ()
+    if namespace.get("__name__") == "__main__":
+        mentioned = cloudpickle._extract_code_globals(function.__code__)
+        return State(attributes, fixed=(*cells, *(namespace.get(it) for it in mentioned)))
+    return State(attributes, fixed=cells if _is_jobs(namespace.get("__name__")) else ())
+
+
+def _state_of_array(value: Any, attributes: dict[str, Any]) -> State:
+    """A view shows what its base is given. A mapped file is each process's own."""
+    array = sys.modules["numpy"].ndarray
+    numbers, base = array.view(value, array), array.base.__get__(value)
+    layout = repr((numbers.shape, numbers.strides, numbers.dtype))
+    if issubclass(type(base), array):
+        return State(attributes, fixed=(type(value), layout, base))
+    memory = base.obj if type(base) is memoryview else base
+    if type(memory).__name__ == "mmap":
+        return State(attributes, fixed=(type(value), layout))
+    state = _state_of_opaque(numbers if numbers.flags.forc else numbers.copy())
+    return State(attributes, None, state.items, (type(value), layout), state.digest)
+
+
+class _Digester(_summaries._Pickler):
+    """The job's own objects inside a library's count by their `id`, and are compared by themselves."""
+
+    def __init__(self, whole: object) -> None:
+        super().__init__(_summaries.Sink(), ())
+        self._whole, self.inside = whole, list[object]()
+        self._is_data = is_data_of(module_of(type(whole)), ())
+        self.is_own = False
+
+    def reducer_override(self, obj: Any) -> Any:
+        if obj is not tuple:
+            self.parts += id(type(obj)), self._parts_of(obj)
+        return NotImplemented if obj is tuple else (tuple, ())
+
+    def _parts_of(self, obj: Any) -> object:
+        kind, form = type(obj), form_of(obj)
+        if kind in _BOUND and form is Form.OPEN:
+            return getattr(obj, "__name__", None), obj.__self__
+        if issubclass(kind, type | ModuleType | FunctionType | BuiltinFunctionType) and form is Form.CONSTANT:
+            return getattr(obj, "__qualname__", None) if kind is FunctionType else id(obj)
+        if kind.__name__ == "ObjectRef":
+            return obj.hex()
+        if form is Form.ARRAY and not _is_jobs(module_of(kind)):
+            return self._parts_of_array(obj) if obj is not self._whole else self._numbers_in(obj)
+        if form is Form.OWN and not (self._is_data or _summaries.is_global_generator(obj)):
+            raise TypeError("It has a lock or a connection.")
+        if form is Form.OWN or kind is FunctionType or issubclass(kind, type) or _is_jobs(module_of(kind)):
+            if obj is not self._whole:
+                self.inside.append(obj)
+                return id(obj)
+        if (reduce := cloudpickle.Pickler.dispatch_table.get(kind)) is not None:
+            return reduce(obj)[1:]
+        if isinstance(reduced := _summaries.reduce_without_caches(obj), str):
+            return reduced
+        return reduced[1:3], [list(items) for items in reduced[3:5] if items is not None]
+
+    def _numbers_in(self, array: Any) -> object:
+        flat = array.ravel("K")
+        return (
+            _summaries.cells_of(flat) if array.dtype.hasobject else _summaries.hash_pieces([flat.view("u1")])
+        )
+
+    def checksum(self) -> int:
+        level = [self._whole]
+        with _summaries._within_the_stack():
+            for _ in range(_summaries._DEEPEST):
+                self.dump(level)
+                level, self.parts = self.parts, []
+                if not level:
+                    return self._sink.checksum
+        raise RecursionError("A reducer makes new objects without end.")
+
+
+def _state_of_opaque(value: object) -> State:
+    """What cannot be pickled has no digest, and is each process's own. The settings carry a decimal context."""
+    if module_of(type(value)) == "decimal" and value is sys.modules["decimal"].getcontext():
+        return State({})
+    digester = _Digester(value)
+    try:
+        checksum = digester.checksum()
+    except Exception:
+        return State({})
+    return State({}, None, tuple(digester.inside), (), (checksum, digester._sink.size))
+
+
+# Walking
+
+
+def objects_among(parts: Iterable[Any]) -> list[Any]:
+    """Those that are no constants."""
+    return [it for it in parts if id(type(it)) not in _SIMPLE and form_of(it) is not Form.CONSTANT]
+
+
+def walk(start: Iterable[Any], parts_of: Callable[[Any], Iterable[Any]]) -> dict[int, Any]:
+    """All that these lead to, by `id`. It never goes from one module into another."""
+    found, waiting = {}, deque(start)
+    while waiting:
+        if id(value := waiting.popleft()) not in found:
+            found[id(value)] = value
+            waiting += objects_among(parts_of(value))
+    return found
+
+
+def read(start: Iterable[Any]) -> Objects:
+    states: Objects = {}
+    walk(start, lambda it: states.setdefault(id(it), (it, state_of(it)))[1].parts())
+    return states
+
+
+def loaded_roots() -> dict[str, ModuleType]:
+    return {name: it for name, it in roots.copy().items() if sys.modules.get(name) is it}
+
+
+# Noting what an import has made
+
+
+def _serial_of(value: object) -> int:
+    """An object whose parts do not tell all about it must not be taken for a freed one."""
+    is_needed = issubclass(type(value), type | FunctionType) or form_of(value) is Form.OWN
+    return serial_of(value) if is_needed else 0
+
+
+def original_of(value: object) -> Original | None:
+    known = originals.get(id(value))
+    if known is None or known.kind is not type(value) or (known.serial and known.serial != serial_of(value)):
+        return None
+    return known
+
+
+def _mark(value: object) -> object:
+    return value if id(type(value)) in _SIMPLE or form_of(value) is Form.CONSTANT else Id(id(value))
+
+
+def _marks(values: tuple[Any, ...] | None) -> Any:
+    is_simple = not values or _SIMPLE.issuperset(map(id, map(type, values)))
+    return values if is_simple else tuple(map(_mark, values or ()))
+
+
+def marked(state: State) -> State:
+    attributes = {name: _mark(it) for name, it in state.attributes.items()}
+    return State(attributes, _marks(state.keys), _marks(state.items), _marks(state.fixed), state.digest)
+
+
+def is_plain_key(key: Any) -> bool:
+    """An equal one finds the same entry in another process."""
+    return (id(type(key)) in _SIMPLE and key == key) or (type(key) is tuple and all(map(is_plain_key, key)))
+
+
+def steps_from(kind: type, state: State) -> Iterator[tuple[Step, Any]]:
+    yield from ((("attribute", name), it) for name, it in state.attributes.items())
+    how = "unordered" if issubclass(kind, tuple | frozenset) else "part"
+    yield from (((how, number), it) for number, it in enumerate(state.fixed))
+    if state.keys is not None and state.items is not None:
+        for number, (key, it) in enumerate(zip(state.keys, state.items, strict=True)):
+            yield ("key", key) if is_plain_key(key) else ("item", number), it
+        yield from ((("item", -1), it) for it in state.keys if id(type(it)) not in _SIMPLE)
+    elif state.items and not _SIMPLE.issuperset(map(id, map(type, state.items))):
+        yield from ((("item", number), it) for number, it in enumerate(state.items))
+
+
+def note_import(name: str, before: dict[str, Any] | None = None) -> None:
+    """`before` has its variables from before a reload, which leaves those that it does not assign."""
+    global version
+    with lock:
+        module, old = sys.modules[name], originals.get(id(roots.pop(name, None)))
+        for key in [key for key, it in originals.items() if it.module == name] if old else ():
+            del originals[key]
+            settled.pop(key, None)
+        job_modules.add(name)
+        unwatched.discard(name)
+        _note_all(name, module)
+        roots[name], version = module, version + 1
+        attributes = originals[id(module)].state.attributes
+        for key, it in before.items() if old and before else ():
+            if vars(module).get(key, ABSENT) is it and key in attributes and old is not None:
+                if not is_same_constant(old.state.attributes.get(key, ABSENT), _mark(it)):
+                    forget_value(name, key)
+
+
+def _note_all(name: str, module: ModuleType) -> None:
+    """Sure addresses come first."""
+    sure, unsure = deque[tuple[Any, Original | None, Step]]([(module, None, ("module", name))]), deque[Any]()
+    while sure or unsure:
+        value, parent, step = (sure or unsure).popleft()
+        if parent is not None and original_of(value) is not None:
+            continue
+        state = state_of(value)
+        originals[id(value)] = original = Original(value, state, name, parent, step)
+        settled.pop(id(value), None)
+        if kept is not None:
+            kept[id(value)] = value
+        for step, it in steps_from(type(value), state):
+            if id(type(it)) not in _SIMPLE and form_of(it) is not Form.CONSTANT:
+                is_sure = original.is_sure and step[0] not in ("item", "unordered")
+                (sure if is_sure else unsure).append((it, original, step))
+
+
+def is_as_imported(module: str, name: str) -> bool:
+    """Whether the variable has the object that the import gave it."""
+    mark = originals[id(roots[module])].state.attributes.get(name) if module in roots else None
+    return module not in roots or (type(mark) is Id and mark == id(vars(roots[module]).get(name)))
+
+
+def forget_value(module: str, name: str) -> None:
+    """The variable is known not to be what the import made, so it travels whole."""
+    root = originals[id(roots[module])]
+    known = original_of(vars(roots[module]).get(name))
+    if known is not None and known.parent is root and known.kind in (dict, list, set):
+        known.state = known.state._replace(keys=known.state.keys and (UNKNOWN,), items=(UNKNOWN,))
+    else:
+        root.state.attributes[name] = UNKNOWN
+    doubted = {id(known)} if known is not None and known.parent is root else set()
+    for it in originals.values() if doubted else ():
+        if id(it.parent) in doubted:
+            doubted.add(id(it))
+            it.is_sure = False
+    if known is not None and doubted and root.state.attributes.get(name) is UNKNOWN:
+        known.is_sure = False
+
+
+def is_same_constant(old: object, new: object) -> bool:
+    if old is new or type(old) is not type(new):
+        return old is new
+    if type(old) is tuple:
+        return repr(old) == repr(new)
+    return type(old) in (str, int, bytes, Id) and old == new

@@ -1,0 +1,382 @@
+"""The edits to one variable of a module, pickled. They refer to the unchanged originals by address.
+
+A change that cannot be pickled is not dropped: the worker gets a stand-in that raises when it is used. Only
+what each process makes for itself on first use, such as a connection, stays the worker's.
+"""
+
+import contextlib
+import functools
+import io
+import math
+import os
+import pickle
+import sys
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from types import CellType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from cloudpickle import cloudpickle
+
+from tenure import _edits, _globals, _heap, _loaders, _pickling
+from tenure._edits import Difference, Edit, Heap, Left
+from tenure._inheritance import _Unusable
+from tenure._native import ObjectRef, checksum
+from tenure._reach import uses_in
+from tenure._summaries import Sink
+
+Name = tuple[str, str]
+"""A module and one of its variables."""
+Address = tuple[tuple[Any, ...], ...]
+
+_LOCKS = {id(type(make())): make for make in (threading.Lock, threading.RLock)}
+
+
+class Patch(NamedTuple):
+    name: Name
+    key: str
+    """It is the same for equal patches."""
+    data: bytes
+    handles: list[ObjectRef[Any]]
+    needs: tuple["Patch", ...]
+    """Those that bring the new objects which it shares with them."""
+    callers_file: str
+
+
+class Refused(_Unusable):
+    """A task may still add to it and take its own objects out, as it would with a log or a list of users."""
+
+    def _ignore(self, item: object) -> None:
+        pass
+
+    add = append = discard = remove = _ignore
+
+
+class Refusal(NamedTuple):
+    name: str
+    why: str
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Refused, (self.name, self.why, "the task")
+
+
+class _CannotBeSentError(Exception):
+    """An object must be refused as a whole."""
+
+    def __init__(self, key: int, refusal: Refusal) -> None:
+        self.key, self.refusal = key, refusal
+
+
+class _TooLargeError(BaseException):
+    """It passes the handlers of what cannot be pickled."""
+
+
+class _File(io.BytesIO):
+    room = math.inf
+
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > self.room:
+            raise _TooLargeError
+        return super().write(data)
+
+
+def patches_of(
+    heap: Heap,
+    left: Left,
+    refused: dict[int | _edits.Place, Refusal],
+    room_for: Callable[[Name, list[int]], float],
+    refuse: Callable[[Name, int, list[str]], None] | None,
+    depth: int,
+) -> dict[Name, Patch]:
+    """It adds to `refused` the objects that cannot be sent.
+
+    Args:
+        room_for: How many bytes a variable may take, given the objects that have changed in it.
+        refuse: Adds to `refused` the attributes of an object that had no room. Without it the patch is empty.
+        depth: Tells these from the equal patches of an outer caller.
+    """
+    excused = set[Name]()
+    while True:
+        difference = Difference(heap, left, [it for it in refused if isinstance(it, int)])
+        edited = dict[Name, list[tuple[int, Edit]]]()
+        for name, key, edit in _by_variable(difference.edits):
+            edited.setdefault(name, []).append((key, edit))
+        writer, patches, count = _Writer(heap, difference, refused, depth), {}, len(refused) + len(excused)
+        for name, edits in edited.items():
+            is_refusal = any(id(it) in refused for _, edit in edits for it in edit.attributes.values())
+            writer.room = (
+                math.inf if name in excused or is_refusal else room_for(name, [key for key, _ in edits])
+            )
+            try:
+                patches[name] = writer.write(name, edits)
+            except _CannotBeSentError as error:
+                if error.key in refused:
+                    raise
+                refused[error.key] = error.refusal
+            except _TooLargeError:
+                patches[name] = Patch(name, "", b"", [], (), "")
+                for key, edit in edits if refuse else ():
+                    refuse(name, key, list(edit.attributes))  # type: ignore[misc]
+                    excused.add(name)
+        if len(refused) + len(excused) == count:
+            return {name: it for name, it in patches.items() if it is not None}
+
+
+def adding_keys(name: tuple[str, ...], entries: dict[Any, object]) -> Patch:
+    """For a dict, which keeps the entries that it has."""
+    module, variable = name
+    data = pickle.dumps(_Keys((module, variable), entries))
+    return Patch((module, variable), checksum(data), data, [], (), "")
+
+
+class _Keys(NamedTuple):
+    name: Name
+    entries: dict[Any, object]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _steps_to_add_keys, tuple(self)
+
+
+def _steps_to_add_keys(name: Name, entries: dict[Any, object]) -> list[tuple[Any, ...]]:
+    steps, waiting = [], [(vars(sys.modules[name[0]]).get(name[1]), entries)]
+    for own, sent in waiting:
+        if type(own) is dict and type(sent) is dict:
+            steps.append((own, *Edit({}, [], {key: it for key, it in sent.items() if key not in own}, [])))
+            waiting += ((own[key], it) for key, it in sent.items() if key in own and own[key] is not own)
+    return steps
+
+
+def _by_variable(edits: dict[int, Edit]) -> Iterator[tuple[Name, int, Edit]]:
+    for key, edit in edits.items():
+        line = _heap.originals[key].line()
+        if len(line) > 1:
+            yield (line[0].module, line[1].step[1]), key, edit
+            continue
+        for name, it in edit.attributes.items():
+            yield (line[0].module, name), key, Edit({name: it}, [], {}, [])
+        for name in edit.deleted:
+            yield (line[0].module, name), key, Edit({}, [name], {}, [])
+
+
+def _address_of(original: _heap.Original) -> Address:
+    return tuple(
+        (*it.step, it.label()) if it.step[0] in ("item", "unordered") else it.step for it in original.line()
+    )
+
+
+class _Writer:
+    def __init__(
+        self, heap: Heap, difference: Difference, refused: Mapping[Any, Refusal], depth: int = 0
+    ) -> None:
+        self.heap, self.difference, self.refused, self._depth = heap, difference, refused, depth
+        self.room = math.inf
+        self.shared: dict[int, tuple[Patch, int, object]] = {}
+        """By `id`, the new objects that a patch has, with their places in its pickle's memo."""
+
+    def write(self, name: Name, edits: list[tuple[int, Edit]]) -> Patch | None:
+        edits = [(key, self._without_own(key, edit)) for key, edit in edits]
+        try:
+            return self._dump(name, edits)
+        except Exception:
+            return self._dump(name, [(key, self._sendable(name, key, edit)) for key, edit in edits])
+
+    def _dump(self, name: Name, edits: list[tuple[int, Edit]]) -> Patch | None:
+        steps = [(self.heap.objects[key][0], *edit) for key, edit in edits if not edit.is_empty()]
+        if not steps:
+            return None
+        key, edit = edits[0]
+        is_variable = len(edits) == 1 and name[1] in edit.attributes and _is_a_module(steps[0][0])
+        pickler = _Pickler(self, file := _File(), is_variable and not self._is_assigned(key, name[1]))
+        file.room = self.room
+        handles, data = _pickling.dump(pickler, steps), file.getvalue()
+        names = name, self._depth, checksum(data), [it.hex() for it in handles], list(pickler.needs)
+        needs = tuple(pickler.needs.values())
+        patch = Patch(name, checksum(repr(names).encode()), data, handles, needs, _globals.file_of(name[0]))
+        for number, it in pickler.memo.copy().values():
+            if id(it) in self.heap.objects and not issubclass(type(it), type | tuple | frozenset):
+                self.shared.setdefault(id(it), (patch, number, it))
+        return patch
+
+    def _without_own(self, key: int, edit: Edit) -> Edit:
+        """With copies of one generator, all workers would draw the same numbers."""
+        attributes = {
+            name: self.refused.get((key, name), it)
+            for name, it in edit.attributes.items()
+            if not self._is_own(key, name, it, is_entry=False)
+        }
+        entries = {name: it for name, it in edit.entries.items() if not self._is_own(key, name, it, True)}
+        return edit._replace(attributes=attributes, entries=entries)
+
+    def _is_own(self, key: int, name: Any, value: object, is_entry: bool) -> bool:
+        if _pickling.is_generator(value):
+            return not self.difference.is_sent_by_address(value)
+        is_pid = type(value) is int and value == os.getpid()
+        is_local = is_pid or (_heap.form_of(value) is _heap.Form.OWN and _loaders.is_output_or_input(value))
+        return is_local and self._is_made_on_first_use(key, name, is_entry)
+
+    def _error_of(self, value: object) -> str | None:
+        if id(type(value)) in _heap._SIMPLE:
+            return None
+        try:
+            _pickling.dump(_Pickler(self, Sink(), False), value)
+        except Exception as error:
+            return str(error) or type(error).__name__
+        return None
+
+    def _sendable(self, variable: Name, key: int, edit: Edit) -> Edit:
+        label, left = ".".join(variable), set[str]()
+        attributes, entries = edit.attributes.copy(), edit.entries.copy()
+        for values in (attributes, entries):
+            for name, it in list(values.items()):
+                if (why := self._error_of(it)) is None:
+                    continue
+                if self._is_made_on_first_use(key, name, values is entries, it) or _is_a_spy(it):
+                    del values[name]
+                    left.add(name)
+                else:
+                    values[name] = Refusal(label if name == variable[1] else f"{label}[{name!r}]", why)
+        # A flag that says "connected" must stay behind with the connection.
+        uses = (uses_in(it.__code__).attributes for it in self._functions_naming(left))
+        for name in set[str]().union(*(it for it in uses if not left.isdisjoint(it))):
+            if type(attributes.get(name)) is bool:
+                del attributes[name]
+        edit = edit._replace(attributes=attributes, entries=entries)
+        if (why := self._error_of((edit.items, edit.contents))) is None:
+            return edit
+        if edit.items is not None and self._has_only_own_additions(key):
+            return edit._replace(items=None)
+        raise _CannotBeSentError(key, Refusal(label, why))
+
+    def _has_only_own_additions(self, key: int) -> bool:
+        """As a list of idle connections has, or a dict of them by class."""
+        old, new = _heap.settled.get(key) or _heap.originals[key].state, self.heap.objects[key][1]
+        before, now = old.items or (), new.items or ()
+        is_kept = self.difference._are_same(before, now[: len(before)])
+        return is_kept and self._is_filled(key) and all(map(self._error_of, now[len(before) :]))
+
+    def _functions_naming(self, names: set[Any]) -> Iterator[FunctionType]:
+        for it in self.heap.functions if names else ():
+            is_of_a_module = it.__globals__.get("__name__") != "__main__"
+            if is_of_a_module and it.__name__ != "__init__" and not names.isdisjoint(it.__code__.co_names):
+                yield it
+
+    def _is_assigned(self, key: int, name: str) -> bool:
+        """By a function of the modules' that a task may call, unlike a setter that the script calls."""
+        holder = self.heap.objects[key][0]
+        if type(holder) is CellType or type(getattr(type(holder), name, None)) is functools.cached_property:
+            return True
+        for function in self._functions_naming({name}):
+            uses, code = uses_in(function.__code__), function.__code__
+            is_setter = name not in uses.read and code.co_argcount > len(function.__defaults__ or ())
+            if name in uses.attributes or (name in uses.assigned and not is_setter):
+                return True
+        return False
+
+    def _is_filled(self, key: int) -> bool:
+        """By a function of the modules'. Only a function can have filled its own closure or default."""
+        steps = [it.step for it in _heap.originals[key].line()[1:]]
+        names = {name for how, name in steps if how == "attribute"}
+        uses = (uses_in(it.__code__) for it in self._functions_naming(names))
+        is_private = not names.isdisjoint(("cell_contents", "__defaults__", "__kwdefaults__"))
+        return is_private or any(not names.isdisjoint(it.filled | it.attributes) for it in uses)
+
+    def _is_made_on_first_use(self, key: int, name: Any, is_entry: bool, value: object = None) -> bool:
+        old = _heap.settled.get(key) or _heap.originals[key].state
+        parts = dict(zip(old.keys or (), old.items or (), strict=False)) if is_entry else old.attributes
+        before = parts.get(name, _heap.ABSENT)
+        known = _heap.originals.get(before) if type(before) is _heap.Id else None
+        if not (before is None or before is _heap.ABSENT or (known is not None and known.kind is object)):
+            return (
+                known is not None
+                and known.kind is type(value)
+                and _heap.form_of(value) is _heap.Form.OWN
+                and not is_entry
+                and self._is_assigned(key, name)
+            )
+        if before is None and value is not None and _heap.form_of(value) is _heap.Form.OWN:
+            return True
+        return self._is_filled(key) if is_entry else self._is_assigned(key, name)
+
+
+def _is_a_module(value: object) -> bool:
+    return issubclass(type(value), ModuleType)
+
+
+def _home_of(function: FunctionType) -> str | None:
+    """The module of the job's in which a pickle would look it up by its name."""
+    with contextlib.suppress(Exception):
+        if (home := cloudpickle._lookup_module_and_qualname(function)) and home[0].__name__ in _heap.roots:
+            return str(home[0].__name__)
+    return None
+
+
+def _is_a_spy(value: object) -> bool:
+    """A wrapper that has a function's name and place, and a part such as an open log. The worker has none."""
+    return type(value) is FunctionType and _home_of(value) is not None
+
+
+class _Pickler(_pickling._PicklerWithoutGenerators):
+    def __init__(self, writer: _Writer, file: object, has_generators: bool) -> None:
+        super().__init__(file, protocol=5)
+        self._writer, self._has_generators = writer, has_generators
+        self.needs: dict[str, Patch] = {}
+
+    def persistent_id(self, obj: Any) -> bytes | None:
+        if id(type(obj)) in _heap._SIMPLE:
+            return None
+        reference: object = None
+        if (refusal := self._writer.refused.get(id(obj))) is not None:
+            reference = "refused", refusal
+        elif self._writer.difference.is_sent_by_address(obj):
+            reference = "original", _address_of(_heap.originals[id(obj)])
+        elif type(obj) is dict and _is_namespace(obj):
+            reference = "namespace", obj["__name__"]
+        elif (shared := self._writer.shared.get(id(obj))) is not None:
+            self.needs[shared[0].key] = shared[0]
+            reference = "new", (shared[0].key, shared[1])
+        return None if reference is None else pickle.dumps(reference)
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if id(kind) in _LOCKS:
+            return _LOCKS[id(kind)], ()
+        if _heap.module_of(kind).partition(".")[0] in ("tempfile", "threading") or kind is io.TextIOWrapper:
+            raise pickle.PicklingError(f"each process has its own {kind.__name__}")
+        if kind is CellType:
+            contents = _heap.state_of(obj).attributes
+            return cloudpickle._make_empty_cell, (), contents or None, None, None, _fill_cell
+        if kind is FunctionType and (is_of_a_module := _is_namespace(obj.__globals__)) | bool(_home_of(obj)):
+            make, arguments, state, *rest = self._dynamic_function_reduce(obj)
+            if is_of_a_module:
+                make, arguments = _make_function, (obj.__code__, obj.__globals__, obj.__closure__)
+                state[1].update(__globals__={}, __closure__=None)
+            if _pickling.reach is not None:
+                _pickling.reach.note(obj, is_by_value=True)
+            return make, arguments, state, *rest
+        if self._has_generators:
+            return _pickling._PicklerOfVariables.reducer_override(self, obj)
+        return super().reducer_override(obj)
+
+
+def _is_namespace(value: dict[Any, Any]) -> bool:
+    name = value.get("__name__")
+    return type(name) is str and name in _heap.roots and vars(_heap.roots[name]) is value
+
+
+def _make_function(code: Any, namespace: dict[str, Any], closure: Any) -> FunctionType:
+    return FunctionType(code, namespace, None, None, closure)
+
+
+def _fill_cell(cell: CellType, state: dict[str, object]) -> None:
+    cell.cell_contents = state["cell_contents"]
+
+
+def size_of(heap: Heap, value: object) -> float:
+    """Of its pickle. It is infinite if there is none."""
+    writer = _Writer(heap, Difference(Heap([])), {})
+    if _heap.form_of(value) is not _heap.Form.OWN:
+        writer.difference.replaced.add(id(value))
+    with contextlib.suppress(Exception):
+        _pickling.dump(_Pickler(writer, sink := Sink(), False), value)
+        return math.inf if _loaders.is_output_or_input(value) else sink.size
+    return math.inf

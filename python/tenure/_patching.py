@@ -1,0 +1,366 @@
+"""A worker patches each module as it imports it, and gives each import the patches that the caller's had.
+
+So `from config import RATE` gets the rate that it got in the caller. For that, the caller notes its patches
+as each of its imports begins.
+"""
+
+import contextlib
+import importlib
+import io
+import pickle
+import sys
+import threading
+from types import FunctionType, ModuleType
+from typing import Any
+
+from tenure import _edits, _globals, _heap, _late_imports, _modules, _patches, _task_imports
+from tenure._edits import Edit, Heap, Left
+from tenure._heap import ABSENT, Form, State
+from tenure._patches import Address, Name, Patch, Refused
+
+Patches = tuple[Patch, ...]
+"""The driver's come first, and then those of each task on the way down to this call."""
+Steps = list[tuple[Any, Edit]]
+
+_FEW_ORIGINALS = 5000
+"""Beside more, an import compares them all only if `_modules` has seen a change in those that it uses."""
+_LARGEST_EARLIER_BYTES = 256 << 20
+
+found: dict[str, dict[Name, Patch]] = {}
+"""By module, this process's own patches as its import began."""
+_last_found: dict[Name, Patch] = {}
+_changes_seen = 0
+_importing = threading.local()
+
+final: Patches = ()
+earlier: dict[str, Patches] = {}
+"""By module, what the caller's import found, if that differs."""
+_targets: list[Patches] = []
+"""Those of the imports that are under way."""
+_applied: dict[str, tuple[Patch, Steps]] = {}
+"""By key, in order, with what undoes each."""
+_suspended: dict[str, Steps] = {}
+"""What tasks had made of a patch's objects when it was undone."""
+_loaded: dict[str, tuple[Steps, dict[int, object]]] = {}
+_loading: set[str] = set()
+
+
+# Around an import
+
+
+class Import:
+    """The steps of one import of a module of the job's."""
+
+    def __init__(self, name: str) -> None:
+        self._name, self._module = name, sys.modules[name]
+        self._before = vars(self._module).copy() if _heap.roots.get(name) is self._module else None
+        self._outer = list(vars(_importing).setdefault("stack", []))
+        self._has_target = False
+        self._unseen: list[Name] = []
+
+    def begin(self) -> None:
+        name = self._name
+        with contextlib.suppress(Exception):  # Another thread is changing a value.
+            _note_found(name, self._outer)
+        _importing.stack = [*self._outer, name]
+        target = earlier.get(name, _target() if self._outer else final)
+        if name in _heap.roots or not (others := _keys(target) ^ _keys(_target())):
+            return
+        if _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
+            self._unseen = [it.name for it in (*_target(), *target) if it.key in others]
+            return
+        self._has_target = True
+        _targets.append(target)
+        _catch_up()
+
+    def note_end(self) -> None:
+        if sys.modules.get(self._name) is self._module:
+            _heap.note_import(self._name, self._before)
+            _task_imports.refuse_if_read(self._name, self._unseen)
+            package, _, child = self._name.rpartition(".")
+            if final and type(sys.modules.get(package)) is ModuleType:  # A patch may import what needs this.
+                setattr(sys.modules[package], child, self._module)
+
+    def end(self) -> None:
+        """Also if it has failed."""
+        _importing.stack = self._outer
+        if self._has_target:
+            _targets.pop()
+        _catch_up()
+
+
+def _note_found(name: str, outer: list[str]) -> None:
+    global _last_found, _changes_seen
+    has_news, _changes_seen = _changes_seen != _modules.changes_seen, _modules.changes_seen
+    if not outer:
+        _importing.modules = _heap.loaded_roots()
+    is_small = len(_heap.originals) < _FEW_ORIGINALS and not _modules._large
+    if (has_news or (is_small and not outer)) and not (_loading or name in earlier):
+        compare_with_sources()
+        heap = Heap(_importing.modules.values())
+        patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))
+        # A handle would keep its value for good. An empty patch stands for the one that is sent.
+        _last_found = {
+            name: it._replace(data=b"", handles=[]) if it.handles else it for name, it in patches.items()
+        }
+    found.update(dict.fromkeys((*outer, name), _last_found))
+
+
+def compare_with_sources() -> None:
+    for name in _heap.unwatched & _heap.loaded_roots().keys():
+        if _modules.records[name].predates_tenure:
+            _modules.compare_with_source(name)
+
+
+# The worker's side
+
+
+def enter(patches: Patches, of_imports: dict[str, Patches]) -> None:
+    """Once for each worker, before any task has run."""
+    global final
+    final = patches
+    earlier.update(of_imports)
+    if patches or of_imports:
+        _heap.kept = {key: it for key, (it, _) in _heap.read(_heap.loaded_roots().values()).items()}
+    _catch_up()
+
+
+def _keys(patches: Patches) -> set[str]:
+    return {it.key for it in patches}
+
+
+def _target() -> Patches:
+    return _targets[-1] if _targets else final
+
+
+def _is_loadable(patch: Patch) -> bool:
+    """Loading a patch may import, which comes back here before that patch is whole."""
+    return patch.name[0] in _heap.roots and not _is_loading(patch)
+
+
+def _is_loading(patch: Patch) -> bool:
+    return bool(_loading) and (patch.key in _loading or any(map(_is_loading, patch.needs)))
+
+
+def _catch_up() -> None:
+    if not (final or earlier):
+        return
+    while unloaded := [it for it in _target() if it.key not in _loaded and _is_loadable(it)]:
+        for patch in unloaded:
+            _load(patch)
+    wanted, keys = (
+        [it for it in _target() if it.key in _loaded and it.name[0] in _heap.roots],
+        _keys(_target()),
+    )
+    stale = {it.name for it, _ in _applied.values() if it.key not in keys}
+    stale |= {it.name for it in wanted if it.key not in _applied}
+    for patch, undo in reversed([it for it in _applied.values() if it[0].name in stale]):
+        _suspended[patch.key] = _undoing(undo)
+        _apply_all(_applied.pop(patch.key)[1])
+    # A library's object may be a view of an array, and then needs no change.
+    for patch in sorted((it for it in wanted if it.name in stale), key=_has_opaque_edits):
+        steps, is_first = _suspended.get(patch.key, _loaded[patch.key][0]), patch.key not in _suspended
+        _applied[patch.key] = patch, _undoing(steps)
+        _apply_all(steps)
+        if is_first and patch.key in _keys(final):
+            _settle(steps)
+    if stale:
+        _clear_dispatch_caches()
+        _modules.look({module for module, _ in stale})
+
+
+def _has_opaque_edits(patch: Patch) -> bool:
+    return any(
+        it.contents is not None and _heap.form_of(own) is Form.OPAQUE for own, it in _loaded[patch.key][0]
+    )
+
+
+def _apply_all(steps: Steps) -> None:
+    for own, edit in steps:
+        _apply(own, edit)
+
+
+def _settle(steps: Steps) -> None:
+    """A task that makes calls passes on only what has changed since. What the patch has brought has no address."""
+    for own, edit in steps:
+        old, new = (
+            _heap.settled.get(id(own)) or _heap.originals[id(own)].state,
+            _heap.marked(_heap.state_of(own)),
+        )
+        attributes = {name: it for name, it in old.attributes.items() if name not in edit.deleted}
+        attributes |= {name: new.attributes[name] for name in edit.attributes if name in new.attributes}
+        _heap.settled[id(own)] = new._replace(attributes=attributes)
+
+    def note(value: object) -> Any:
+        if _heap.original_of(value) is not None:
+            return ()
+        state = _heap.state_of(value)
+        _heap.originals[id(value)] = _heap.Original(value, state, "", None, ("item", 0))
+        return state.parts()
+
+    _heap.walk(_heap.objects_among(it for own, _ in steps for it in _heap.state_of(own).parts()), note)
+
+
+def _clear_dispatch_caches() -> None:
+    for own in (_heap.kept or {}).values():
+        if type(own) is FunctionType and "registry" in vars(own) and "_clear_cache" in vars(own):
+            vars(own)["_clear_cache"]()
+
+
+def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
+    if patch.key not in _loaded:
+        _loading.add(patch.key)
+        try:
+            _loaded[patch.key] = _unpickle(patch)
+        except (Exception, SystemExit) as error:
+            _loaded[patch.key] = _refusing(patch.name, f"{type(error).__name__}: {error}"), {}
+        finally:
+            _loading.discard(patch.key)
+    return _loaded[patch.key]
+
+
+def _unpickle(patch: Patch) -> tuple[Steps, dict[int, object]]:
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, reference: bytes) -> object:
+            how, what = pickle.loads(reference)
+            if how == "new":
+                return _load(next(it for it in patch.needs if it.key == what[0]))[1][what[1]]
+            if how == "namespace":
+                return vars(importlib.import_module(what))
+            return _resolve(what) if how == "original" else what
+
+        def find_class(self, module: str, name: str) -> Any:
+            return patch.handles.__getitem__ if name == "handle_at" else super().find_class(module, name)
+
+    unpickler = Unpickler(io.BytesIO(patch.data))
+    steps = [(own, Edit(*edit)) for own, *edit in unpickler.load()]
+    for _, edit in steps:
+        for values in (edit.attributes, edit.entries):
+            _globals.move_paths(values, patch.callers_file, patch.name[0])
+    return steps, unpickler.memo.copy()
+
+
+def _refusing(name: Name, why: str) -> Steps:
+    """Every module's variable that has the same object raises when it is used."""
+    refused, home = Refused(".".join(name), why, "the task"), _heap.roots.get(name[0])
+    if home is None:
+        return []
+    own = vars(home).get(name[1])
+    names = [(home, name[1])]
+    for module in _heap.roots.values() if _heap.objects_among([own]) else ():
+        names += ((module, key) for key, it in vars(module).copy().items() if it is own)
+    return [(module, Edit({key: refused}, [], {}, [])) for module, key in names]
+
+
+def _resolve(address: Address) -> object:
+    """It follows the parts that the objects had as this worker's import ended."""
+    assert _heap.kept is not None
+    value: Any = importlib.import_module(address[0][1])
+    for how, key, *label in address[1:]:
+        known = _heap.original_of(value)
+        state = known.state if known is not None else _heap.state_of(value)  # Its import is under way.
+        if how == "attribute":
+            value = state.attributes[key]
+        elif how == "key":
+            value = _entries_of(value, state)[key]
+        else:
+            parts = state.fixed if how != "item" else (state.items if key >= 0 else state.keys) or ()
+            value = _with_label(parts, key, label[0]) if label else parts[key]
+        value = _heap.kept[value] if type(value) is _heap.Id else value
+    return value
+
+
+_entries: dict[int, tuple[State, dict[Any, Any]]] = {}
+
+
+def _entries_of(value: object, state: State) -> dict[Any, Any]:
+    if (known := _entries.get(id(value))) is None or known[0] is not state:
+        known = _entries[id(value)] = state, dict(zip(state.keys or (), state.items or (), strict=True))
+    return known[1]
+
+
+def _with_label(parts: tuple[Any, ...], position: int, label: str) -> object:
+    """If none has it, then it has something of this process's, such as an id."""
+
+    def has_it(part: object) -> bool:
+        return type(part) is _heap.Id and part in _heap.originals and _heap.originals[part].label() == label
+
+    if position < len(parts) and has_it(parts[position]):
+        return parts[position]
+    return next(filter(has_it, parts), None) or parts[position]
+
+
+# Changing an object
+
+
+def _undoing(steps: Steps) -> Steps:
+    """What puts back all that these steps would change."""
+    undo = []
+    for own, edit in steps:
+        names, contents, items = (*edit.attributes, *edit.deleted), None, None
+        now = _heap.state_of(own) if edit.contents is None or names else State({})
+        if edit.items is not None or edit.entries or edit.deleted_keys or edit.order:
+            items = (
+                list(now.items or ())
+                if now.keys is None
+                else list(zip(now.keys, now.items or (), strict=True))
+            )
+        if edit.contents is not None and (contents := _edits.contents_of(own)) is not None:
+            contents = (contents[0].copy(),) if _heap.form_of(own) is Form.ARRAY else contents
+        attributes = {name: now.attributes[name] for name in names if name in now.attributes}
+        undo.append(
+            (
+                own,
+                Edit(attributes, [it for it in names if it not in attributes], {}, [], None, items, contents),
+            )
+        )
+    return undo
+
+
+def _apply(own: Any, edit: Edit) -> None:
+    """It runs none of the job's code, such as a `__setattr__` that the caller has run already."""
+    kind, slots = type(own), _heap.slots_of(own)
+    for name, it in (*edit.attributes.items(), *((name, ABSENT) for name in edit.deleted)):
+        with contextlib.suppress(AttributeError, KeyError) if it is ABSENT else contextlib.nullcontext():
+            if issubclass(kind, type):
+                type.__delattr__(own, name) if it is ABSENT else type.__setattr__(own, name, it)
+            elif name in slots:
+                slots[name].__delete__(own) if it is ABSENT else slots[name].__set__(own, it)
+            elif (namespace := _heap.namespace_of(own)) is not None:
+                namespace.pop(name) if it is ABSENT else namespace.update({name: it})
+    if edit.items is not None or edit.entries or edit.deleted_keys or edit.order:
+        _apply_to_collection(own, edit)
+    if edit.contents is not None:
+        _fill(own, edit.contents[0])
+
+
+def _apply_to_collection(own: Any, edit: Edit) -> None:
+    base: Any = _heap.base_of(type(own))
+    if edit.items is not None:
+        base.clear(own)
+    if not issubclass(base, dict):
+        (base.update if base is set else base.extend)(own, edit.items)
+        return
+    for key, it in edit.items or edit.entries.items():
+        base.__setitem__(own, key, it)
+    for key in (*edit.deleted_keys, *(edit.order or ())):
+        if (it := dict.get(own, key, ABSENT)) is not ABSENT:
+            base.__delitem__(own, key)
+            if key not in edit.deleted_keys:
+                base.__setitem__(own, key, it)
+
+
+def _fill(own: Any, contents: Any) -> None:
+    if _heap.form_of(own) is Form.ARRAY:
+        array = sys.modules["numpy"].ndarray
+        was_writable = array.view(own, array).flags.writeable
+        array.setflags(own, write=True)
+        array.view(own, array)[...] = contents
+        array.setflags(own, write=was_writable)
+    elif (now := _edits.contents_of(own)) is None or not _globals.are_equal(now[0], contents):
+        if hasattr(type(own), "__setstate__"):
+            own.__setstate__(contents)
+            vars(own).get("_item_cache", {}).clear() if hasattr(own, "__dict__") else None
+        else:
+            vars(own).clear()
+            vars(own).update(contents)
