@@ -10,6 +10,7 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
+import math
 import sys
 import threading
 import warnings
@@ -39,7 +40,7 @@ from tenure._summaries import summary_of
 
 _MANY_VERSIONS = 100
 _UNMENTIONED_VERSIONS = 8
-_UNMENTIONED_BYTES = 32 << 20
+_UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
 _WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
@@ -133,37 +134,43 @@ class Caller:
         _patching.compare_with_sources()
         heap = Heap(_heap.loaded_roots().values())
         left, logs = _first_use.left_to_the_worker(heap, self.reach, self._is_task)
-        refused = dict[int | Place, Refusal]()
-        mentioned = functools.cache(lambda: heap.led_to(it.read() for it in self.reach.variables))
-
-        def room_for(name: Name, objects: list[int]) -> float:
-            is_named = (
-                any(it in mentioned() for it in objects)
-                or Variable(name[0], name[1:]) in self.reach.variables
-            )
-            if is_named:
-                return float("inf")
-            return 0 if _versions[name] >= _UNMENTIONED_VERSIONS else _UNMENTIONED_BYTES - _bytes[name]
-
-        def refuse(name: Name, key: int, attributes: list[str]) -> None:
-            refused.update(
-                dict.fromkeys(_to_refuse(heap, key, attributes), Refusal(".".join(name), _UNMENTIONED))
-            )
-
-        own = _patches.patches_of(heap, left, refused, room_for, refuse, len(_patching.final))
+        own, refused = self._affordable(heap, left)
         self._own = own | ({} if self._is_task else self._logs.patches(logs))
         places = {it for it in refused if not isinstance(it, int)}
         left = Left(left.objects | {it for it in refused if isinstance(it, int)}, left.places | places)
         self._withheld, self._is_partial = _names_of(left), any(left)
-        for name, patch in own.items():
-            if _last_keys.get(name) != patch.key and name not in self._withheld:
-                _count_version(patch)
         watch = Watch(heap, left, [it.read() for it in logs])
         if self._is_task and not self._own and not self._is_partial:
             _unchanged = heap, watch
         if heap.modules:
             self._forget_soon()
         return watch
+
+    def _affordable(self, heap: Heap, left: Left) -> tuple[dict[Name, Patch], dict[int | Place, Refusal]]:
+        """The patches, and what is refused in them."""
+        refused, unmentioned = dict[int | Place, Refusal](), set[Name]()
+        mentioned = functools.cache(lambda: heap.led_to(it.read() for it in self.reach.variables))
+
+        def room_for(name: Name, objects: list[int]) -> float:
+            if Variable(name[0], name[1:]) in self.reach.variables or any(
+                it in mentioned() for it in objects
+            ):
+                return math.inf
+            unmentioned.add(name)
+            return 0 if _is_too_costly(name) else _UNMENTIONED_BYTES
+
+        def refuse(name: Name, key: int, attributes: list[str]) -> None:
+            refusal = Refusal(".".join(name), _UNMENTIONED)
+            refused.update(dict.fromkeys(_to_refuse(heap, key, attributes), refusal))
+            unmentioned.discard(name)
+
+        while True:
+            patches = _patches.patches_of(heap, left, refused, room_for, refuse, len(_patching.final))
+            new = [it for it in patches.values() if _last_keys.get(it.name) != it.key]
+            for patch in new:
+                _count_version(patch)
+            if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
+                return patches, refused
 
     def _publish(self) -> None:
         before = inherited or Changes(0, (), {}, {}, {})
@@ -211,6 +218,10 @@ def _forget(reference: "weakref.ref[Caller]") -> None:
         known.forget()
 
 
+def _is_too_costly(name: Name) -> bool:
+    return _versions[name] > _UNMENTIONED_VERSIONS or _bytes[name] > _UNMENTIONED_BYTES
+
+
 def _count_version(patch: Patch) -> None:
     _last_keys[patch.name] = patch.key
     _versions[patch.name] += 1
@@ -228,14 +239,11 @@ def _to_refuse(heap: Heap, key: int, attributes: list[str]) -> list[int | Place]
     value = heap.objects[key][0]
     if is_definition(value) or type(value) is CellType:
         return [(key, name) for name in attributes]
-    line = {id(it) for it in _heap.originals[key].line()}
     while True:
-        holders = (
-            it
-            for it in heap.holders.get(key, ())
-            if id(_heap.originals.get(it)) in line - {id(_heap.originals[key])}
+        parent = _heap.originals[key].parent
+        outer = next(
+            (it for it in heap.holders.get(key, ()) if _heap.originals.get(it, False) is parent), None
         )
-        outer = next((it for it in holders if _heap.originals[it] is _heap.originals[key].parent), None)
         if outer is None or is_definition(holder := heap.objects[outer][0]) or type(holder) is CellType:
             return [key]
         key = outer

@@ -104,7 +104,8 @@ class State(NamedTuple):
     """For a dict, its values."""
     fixed: tuple[Any, ...] = ()
     """Those that cannot be assigned."""
-    digest: object = None
+    digest: tuple[int, int] | None = None
+    """A checksum of its contents, and their size."""
 
     def parts(self) -> Iterator[Any]:
         return chain(self.attributes.values(), self.keys or (), self.items or (), self.fixed)
@@ -159,6 +160,8 @@ settled: dict[int, State] = {}
 kept: dict[int, object] | None = None
 """A worker that has patches keeps the originals alive, since an address may lead through a replaced one."""
 version = 0
+weight = 0
+"""The work of comparing all the originals, counted in small objects."""
 lock = threading.RLock()
 
 _forms: dict[int, tuple[type, Form, dict[str, Any]]] = {}
@@ -364,6 +367,7 @@ class _Digester(_summaries._Pickler):
 
     def _numbers_in(self, array: Any) -> object:
         flat = array.ravel("K")
+        self._sink.spend(flat.nbytes)
         return (
             _summaries.cells_of(flat) if array.dtype.hasobject else _summaries.hash_pieces([flat.view("u1")])
         )
@@ -487,6 +491,7 @@ def note_import(name: str, before: dict[str, Any] | None = None) -> None:
 
 def _note_all(name: str, module: ModuleType) -> None:
     """Sure addresses come first."""
+    global weight
     sure, unsure = deque[tuple[Any, Original | None, Step]]([(module, None, ("module", name))]), deque[Any]()
     while sure or unsure:
         value, parent, step = (sure or unsure).popleft()
@@ -495,6 +500,7 @@ def _note_all(name: str, module: ModuleType) -> None:
         state = state_of(value)
         originals[id(value)] = original = Original(value, state, name, parent, step)
         settled.pop(id(value), None)
+        weight += 1 + len(state.items or ()) // 100 + (state.digest[1] >> 16 if state.digest else 0)
         if kept is not None:
             kept[id(value)] = value
         for step, it in steps_from(type(value), state):

@@ -220,7 +220,7 @@ class _Writer:
         try:
             _pickling.dump(_Pickler(self, Sink(), False), value)
         except Exception as error:
-            return str(error) or type(error).__name__
+            return str(error).rstrip(".") or type(error).__name__
         return None
 
     def _sendable(self, variable: Name, key: int, edit: Edit) -> Edit:
@@ -241,7 +241,7 @@ class _Writer:
             if type(attributes.get(name)) is bool:
                 del attributes[name]
         edit = edit._replace(attributes=attributes, entries=entries)
-        if (why := self._error_of((edit.items, edit.contents))) is None:
+        if (why := self._error_of((self.heap.objects[key][0], edit.items, edit.contents))) is None:
             return edit
         if edit.items is not None and self._has_only_own_additions(key):
             return edit._replace(items=None)
@@ -328,6 +328,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         if (refusal := self._writer.refused.get(id(obj))) is not None:
             reference = "refused", refusal
         elif self._writer.difference.is_sent_by_address(obj):
+            self.note_model(obj)
             reference = "original", _address_of(_heap.originals[id(obj)])
         elif type(obj) is dict and _is_namespace(obj):
             reference = "namespace", obj["__name__"]

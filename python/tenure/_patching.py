@@ -22,14 +22,17 @@ Patches = tuple[Patch, ...]
 """The driver's come first, and then those of each task on the way down to this call."""
 Steps = list[tuple[Any, Edit]]
 
-_FEW_ORIGINALS = 5000
-"""Beside more, an import compares them all only if `_modules` has seen a change in those that it uses."""
+_LIGHT = 2000
+"""Beside more weight, an import compares the originals only if it uses a module that is loaded already."""
+_FREE_WEIGHT = 300_000
+_FREE_LOOKS = 4
+"""After this weight and so many looks, it compares them only if `_modules` has seen a change."""
 _LARGEST_EARLIER_BYTES = 256 << 20
 
 found: dict[str, dict[Name, Patch]] = {}
 """By module, this process's own patches as its import began."""
 _last_found: dict[Name, Patch] = {}
-_changes_seen = 0
+_changes_seen = _weight_read = 0
 _importing = threading.local()
 
 final: Patches = ()
@@ -90,12 +93,20 @@ class Import:
 
 
 def _note_found(name: str, outer: list[str]) -> None:
-    global _last_found, _changes_seen
+    global _last_found, _changes_seen, _weight_read
     has_news, _changes_seen = _changes_seen != _modules.changes_seen, _modules.changes_seen
     if not outer:
-        _importing.modules = _heap.loaded_roots()
-    is_small = len(_heap.originals) < _FEW_ORIGINALS and not _modules._large
-    if (has_news or (is_small and not outer)) and not (_loading or name in earlier):
+        _importing.modules, _importing.has_looked, _importing.weight = (
+            _heap.loaded_roots(),
+            False,
+            _heap.weight,
+        )
+    is_wanted = _importing.weight < _LIGHT or not _importing.modules.keys().isdisjoint(_modules.uses_of(name))
+    is_affordable = _weight_read < _FREE_WEIGHT + _FREE_LOOKS * _importing.weight
+    if (has_news or (is_wanted and is_affordable)) and not (
+        _importing.has_looked or _loading or name in earlier
+    ):
+        _importing.has_looked, _weight_read = True, _weight_read + _importing.weight
         compare_with_sources()
         heap = Heap(_importing.modules.values())
         patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))

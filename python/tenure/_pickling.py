@@ -244,12 +244,15 @@ class _PicklerWithoutGenerators(_PicklerOfVariables):
         super().__init__(*args, **kwargs)
         self._of_models: set[int] = set()
 
-    def reducer_override(self, obj: object) -> Any:
+    def note_model(self, obj: object) -> None:
         if str(type(obj).__module__).startswith("sklearn."):
             for name, it in getattr(obj, "__dict__", {}).items():
                 # That parameter is the program's own generator. With copies, all workers would draw alike.
                 if name != "random_state" and type(it).__name__ == "RandomState":
                     self._of_models.update((id(it), id(it._bit_generator)))
+
+    def reducer_override(self, obj: object) -> Any:
+        self.note_model(obj)
         if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")
         return super().reducer_override(obj)
