@@ -15,11 +15,12 @@ import sys
 import threading
 import warnings
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from types import CellType
 from typing import NamedTuple
 
 from tenure import (
+    _edits,
     _first_use,
     _globals,
     _heap,
@@ -42,6 +43,9 @@ _MANY_VERSIONS = 100
 _UNMENTIONED_VERSIONS = 8
 _UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
+_SLOW_S = 20
+_HEAVY = 250
+"""Once watching has taken so long, such a variable of this weight is no longer watched."""
 _WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
 
@@ -59,9 +63,9 @@ class Changes(NamedTuple):
 inherited: Changes | None = None
 """Those of this worker's group."""
 _versions = Counter[Name]()
-_bytes = Counter[Name]()
+_bytes = defaultdict[Name, float](float)
 _last_keys: dict[Name, str] = {}
-_unchanged: tuple[Heap, Watch] | None = None
+_unchanged: Watch | None = None
 """A worker keeps its watch from task to task, as long as they have changed nothing."""
 
 
@@ -75,12 +79,14 @@ class Caller:
         self._lock = threading.RLock()
         self._explored = -1
         """How many names had been reached when `changes` was worked out."""
-        self._modules = 0
+        self._is_slow = False
+        """Whether watching has taken so long that the large variables which no code mentions are refused."""
         self._watch: Watch | None = None
         self._is_partial = False
         """Whether the watch leaves anything out, which the code of a later call may need."""
         self._own: dict[Name, Patch] = {}
-        self._withheld: set[Name] = set()
+        self._left: set[Name] = set()
+        self._refused: set[Name] = set()
         self._logs = _first_use.Logs()
         self._will_forget = False
 
@@ -89,14 +95,15 @@ class Caller:
 
     def update(self) -> None:
         """Sets `changes`."""
-        if self._is_current():
+        _modules.note_unwatched()
+        watch = self._watch
+        is_stale = watch is None or watch.has_changed() or self._is_slow != (_edits.spent_s > _SLOW_S)
+        if not is_stale and self.is_explored() and watch is self._watch:
             return
         with self._lock:
-            if self._modules != len(sys.modules):
-                self._modules = len(sys.modules)
-                _modules.note_unwatched()
-            watch, count = self._watch, self._explored
-            is_stale = watch is None or watch.has_changed()
+            if watch is not self._watch:  # Another thread has been here.
+                is_stale = (watch := self._watch) is None or watch.has_changed()
+            count, self._is_slow = self._explored, _edits.spent_s > _SLOW_S
             while is_stale or count != len(self.reach.names):  # Pickling a changed value may add names.
                 variables = self.reach.variables
                 self.reach.explore()
@@ -106,10 +113,6 @@ class Caller:
                 self._publish()
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
-
-    def _is_current(self) -> bool:
-        watch, is_explored = self._watch, self.is_explored() and self._modules == len(sys.modules)
-        return is_explored and watch is not None and not watch.has_changed()
 
     def _forget_soon(self) -> None:
         """The watch refers to the variables' values, and must not keep a dropped handle or view for long."""
@@ -122,26 +125,34 @@ class Caller:
 
     def forget(self) -> None:
         with self._lock:
-            self._watch, self._will_forget = None, False
+            self._will_forget = False
+            if self._watch is None or self._watch.has_other_parts():
+                self._watch = None
+            else:
+                self._forget_soon()
 
     @_pickling.despite_threads
     def _compare(self) -> Watch:
         global _unchanged
-        if _unchanged is not None and not _unchanged[1].has_changed():
+        if _unchanged is not None and not self._is_slow and not _unchanged.has_changed():
             self._own, self._is_partial = {}, False
-            return _unchanged[1]
+            return _unchanged
         _unchanged = None
         _patching.compare_with_sources()
         heap = Heap(_heap.loaded_roots().values())
         left, logs = _first_use.left_to_the_worker(heap, self.reach, self._is_task)
         own, refused = self._affordable(heap, left)
         self._own = own | ({} if self._is_task else self._logs.patches(logs))
-        places = {it for it in refused if not isinstance(it, int)}
-        left = Left(left.objects | {it for it in refused if isinstance(it, int)}, left.places | places)
-        self._withheld, self._is_partial = _names_of(left), any(left)
+        objects, places = (
+            {it for it in refused if isinstance(it, int)},
+            {it for it in refused if isinstance(it, tuple)},
+        )
+        self._left, self._refused = _names_of(left), _names_of(Left(frozenset(objects), frozenset(places)))
+        left = Left(left.objects | objects, left.places | places)
+        self._is_partial = any(left)
         watch = Watch(heap, left, [it.read() for it in logs])
         if self._is_task and not self._own and not self._is_partial:
-            _unchanged = heap, watch
+            _unchanged = watch
         if heap.modules:
             self._forget_soon()
         return watch
@@ -164,6 +175,8 @@ class Caller:
             refused.update(dict.fromkeys(_to_refuse(heap, key, attributes), refusal))
             unmentioned.discard(name)
 
+        if self._is_slow and not self._is_task:
+            refused |= _heavy_variables(heap, {*mentioned(), *left.objects})
         while True:
             patches = _patches.patches_of(heap, left, refused, room_for, refuse, len(_patching.final))
             new = [it for it in patches.values() if _last_keys.get(it.name) != it.key]
@@ -172,28 +185,25 @@ class Caller:
             if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
                 return patches, refused
 
-    def _publish(self) -> None:
-        before = inherited or Changes(0, (), {}, {}, {})
-        final = (*before.final, *self._own.values())
-        earlier = {name: before.final for name in _heap.roots} if self._is_task and self._own else {}
-        for module, patches in _patching.found.copy().items():
-            kept = {name: it for name, it in patches.items() if name not in self._withheld and it.data}
-            later = (
-                it
-                for name, it in self._own.items()
-                if name in self._withheld or name in patches.keys() - kept.keys()
-            )
-            earlier[module] = (*before.final, *kept.values(), *later)
-        keys = {it.key for it in final}
-        earlier = {
-            name: it for name, it in (earlier | before.earlier).items() if {each.key for each in it} != keys
-        }
-        records = _modules.records.copy()
-        draws = (
-            before.draws if self._is_task else _task_imports.draws_of(filter(self.reach.may_import, records))
-        )
+    def _earlier(self, before: Changes, keys: set[str]) -> dict[str, Patches]:
+        """What the imports found, if those were other patches than the ones with these keys."""
         if self._is_task and not self._own:
-            earlier = before.earlier
+            return before.earlier
+        earlier = dict.fromkeys(_heap.loaded_roots(), before.final)
+        for module in earlier:
+            patches = _patching.found.get(module, {})
+            current = self._left | {name for name, it in patches.items() if not it.data}
+            current |= set() if self.reach.may_import(module) else self._refused & patches.keys()
+            earlier[module] += tuple(it for name, it in patches.items() if name not in current)
+            earlier[module] += tuple(it for name, it in self._own.items() if name in current)
+        return {name: it for name, it in (earlier | before.earlier).items() if _patching.keys_of(it) != keys}
+
+    def _publish(self) -> None:
+        before, records = inherited or Changes(0, (), {}, {}, {}), _modules.records.copy()
+        final = (*before.final, *self._own.values())
+        earlier, draws = self._earlier(before, keys := _patching.keys_of(final)), before.draws
+        if not self._is_task:
+            draws = _task_imports.draws_of(filter(self.reach.may_import, records))
         changed = {it.name[0] for patches in (final, *earlier.values()) for it in patches}
         users = _inheritance._with_dependents(changed, records) if changed else ()
         reached = (it for it in _heap.roots.copy() if it in users and self.reach.is_reached(it))
@@ -225,13 +235,24 @@ def _is_too_costly(name: Name) -> bool:
 def _count_version(patch: Patch) -> None:
     _last_keys[patch.name] = patch.key
     _versions[patch.name] += 1
-    _bytes[patch.name] += len(patch.data)
+    _bytes[patch.name] += math.inf if patch.handles else len(patch.data)  # Workers would hold their values.
     if _versions[patch.name] == _MANY_VERSIONS:
         warnings.warn(
             f"This program keeps changing {'.'.join(patch.name)}, which its tasks' code mentions. "
             "Each new value needs new workers, which is slow. Pass it as an argument instead.",
             stacklevel=1,
         )
+
+
+def _heavy_variables(heap: Heap, skipped: set[int]) -> dict[int | Place, Refusal]:
+    found: dict[int | Place, Refusal] = {}
+    for module in heap.modules:
+        for name, value in heap.objects[id(module)][1].attributes.items():
+            if id(value) in heap.objects and id(value) not in skipped and not is_definition(value):
+                parts = heap.led_to([value], Left(frozenset(skipped))).keys() - skipped
+                if sum(heap.objects[it][1].weight() for it in parts if it in heap.objects) > _HEAVY:
+                    found[id(value)] = Refusal(f"{module.__name__}.{name}", _UNMENTIONED)
+    return found
 
 
 def _to_refuse(heap: Heap, key: int, attributes: list[str]) -> list[int | Place]:
@@ -257,6 +278,9 @@ def _names_of(left: Left) -> set[Name]:
 
 def set_caller(new: Caller | None) -> None:
     global caller
+    if new is not None and not new._is_task:
+        for counts in (_versions, _bytes, _last_keys):
+            counts.clear()
     caller, _pickling.reach = new, None if new is None else new.reach
 
 
@@ -294,9 +318,7 @@ def enter_group(*fields: object) -> None:
     global inherited
     changes = Changes(*fields)  # type: ignore[arg-type]
     if inherited is None:
-        for name in (
-            it for it, follows_a_change in changes.first.items() if follows_a_change and it in sys.modules
-        ):
+        for name in filter(changes.first.get, changes.first.keys() & sys.modules.keys()):
             raise RuntimeError(
                 f"This node preloads {name}, which the caller imported after it had changed a module that "
                 f"{name} uses. Do not preload it, or import it before that change."

@@ -9,6 +9,7 @@ import copyreg
 import functools
 import gc
 import operator
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -19,9 +20,13 @@ from typing import Any, NamedTuple
 
 from tenure import _heap, _watch
 from tenure._heap import ABSENT, Form, Id, Objects, State
+from tenure._summaries import is_data_of
 
 Place = tuple[int, str]
 """The `id` of an object, and one of its attributes."""
+
+spent_s = 0.0
+"""On the slow looks of all watches."""
 
 
 class Edit(NamedTuple):
@@ -51,23 +56,38 @@ class Left(NamedTuple):
     places: frozenset[Place] = frozenset()
 
 
+NOTHING = Left()
+
+
 class Heap:
     """All that some modules lead to, as it is now."""
 
     def __init__(self, modules: Iterable[ModuleType]) -> None:
         self.modules = list(modules)
         self.objects: Objects = _heap.read(self.modules)
+        self.originals: dict[int, _heap.Original] = {}
+        """Those of the objects that the imports made."""
+        known = {key: found for key, (it, _) in self.objects.items() if (found := _heap.original_of(it))}
+        waiting = [key for key, it in known.items() if _heap.has_exact_identity(self.objects[key][0], it)]
+        waiting += map(id, self.modules)
+        while waiting:
+            if (key := waiting.pop()) in known and key not in self.originals:
+                self.originals[key] = known[key]
+                waiting += map(id, _heap.parts_in_place(_heap.noted_state(known[key]), self.objects[key][1]))
+
+    def original_of(self, value: object) -> _heap.Original | None:
+        """A library's object may also hold one."""
+        if id(value) in self.objects:
+            return self.originals.get(id(value))
+        known = _heap.original_of(value)
+        return known if known is not None and _heap.has_exact_identity(value, known) else None
 
     def parts_of(self, value: object, left: Left) -> Iterable[Any]:
         if id(value) in left.objects or (known := self.objects.get(id(value))) is None:
             return ()
-        state = known[1]
-        if left.places and state.attributes:
-            own = {name: it for name, it in state.attributes.items() if (id(value), name) not in left.places}
-            state = state._replace(attributes=own)
-        return state.parts()
+        return _parts_outside(value, known[1], left)
 
-    def led_to(self, start: Iterable[Any], left: Left = Left()) -> dict[int, Any]:  # noqa: B008
+    def led_to(self, start: Iterable[Any], left: Left = NOTHING) -> dict[int, Any]:
         return _heap.walk(start, lambda it: self.parts_of(it, left))
 
     def without(self, left: Left) -> Objects:
@@ -90,7 +110,7 @@ class Heap:
 
 
 class Difference:
-    def __init__(self, heap: Heap, left: Left = Left(), refused: Collection[int] = ()) -> None:  # noqa: B008
+    def __init__(self, heap: Heap, left: Left = NOTHING, refused: Collection[int] = ()) -> None:
         """Whoever has one of the `refused` objects is edited, as if it had been replaced."""
         self._heap, self._left = heap, left
         self._objects = heap.without(Left(left.objects | frozenset(refused), left.places))
@@ -111,18 +131,17 @@ class Difference:
     def _compare(self, key: int) -> bool:
         """False if it has to be replaced."""
         value, new = self._objects[key]
-        if key in self.replaced or (original := _heap.original_of(value)) is None:
+        if key in self.replaced or (original := self._heap.originals.get(key)) is None:
             return True
-        old = _heap.settled.get(key) or original.state
+        old = _heap.noted_state(original)
         if not self._are_same(old.fixed, new.fixed):
             return False
         edit = self._edit_of(value, old, new)
         if edit is None or edit.is_empty():
             return edit is not None
         if original.module in _heap.unwatched and not is_definition(value):
-            if len(line := original.line()) > 2 and not is_definition(
-                self._objects.get(_id_of(line[1]), [0])[0]
-            ):
+            line = original.line()
+            if len(line) > 2 and not issubclass(line[1].kind, type | FunctionType):
                 return False
             edit = self._edit_of(value, _unknown(old), new) or edit
         self.edits[key] = edit
@@ -131,7 +150,7 @@ class Difference:
     def _is_same(self, old: object, new: object) -> bool:
         if type(old) is not Id:
             return old is new or _heap.is_same_constant(old, new)
-        return old == id(new) and old not in self.replaced and _heap.original_of(new) is not None
+        return old == id(new) and old not in self.replaced and old in self._heap.originals
 
     def _are_same(self, old: tuple[Any, ...], new: tuple[Any, ...]) -> bool:
         return len(old) == len(new) and (
@@ -154,7 +173,7 @@ class Difference:
             if old.digest is None or (old.digest == new.digest and are_same):
                 return edit
             if new.digest is None:  # It has made a connection, or the program has put something into it.
-                return None if _heap.is_data_of(_heap.module_of(type(value)), ()) else edit
+                return None if is_data_of(_heap.module_of(type(value)), ()) else edit
             contents = contents_of(value)
             return None if contents is None else edit._replace(contents=contents)
         if are_same and self._are_same(old.keys or (), new.keys or ()):
@@ -162,9 +181,8 @@ class Difference:
         assert new.items is not None
         if new.keys is None:
             return edit._replace(items=list(new.items))
-        if not all(map(_heap.is_plain_key, chain(old.keys or (), new.keys))) or _heap.UNKNOWN in map(
-            _if_id, old.items or ()
-        ):
+        is_known = not any(it is _heap.UNKNOWN for it in old.items or ())
+        if not (is_known and all(map(_heap.is_plain_key, chain(old.keys or (), new.keys)))):
             return edit._replace(items=list(zip(new.keys, new.items, strict=True)))
         before = dict(zip(old.keys or (), old.items or (), strict=True))
         now = dict(zip(new.keys, new.items, strict=True))
@@ -187,7 +205,7 @@ class Difference:
             self._carried.add(key)
             if key in self._objects:
                 waiting += _heap.objects_among(self._objects[key][1].parts())
-                found.update([key] if _heap.original_of(value) else [])
+                found.update([key] if key in self._heap.originals else [])
         return found
 
     def _values_in(self, key: int) -> Iterator[Any]:
@@ -198,7 +216,7 @@ class Difference:
 
     def is_sent_by_address(self, value: object) -> bool:
         """What each process has for itself is found by its position, if there is no better way."""
-        if (original := _heap.original_of(value)) is None or id(value) in self.replaced:
+        if (original := self._heap.original_of(value)) is None or id(value) in self.replaced:
             return False
         if original.is_sure:
             return True
@@ -207,18 +225,8 @@ class Difference:
         return is_own and original.line()[0].step[0] == "module"
 
 
-def _if_id(mark: object) -> object:
-    return mark if type(mark) is Id else None
-
-
-def _id_of(variable: _heap.Original) -> int:
-    assert variable.parent is not None
-    mark = variable.parent.state.attributes.get(variable.step[1])
-    return mark if type(mark) is Id else 0
-
-
 def _unknown(state: State) -> State:
-    """Of a module that was imported before tenure, whose objects may have been changed before they were noted."""
+    """The objects of a module that was imported before tenure may have changed before they were noted."""
     items = None if state.items is None else (_heap.UNKNOWN,)
     return state._replace(attributes=dict.fromkeys(state.attributes, _heap.UNKNOWN), items=items)
 
@@ -230,10 +238,8 @@ def is_definition(value: object) -> bool:
 def contents_of(value: Any) -> tuple[Any] | None:
     """`None` unless a pickle would make an empty object, and then give it a state."""
     if _heap.form_of(value) is Form.ARRAY:
-        array = next(
-            it for it in type(value).__mro__ if it.__module__ == "numpy" and it.__name__ == "ndarray"
-        )
-        return (array.view(value, array),)  # type: ignore[attr-defined]
+        array = sys.modules["numpy"].ndarray
+        return (array.view(value, array),)
     with contextlib.suppress(Exception):
         make, arguments, state, *rest = value.__reduce_ex__(5)
         is_empty = make is vars(copyreg)["__newobj__"] and len(arguments) == 1 and not any(rest)
@@ -244,64 +250,75 @@ def contents_of(value: Any) -> tuple[Any] | None:
 
 
 class Watch:
-    """Tells, far sooner than a new `Heap` would, whether anything in one has changed. It keeps all that alive."""
+    """Tells, far sooner than a new `Heap` would, whether anything in one has changed. It keeps that alive."""
 
     def __init__(self, heap: Heap, left: Left, logs: list[Any]) -> None:
         self._version, self._variables = _heap.version, _watch.Watch()
-        for log in logs:
-            self._variables.add_length(log)
         self._digests: list[tuple[object, object]] = []
         self._holders: list[object] = []
-        self._is_spent = False
-        partly = {key for key, _ in left.places}
-        objects = heap.without(left)
+        for log in logs:
+            self._variables.add_length(log)
+        objects, partly = heap.without(left), {key for key, _ in left.places}
         for key, (value, state) in objects.items():
-            if state.digest is not None or _heap.form_of(value) is Form.ARRAY:
-                self._digests.append((value, _heap.marked(state)[3:]))
-            if not issubclass(type(value), ModuleType) and _heap.form_of(value) in (Form.OWN, Form.OPAQUE):
-                continue
-            if type(value) is FunctionType and value.__globals__.get("__name__") == "__main__":
-                self._variables.add_function(value)
-            self._holders.append(value)
-            if (namespace := _heap.namespace_of(value)) is not None and key in partly:
-                self._variables.add_variables(
-                    namespace, (it for it in list(namespace) if (key, it) not in left.places)
-                )
-                self._variables.add_length(namespace)
-                self._holders.pop()
-            elif namespace is not None:
-                self._holders.append(namespace)
+            self._add(value, state, left.places if key in partly else frozenset())
         self._dicts: list[Any] = [it for it in self._holders if type(it) is dict]
         self._parts = self._parts_now()
         # Another thread may have changed something between the two readings.
-        is_alone = len([it for it in threading.enumerate() if not it.name.startswith("tenure-")]) == 1
-        self._is_spent = not is_alone and any(
-            not _has_parts(value, state) for key, (value, state) in objects.items() if key not in partly
-        )
+        is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
+        self._is_spent = not is_alone and not all(_has_parts(*it, left) for it in objects.values())
+
+    def _add(self, value: Any, state: State, left: frozenset[Place]) -> None:
+        form = _heap.form_of(value)
+        if state.digest is not None or form is Form.ARRAY:
+            self._digests.append((value, _heap.marked(state)[2:]))
+        if form in (Form.OWN, Form.OPAQUE):
+            return
+        if type(value) is FunctionType and value.__globals__.get("__name__") == "__main__":
+            self._variables.add_function(value)
+        self._holders.append(value)
+        if (namespace := _heap.namespace_of(value)) is not None and left:
+            self._variables.add_variables(
+                namespace, [it for it in list(namespace) if (id(value), it) not in left]
+            )
+            self._variables.add_length(namespace)
+        elif namespace is not None:
+            self._holders.append(namespace)
 
     def _parts_now(self) -> list[object]:
         return [*gc.get_referents(*self._holders), *chain.from_iterable(self._dicts)]
 
-    def has_changed(self) -> bool:
-        start_s = time.perf_counter()
+    def has_other_parts(self) -> bool:
+        """It runs nobody's code, so any thread may ask."""
         try:
             parts = self._parts_now()
         except RuntimeError:  # Another thread is changing a dict.
             return True
-        is_changed = (
-            self._is_spent
-            or self._version != _heap.version
-            or len(parts) != len(self._parts)
-            or any(map(operator.is_not, parts, self._parts))
-            or self._variables.has_changed()
-            or any(_heap.marked(_heap.state_of(it))[3:] != known for it, known in self._digests)
+        is_same = len(parts) == len(self._parts) and all(map(operator.is_, parts, self._parts))
+        return (
+            not is_same or self._is_spent or self._version != _heap.version or self._variables.has_changed()
         )
-        _watch._note_cost(time.perf_counter() - start_s)
+
+    def has_changed(self) -> bool:
+        global spent_s
+        start_s = time.perf_counter()
+        is_changed = self.has_other_parts() or any(
+            _heap.marked(_heap.state_of(it))[2:] != known for it, known in self._digests
+        )
+        if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
+            spent_s += seconds
+            _watch._note_cost(seconds)
         return is_changed
 
 
-def _has_parts(value: object, state: State) -> bool:
-    if state.digest is not None or (not is_definition(value) and _heap.form_of(value) is not Form.OPEN):
+def _has_parts(value: object, state: State, left: Left) -> bool:
+    if _heap.form_of(value) not in (Form.OPEN, Form.CONSTANT):
         return True
-    old, new = list(state.parts()), list(_heap.state_of(value).parts())
+    old, new = (list(_parts_outside(value, it, left)) for it in (state, _heap.state_of(value)))
     return len(old) == len(new) and all(map(_heap.is_same_constant, old, new))
+
+
+def _parts_outside(value: object, state: State, left: Left) -> Iterator[Any]:
+    if left.places and state.attributes:
+        own = {name: it for name, it in state.attributes.items() if (id(value), name) not in left.places}
+        state = state._replace(attributes=own)
+    return state.parts()

@@ -1,8 +1,7 @@
 """The changes that a worker makes for itself: logs, large caches, and the notes that a set-up has run.
 
-These are guesses, and the only ones that keep a change from travelling without an error. A flag that says
-"set up" may stand for an effect in a library, which the worker must have too, or for one that it must not repeat.
-Nothing that the runtime can see tells the two apart.
+These are guesses. A flag that says "set up" may stand for an effect in a library, which the worker must have
+too, or for one that it must not repeat. Nothing that the runtime can see tells the two apart.
 """
 
 import contextlib
@@ -28,7 +27,7 @@ def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, l
     if not difference.edits:
         return Left(), []
     changed = _changed_among(heap, difference, reach)
-    logs = {it for it in changed if _is_log(it, reach)}
+    logs = {it for it in changed if _is_log(heap, it, reach)}
     if logs:  # Tasks may read one through another variable.
         held = heap.led_to(it.read() for it in reach.variables if not reach.is_only_added_to(it))
         logs = {it for it in logs if id(it.read()) not in held}
@@ -37,13 +36,15 @@ def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, l
         if is_task:
             left |= loader.written | loader.given
         else:
-            sizes = {it: _patches.size_of(heap, it.read()) for it in loader.written | loader.given}
+            sizes = {
+                it: _patches.size_of(heap, difference, it.read()) for it in loader.written | loader.given
+            }
             left |= _left_by(loader, sizes, changed) or set()
     filled, attributes = _caches(reach)
     caches = (it for it in changed if id(it.read()) in filled or it.path[-1] in attributes)
     # The handles in a driver's own registry would be held for as long as the workers live.
     left.update(it for it in caches if is_task or _may_have_handles(it.read()))
-    objects = {id(it) for it in _heap.objects_among(it.read() for it in left) if _is_data(it)}
+    objects = {id(it) for it in _heap.objects_among(it.read() for it in left) if _is_data(heap, it)}
     places = {(id(it.holder()), it.path[-1]) for it in left}
     for key, edit in difference.edits.items() if is_task else ():
         own = heap.objects[key][1].attributes
@@ -55,8 +56,8 @@ def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, l
     return Left(frozenset(objects), frozenset(places)), tables
 
 
-def _is_data(value: object) -> bool:
-    return not is_definition(value) and _heap.original_of(value) is not None
+def _is_data(heap: Heap, value: object) -> bool:
+    return not is_definition(value) and id(value) in heap.originals
 
 
 def _changed_among(heap: Heap, difference: Difference, reach: Reach) -> set[Variable]:
@@ -81,7 +82,7 @@ def _notes_of_set_ups(heap: Heap, difference: Difference) -> Iterator[int]:
                 cells = [it for it in holders[0].__closure__ or () if len(heap.holders[id(it)]) == 1]
                 yield from map(id, cells)
                 parts = _heap.objects_among(it for cell in cells for it in heap.objects[id(cell)][1].parts())
-                yield from (id(it) for it in parts if _is_data(it) and len(heap.holders[id(it)]) == 1)
+                yield from (id(it) for it in parts if _is_data(heap, it) and len(heap.holders[id(it)]) == 1)
         elif state.keys and state.items and edit.items and all(map(_is_bare, state.keys, state.items)):
             yield key
 
@@ -90,7 +91,7 @@ def _is_bare(kind: object, instance: object) -> bool:
     return type(instance) is kind and _heap.state_of(instance) == _heap.State({}, fixed=(kind,))
 
 
-def _is_log(variable: Variable, reach: Reach) -> bool:
+def _is_log(heap: Heap, variable: Variable, reach: Reach) -> bool:
     """The tasks only add to it, so no result depends on it. Sending it would take a worker per call."""
     if not reach.is_only_added_to(variable):
         return False
@@ -100,7 +101,7 @@ def _is_log(variable: Variable, reach: Reach) -> bool:
         return False
     # In `TABLES[key].append(x)`, the method of any other class may return something that depends on it.
     kinds = set(map(type, log.values() if isinstance(log, dict) else log)) - {list, deque}
-    return _heap.original_of(log) is not None and not any(hasattr(it, "append") for it in kinds)
+    return id(log) in heap.originals and not any(hasattr(it, "append") for it in kinds)
 
 
 def _caches(reach: Reach) -> tuple[set[int], set[str]]:

@@ -329,6 +329,33 @@ def unite(copy: object, variable: Variable) -> object:
     return copy
 
 
+of_the_running_task: Namespace = {}
+"""Its copy of the script's globals."""
+
+
+class Borrowing(dict[str, Any]):
+    """The globals of a script's function that a module holds. It reads those that the running task has too.
+
+    Otherwise it would miss a rate that the task sets, or keep a cache that the task clears.
+    """
+
+    def __init__(self, sent: Namespace | None = None) -> None:
+        self._sent: Namespace = {}
+        self.update(sent or {})
+
+    def update(self, sent: Namespace) -> None:  # type: ignore[override]
+        super().update(sent)
+        self._sent.update(sent)
+
+    def __getitem__(self, name: str) -> Any:
+        own = super().__getitem__(name)
+        is_data = own is self._sent.get(name) and not is_code(own)
+        return of_the_running_task.get(name, own) if is_data else own
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Borrowing, (dict(self),)
+
+
 of_the_script: list[FunctionType] = []
 """The script's functions among all that the task's function is being loaded with."""
 

@@ -4,7 +4,7 @@ Such an *original* has an address: a module, and the keys that led to it. A work
 object at the same address, so `_patches` sends only what has changed in it.
 
 This runs in every program that imports tenure. So it knows an object by its `id`, and keeps only constants
-alive. A new object of the same class may get that `id`, but only once nothing refers to the first.
+alive. A new object may get the `id` of a freed one, so an original counts only while another still holds it.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ import threading
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from enum import Enum, auto
-from itertools import chain
+from itertools import chain, pairwise
 from types import (
     BuiltinFunctionType,
     CellType,
@@ -33,6 +33,7 @@ from typing import Any, NamedTuple
 from cloudpickle import cloudpickle
 
 from tenure import _summaries
+from tenure._native import hash_pieces
 from tenure._summaries import _attribute_of, is_data_of, serial_of
 from tenure._watch import _CONSTANTS, _slots_in
 
@@ -44,6 +45,7 @@ ABSENT: Any = object()
 _SIMPLE = {id(it) for it in (str, int, float, bool, bytes, type(None))}
 _NUMBERS_AND_TEXT = (str, int, float, bytes, complex)
 _COLLECTIONS = (list, set, deque)
+_CACHED = functools._lru_cache_wrapper
 _BOUND = (BuiltinFunctionType, MethodType, MethodWrapperType)
 _FROZEN = (
     tuple,
@@ -59,7 +61,7 @@ _TAKEN_APART = {
     id(it)
     for it in (
         *(*_FROZEN, *_COLLECTIONS, *_NUMBERS_AND_TEXT, dict, OrderedDict, defaultdict, SimpleNamespace),
-        *(object, type, CellType, FunctionType, functools._lru_cache_wrapper),
+        *(object, type, CellType, FunctionType, _CACHED),
         *(functools.cached_property, functools.partialmethod, functools.singledispatchmethod),
     )
 }
@@ -72,12 +74,13 @@ _OF_A_PROCESS = {
 _OF_PYTHON = {
     *("__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"),
     *("__annotations__", "__dict__", "__slotnames__", "__weakref__", "_abc_impl", "_value2member_map_"),
-    *("cache_clear", "__pydantic_parent_namespace__"),
+    *("cache_clear",),
 }
 _NATIVE_SLOTS: dict[type, tuple[str, ...]] = {
     FunctionType: ("__code__", "__defaults__", "__kwdefaults__"),
     CellType: ("cell_contents",),
     defaultdict: ("default_factory",),
+    BaseException: ("args",),
 }
 _IMMUTABLE_TYPE = 1 << 8
 
@@ -110,6 +113,10 @@ class State(NamedTuple):
     def parts(self) -> Iterator[Any]:
         return chain(self.attributes.values(), self.keys or (), self.items or (), self.fixed)
 
+    def weight(self) -> int:
+        """The work of comparing it, counted in small objects."""
+        return 1 + len(self.items or ()) // 100 + (self.digest[1] >> 16 if self.digest else 0)
+
 
 class Id(int):
     """In a noted state, it stands for a part that is no constant."""
@@ -121,13 +128,13 @@ UNKNOWN = Id(0)
 
 
 class Original:
-    __slots__ = "is_sure", "kind", "module", "parent", "serial", "state", "step"
+    __slots__ = "id", "is_sure", "kind", "module", "parent", "serial", "state", "step"
 
     def __init__(
         self, value: object, state: State, module: str, parent: "Original | None", step: Step
     ) -> None:
         self.kind, self.serial, self.state = type(value), _serial_of(value), marked(state)
-        self.module, self.parent, self.step = module, parent, step
+        self.id, self.module, self.parent, self.step = id(value), module, parent, step
         self.is_sure: bool = step[0] == "module" or (
             parent is not None and parent.is_sure and step[0] not in ("item", "unordered")
         )
@@ -161,7 +168,7 @@ kept: dict[int, object] | None = None
 """A worker that has patches keeps the originals alive, since an address may lead through a replaced one."""
 version = 0
 weight = 0
-"""The work of comparing all the originals, counted in small objects."""
+"""That of all the originals."""
 lock = threading.RLock()
 
 _forms: dict[int, tuple[type, Form, dict[str, Any]]] = {}
@@ -279,12 +286,14 @@ def state_of(value: Any) -> State:
         return State(attributes, tuple(entries), tuple(entries.values()))
     if issubclass(kind, _COLLECTIONS):
         base: Any = base_of(kind)
-        return State(attributes, None, tuple(base.__iter__(value)), (kind,))
+        longest = base.maxlen.__get__(value) if base is deque else None
+        return State(attributes, None, tuple(base.__iter__(value)), (kind, longest))
     if kind is FunctionType:
         return _state_of_function(value, attributes)
     if form is Form.ARRAY:
         return _state_of_array(value, attributes)
     if issubclass(kind, type):
+        attributes = {name: it for name, it in attributes.items() if not name.startswith("__pydantic_")}
         return State(attributes, fixed=(kind, *_attribute_of(value, "__bases__")))
     if issubclass(kind, _FROZEN):
         namespace = namespace_of(value)
@@ -307,7 +316,7 @@ def _attributes_in(namespace: dict[str, Any] | None) -> dict[str, Any]:
 
 
 def _state_of_function(function: FunctionType, attributes: dict[str, Any]) -> State:
-    """The script's travels with the globals that it mentions. A library's wrapper has only what it was given."""
+    """The script's has the globals that it mentions. A library's wrapper has only what it was given."""
     namespace, cells = function.__globals__, function.__closure__ or ()
     if namespace.get("__name__") == "__main__":
         mentioned = cloudpickle._extract_code_globals(function.__code__)
@@ -355,10 +364,10 @@ class _Digester(_summaries._Pickler):
             return self._parts_of_array(obj) if obj is not self._whole else self._numbers_in(obj)
         if form is Form.OWN and not (self._is_data or _summaries.is_global_generator(obj)):
             raise TypeError("It has a lock or a connection.")
-        if form is Form.OWN or kind is FunctionType or issubclass(kind, type) or _is_jobs(module_of(kind)):
-            if obj is not self._whole:
-                self.inside.append(obj)
-                return id(obj)
+        is_apart = form is Form.OWN or issubclass(kind, type | FunctionType) or _is_jobs(module_of(kind))
+        if is_apart and obj is not self._whole:
+            self.inside.append(obj)
+            return id(obj)
         if (reduce := cloudpickle.Pickler.dispatch_table.get(kind)) is not None:
             return reduce(obj)[1:]
         if isinstance(reduced := _summaries.reduce_without_caches(obj), str):
@@ -368,9 +377,7 @@ class _Digester(_summaries._Pickler):
     def _numbers_in(self, array: Any) -> object:
         flat = array.ravel("K")
         self._sink.spend(flat.nbytes)
-        return (
-            _summaries.cells_of(flat) if array.dtype.hasobject else _summaries.hash_pieces([flat.view("u1")])
-        )
+        return _summaries.cells_of(flat) if array.dtype.hasobject else hash_pieces([flat.view("u1")])
 
     def checksum(self) -> int:
         level = [self._whole]
@@ -384,7 +391,7 @@ class _Digester(_summaries._Pickler):
 
 
 def _state_of_opaque(value: object) -> State:
-    """What cannot be pickled has no digest, and is each process's own. The settings carry a decimal context."""
+    """What cannot be pickled is each process's own. The decimal context travels among the settings."""
     if module_of(type(value)) == "decimal" and value is sys.modules["decimal"].getcontext():
         return State({})
     digester = _Digester(value)
@@ -428,7 +435,7 @@ def loaded_roots() -> dict[str, ModuleType]:
 
 def _serial_of(value: object) -> int:
     """An object whose parts do not tell all about it must not be taken for a freed one."""
-    is_needed = issubclass(type(value), type | FunctionType) or form_of(value) is Form.OWN
+    is_needed = issubclass(type(value), (type, FunctionType, _CACHED)) or form_of(value) is Form.OWN
     return serial_of(value) if is_needed else 0
 
 
@@ -437,6 +444,10 @@ def original_of(value: object) -> Original | None:
     if known is None or known.kind is not type(value) or (known.serial and known.serial != serial_of(value)):
         return None
     return known
+
+
+def noted_state(original: Original) -> State:
+    return settled.get(original.id) or original.state
 
 
 def _mark(value: object) -> object:
@@ -475,32 +486,73 @@ def note_import(name: str, before: dict[str, Any] | None = None) -> None:
     global version
     with lock:
         module, old = sys.modules[name], originals.get(id(roots.pop(name, None)))
-        for key in [key for key, it in originals.items() if it.module == name] if old else ():
-            del originals[key]
-            settled.pop(key, None)
+        for stale in [it.id for it in originals.values() if it.module == name] if old else ():
+            del originals[stale]
+            settled.pop(stale, None)
         job_modules.add(name)
         unwatched.discard(name)
         _note_all(name, module)
         roots[name], version = module, version + 1
-        attributes = originals[id(module)].state.attributes
-        for key, it in before.items() if old and before else ():
-            if vars(module).get(key, ABSENT) is it and key in attributes and old is not None:
-                if not is_same_constant(old.state.attributes.get(key, ABSENT), _mark(it)):
-                    forget_value(name, key)
+        earlier = old.state.attributes if old else {}
+        for key in originals[id(module)].state.attributes.keys() & (before or {}).keys():
+            value = vars(module).get(key)
+            if (
+                before
+                and before[key] is value
+                and not is_same_constant(earlier.get(key, ABSENT), _mark(value))
+            ):
+                forget_value(name, key)
+
+
+def has_exact_identity(value: object, original: Original) -> bool:
+    """Whether no other object can pass for it, or it does no harm if one does."""
+    form = form_of(value)
+    is_own = form is Form.OWN or (form is Form.OPAQUE and original.state.digest is None)
+    return is_own or bool(original.serial) or (kept is not None and original.id in kept)
+
+
+def parts_in_place(old: State, new: State) -> Iterator[Any]:
+    """The parts that an object still has where it had them. Those cannot have been freed meanwhile."""
+    for name, it in new.attributes.items():
+        if type(mark := old.attributes.get(name)) is Id and mark == id(it):
+            yield it
+    if others := objects_among(chain(new.keys or (), new.items or (), new.fixed)):
+        marks = {it for it in chain(old.keys or (), old.items or (), old.fixed) if type(it) is Id}
+        yield from (it for it in others if id(it) in marks)
+
+
+def _is_in_place(original: Original, found: dict[int, dict[int, Any]]) -> bool:
+    """Whether its address still leads to its `id`. `found` has the parts of the holders that were read."""
+    line = original.line()
+    value: Any = roots.get(line[0].module)
+    for holder, part in pairwise(line):
+        if id(value) != holder.id:
+            return False
+        if holder.id not in found:
+            found[holder.id] = {id(it): it for it in parts_in_place(holder.state, state_of(value))}
+        value = found[holder.id].get(part.id)
+    return id(value) == original.id
 
 
 def _note_all(name: str, module: ModuleType) -> None:
     """Sure addresses come first."""
     global weight
     sure, unsure = deque[tuple[Any, Original | None, Step]]([(module, None, ("module", name))]), deque[Any]()
+    found = dict[int, dict[int, Any]]()
     while sure or unsure:
         value, parent, step = (sure or unsure).popleft()
-        if parent is not None and original_of(value) is not None:
+        known = None if parent is None else original_of(value)
+        try:
+            if known and (
+                known.module == name or has_exact_identity(value, known) or _is_in_place(known, found)
+            ):
+                continue
+            state = state_of(value)
+        except Exception:  # Another thread is changing it. It will count as new.
             continue
-        state = state_of(value)
         originals[id(value)] = original = Original(value, state, name, parent, step)
         settled.pop(id(value), None)
-        weight += 1 + len(state.items or ()) // 100 + (state.digest[1] >> 16 if state.digest else 0)
+        weight += state.weight()
         if kept is not None:
             kept[id(value)] = value
         for step, it in steps_from(type(value), state):

@@ -58,6 +58,7 @@ class Loaded:
         _classes.running.settled.clear()
         _classes.running.time = self._time = time
         _entered, self._in_use = self, []
+        _globals.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
         for cls, attributes in self._classes.items():
             _classes.restore(cls, attributes)
         for overlay in self._overlays:
@@ -144,6 +145,7 @@ def begin(lineage: int) -> None:
 def end() -> None:
     global _entered
     loaded, _entered, _globals.loading, _classes.running = _entered, None, None, None
+    _globals.of_the_running_task = {}
     if loaded is not None:
         loaded.leave()
     _globals.note_imports()

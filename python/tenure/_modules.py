@@ -125,7 +125,7 @@ class Record:
 
 records: dict[str, Record] = {}
 """In the order in which the imports began."""
-changes_seen = 0
+changes_seen = _modules_seen = 0
 _since_last_import: dict[Variable, Version] = {}
 _large: dict[int, tuple[str, Summary]] = {}
 """By `id`, with a module that had the value. So a table is not read again for each module that imports it."""
@@ -183,15 +183,20 @@ _watcher = _Watcher()
 
 def watch() -> None:
     """From now on."""
+    global _modules_seen
     with contextlib.suppress(ValueError):
         sys.meta_path.remove(_watcher)
     sys.meta_path.insert(0, _watcher)
+    _modules_seen = 0
     note_unwatched()
 
 
 def note_unwatched() -> None:
     """The modules that were imported before tenure, or loaded by their paths."""
-    ended = []
+    global _modules_seen
+    if _modules_seen == len(sys.modules):
+        return
+    ended, _modules_seen = [], len(sys.modules)
     for name, module in sys.modules.copy().items():
         spec = local.spec_of(name) if type(module) is ModuleType and name not in records else None
         if spec is not None and spec.name == name and _is_users(spec):

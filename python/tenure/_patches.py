@@ -10,25 +10,29 @@ import io
 import math
 import os
 import pickle
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
+from pathlib import PosixPath
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure import _edits, _globals, _heap, _loaders, _pickling
+from tenure import _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
 from tenure._edits import Difference, Edit, Heap, Left
 from tenure._inheritance import _Unusable
 from tenure._native import ObjectRef, checksum
 from tenure._reach import uses_in
 from tenure._summaries import Sink
+from tenure._wrappers import Cached
 
 Name = tuple[str, str]
 """A module and one of its variables."""
 Address = tuple[tuple[Any, ...], ...]
 
+_LONGEST_NAME = 300
 _LOCKS = {id(type(make())): make for make in (threading.Lock, threading.RLock)}
 
 
@@ -138,7 +142,8 @@ class _Keys(NamedTuple):
 
 
 def _steps_to_add_keys(name: Name, entries: dict[Any, object]) -> list[tuple[Any, ...]]:
-    steps, waiting = [], [(vars(sys.modules[name[0]]).get(name[1]), entries)]
+    steps = []
+    waiting: list[tuple[Any, Any]] = [(vars(sys.modules[name[0]]).get(name[1]), entries)]
     for own, sent in waiting:
         if type(own) is dict and type(sent) is dict:
             steps.append((own, *Edit({}, [], {key: it for key, it in sent.items() if key not in own}, [])))
@@ -170,6 +175,8 @@ class _Writer:
     ) -> None:
         self.heap, self.difference, self.refused, self._depth = heap, difference, refused, depth
         self.room = math.inf
+        self.whole: object = None
+        """An object that is not to be sent by its address."""
         self.shared: dict[int, tuple[Patch, int, object]] = {}
         """By `id`, the new objects that a patch has, with their places in its pickle's memo."""
 
@@ -210,9 +217,24 @@ class _Writer:
     def _is_own(self, key: int, name: Any, value: object, is_entry: bool) -> bool:
         if _pickling.is_generator(value):
             return not self.difference.is_sent_by_address(value)
-        is_pid = type(value) is int and value == os.getpid()
-        is_local = is_pid or (_heap.form_of(value) is _heap.Form.OWN and _loaders.is_output_or_input(value))
+        if _is_a_wrapper(value) and type(name) is str and not self.difference.is_sent_by_address(value):
+            return self._is_named_by_a_cached_function(name)
+        is_local = _has_this_process_id(value) or (
+            _heap.form_of(value) is _heap.Form.OWN and _loaders.is_output_or_input(value)
+        )
         return is_local and self._is_made_on_first_use(key, name, is_entry)
+
+    def _is_named_by_a_cached_function(self, name: str) -> bool:
+        """A worker's cache is empty, so it runs that set-up again, and would have two wrappers."""
+        values = [
+            *(it for it, _ in self.heap.objects.values()),
+            *vars(sys.modules["__main__"]).copy().values(),
+        ]
+        functions = (vars(it).get("__wrapped__") for it in values if type(it) is Cached)
+        return any(
+            type(it) is FunctionType and name in it.__code__.co_names and not it.__code__.co_argcount
+            for it in functions
+        )
 
     def _error_of(self, value: object) -> str | None:
         if id(type(value)) in _heap._SIMPLE:
@@ -230,7 +252,7 @@ class _Writer:
             for name, it in list(values.items()):
                 if (why := self._error_of(it)) is None:
                     continue
-                if self._is_made_on_first_use(key, name, values is entries, it) or _is_a_spy(it):
+                if self._is_made_on_first_use(key, name, values is entries, it) or _is_a_wrapper(it):
                     del values[name]
                     left.add(name)
                 else:
@@ -249,7 +271,7 @@ class _Writer:
 
     def _has_only_own_additions(self, key: int) -> bool:
         """As a list of idle connections has, or a dict of them by class."""
-        old, new = _heap.settled.get(key) or _heap.originals[key].state, self.heap.objects[key][1]
+        old, new = _heap.noted_state(self.heap.originals[key]), self.heap.objects[key][1]
         before, now = old.items or (), new.items or ()
         is_kept = self.difference._are_same(before, now[: len(before)])
         return is_kept and self._is_filled(key) and all(map(self._error_of, now[len(before) :]))
@@ -281,21 +303,25 @@ class _Writer:
         return is_private or any(not names.isdisjoint(it.filled | it.attributes) for it in uses)
 
     def _is_made_on_first_use(self, key: int, name: Any, is_entry: bool, value: object = None) -> bool:
-        old = _heap.settled.get(key) or _heap.originals[key].state
+        old = _heap.noted_state(self.heap.originals[key])
         parts = dict(zip(old.keys or (), old.items or (), strict=False)) if is_entry else old.attributes
         before = parts.get(name, _heap.ABSENT)
         known = _heap.originals.get(before) if type(before) is _heap.Id else None
-        if not (before is None or before is _heap.ABSENT or (known is not None and known.kind is object)):
-            return (
-                known is not None
-                and known.kind is type(value)
-                and _heap.form_of(value) is _heap.Form.OWN
-                and not is_entry
-                and self._is_assigned(key, name)
-            )
+        is_renewed = (
+            _heap.form_of(value) is _heap.Form.OWN and known is not None and known.kind is type(value)
+        )
+        if not (before is None or before is _heap.ABSENT or is_renewed or (known and known.kind is object)):
+            return False
         if before is None and value is not None and _heap.form_of(value) is _heap.Form.OWN:
             return True
         return self._is_filled(key) if is_entry else self._is_assigned(key, name)
+
+
+def _has_this_process_id(value: object) -> bool:
+    if type(value) is int:
+        return value == os.getpid()
+    is_name = (type(value) is str and len(value) < _LONGEST_NAME) or type(value) is PosixPath
+    return is_name and str(os.getpid()) in re.findall(r"\d+", str(value))
 
 
 def _is_a_module(value: object) -> bool:
@@ -310,8 +336,8 @@ def _home_of(function: FunctionType) -> str | None:
     return None
 
 
-def _is_a_spy(value: object) -> bool:
-    """A wrapper that has a function's name and place, and a part such as an open log. The worker has none."""
+def _is_a_wrapper(value: object) -> bool:
+    """It has taken the name and the place of a module's function, as `functools.wraps` lets it."""
     return type(value) is FunctionType and _home_of(value) is not None
 
 
@@ -319,6 +345,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
     def __init__(self, writer: _Writer, file: object, has_generators: bool) -> None:
         super().__init__(file, protocol=5)
         self._writer, self._has_generators = writer, has_generators
+        self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
 
     def persistent_id(self, obj: Any) -> bytes | None:
@@ -327,7 +354,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         reference: object = None
         if (refusal := self._writer.refused.get(id(obj))) is not None:
             reference = "refused", refusal
-        elif self._writer.difference.is_sent_by_address(obj):
+        elif self._writer.difference.is_sent_by_address(obj) and obj is not self._writer.whole:
             self.note_model(obj)
             reference = "original", _address_of(_heap.originals[id(obj)])
         elif type(obj) is dict and _is_namespace(obj):
@@ -346,17 +373,28 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         if kind is CellType:
             contents = _heap.state_of(obj).attributes
             return cloudpickle._make_empty_cell, (), contents or None, None, None, _fill_cell
-        if kind is FunctionType and (is_of_a_module := _is_namespace(obj.__globals__)) | bool(_home_of(obj)):
-            make, arguments, state, *rest = self._dynamic_function_reduce(obj)
-            if is_of_a_module:
-                make, arguments = _make_function, (obj.__code__, obj.__globals__, obj.__closure__)
-                state[1].update(__globals__={}, __closure__=None)
-            if _pickling.reach is not None:
-                _pickling.reach.note(obj, is_by_value=True)
-            return make, arguments, state, *rest
+        if kind is FunctionType and (reduced := self._reduce_function(obj)) is not None:
+            return reduced
         if self._has_generators:
             return _pickling._PicklerOfVariables.reducer_override(self, obj)
         return super().reducer_override(obj)
+
+    def _reduce_function(self, function: FunctionType) -> Any:
+        """By value, since its name may lead to another function in the worker."""
+        is_of_a_module, is_scripts = _is_namespace(function.__globals__), _globals.is_of_the_script(function)
+        if not (is_of_a_module or is_scripts or _home_of(function)) or _wrappers.is_wrapper(function):
+            return None
+        _quoted.note(function)
+        make, arguments, state, *rest = self._dynamic_function_reduce(function)
+        if is_of_a_module:
+            make, arguments = _make_function, (function.__code__, function.__globals__, function.__closure__)
+            state[1].update(__globals__={}, __closure__=None)
+        elif is_scripts:
+            self._script.update(arguments[1])
+            arguments = arguments[0], self._script, *arguments[2:]
+        if _pickling.reach is not None:
+            _pickling.reach.note(function, is_by_value=True)
+        return make, arguments, state, *rest
 
 
 def _is_namespace(value: dict[Any, Any]) -> bool:
@@ -372,11 +410,10 @@ def _fill_cell(cell: CellType, state: dict[str, object]) -> None:
     cell.cell_contents = state["cell_contents"]
 
 
-def size_of(heap: Heap, value: object) -> float:
-    """Of its pickle. It is infinite if there is none."""
-    writer = _Writer(heap, Difference(Heap([])), {})
-    if _heap.form_of(value) is not _heap.Form.OWN:
-        writer.difference.replaced.add(id(value))
+def size_of(heap: Heap, difference: Difference, value: object) -> float:
+    """Of its own pickle, even if it is an original. It is infinite if there is none."""
+    writer = _Writer(heap, difference, {})
+    writer.whole = None if _heap.form_of(value) is _heap.Form.OWN else value
     with contextlib.suppress(Exception):
         _pickling.dump(_Pickler(writer, sink := Sink(), False), value)
         return math.inf if _loaders.is_output_or_input(value) else sink.size

@@ -11,7 +11,7 @@ import pickle
 import sys
 import threading
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, cast
 
 from tenure import _edits, _globals, _heap, _late_imports, _modules, _patches, _task_imports
 from tenure._edits import Edit, Heap, Left
@@ -67,7 +67,7 @@ class Import:
             _note_found(name, self._outer)
         _importing.stack = [*self._outer, name]
         target = earlier.get(name, _target() if self._outer else final)
-        if name in _heap.roots or not (others := _keys(target) ^ _keys(_target())):
+        if name in _heap.roots or not (others := keys_of(target) ^ keys_of(_target())):
             return
         if _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
             self._unseen = [it.name for it in (*_target(), *target) if it.key in others]
@@ -114,6 +114,9 @@ def _note_found(name: str, outer: list[str]) -> None:
         _last_found = {
             name: it._replace(data=b"", handles=[]) if it.handles else it for name, it in patches.items()
         }
+    _last_found = {
+        key: it for key, it in _last_found.items() if key[0] in _importing.modules and key[0] != name
+    }
     found.update(dict.fromkeys((*outer, name), _last_found))
 
 
@@ -136,7 +139,7 @@ def enter(patches: Patches, of_imports: dict[str, Patches]) -> None:
     _catch_up()
 
 
-def _keys(patches: Patches) -> set[str]:
+def keys_of(patches: Patches) -> set[str]:
     return {it.key for it in patches}
 
 
@@ -161,7 +164,7 @@ def _catch_up() -> None:
             _load(patch)
     wanted, keys = (
         [it for it in _target() if it.key in _loaded and it.name[0] in _heap.roots],
-        _keys(_target()),
+        keys_of(_target()),
     )
     stale = {it.name for it, _ in _applied.values() if it.key not in keys}
     stale |= {it.name for it in wanted if it.key not in _applied}
@@ -173,7 +176,7 @@ def _catch_up() -> None:
         steps, is_first = _suspended.get(patch.key, _loaded[patch.key][0]), patch.key not in _suspended
         _applied[patch.key] = patch, _undoing(steps)
         _apply_all(steps)
-        if is_first and patch.key in _keys(final):
+        if is_first and patch.key in keys_of(final):
             _settle(steps)
     if stale:
         _clear_dispatch_caches()
@@ -192,10 +195,10 @@ def _apply_all(steps: Steps) -> None:
 
 
 def _settle(steps: Steps) -> None:
-    """A task that makes calls passes on only what has changed since. What the patch has brought has no address."""
-    for own, edit in steps:
+    """A task that makes calls passes on only what has changed since. The new objects have no address."""
+    for own, edit in (it for it in steps if id(it[0]) in _heap.originals):
         old, new = (
-            _heap.settled.get(id(own)) or _heap.originals[id(own)].state,
+            _heap.noted_state(_heap.originals[id(own)]),
             _heap.marked(_heap.state_of(own)),
         )
         attributes = {name: it for name, it in old.attributes.items() if name not in edit.deleted}
@@ -248,7 +251,7 @@ def _unpickle(patch: Patch) -> tuple[Steps, dict[int, object]]:
     for _, edit in steps:
         for values in (edit.attributes, edit.entries):
             _globals.move_paths(values, patch.callers_file, patch.name[0])
-    return steps, unpickler.memo.copy()
+    return steps, cast(dict[int, object], unpickler.memo.copy())
 
 
 def _refusing(name: Name, why: str) -> Steps:
@@ -350,7 +353,7 @@ def _apply_to_collection(own: Any, edit: Edit) -> None:
     if edit.items is not None:
         base.clear(own)
     if not issubclass(base, dict):
-        (base.update if base is set else base.extend)(own, edit.items)
+        (base.update if base is set else base.extend)(own, edit.items or ())
         return
     for key, it in edit.items or edit.entries.items():
         base.__setitem__(own, key, it)
@@ -371,7 +374,7 @@ def _fill(own: Any, contents: Any) -> None:
     elif (now := _edits.contents_of(own)) is None or not _globals.are_equal(now[0], contents):
         if hasattr(type(own), "__setstate__"):
             own.__setstate__(contents)
-            vars(own).get("_item_cache", {}).clear() if hasattr(own, "__dict__") else None
+            getattr(own, "__dict__", {}).get("_item_cache", {}).clear()  # A frame's columns, as they were.
         else:
             vars(own).clear()
             vars(own).update(contents)

@@ -1,5 +1,7 @@
-"""Any import that drew from a global generator, which the caller had seeded, draws the same numbers in a worker,
-unless they look like a seed or a name.
+"""What a task's import needs besides the patches of its time.
+
+One that drew from a global generator, which the caller had seeded, draws the same numbers in a worker, unless
+they look like a seed or a name.
 """
 
 import contextlib
@@ -109,7 +111,7 @@ _replay.hide(Drawing.execute)
 
 
 def refuse_if_read(name: str, unseen: list[tuple[str, str]]) -> None:
-    """The import could not be given the earlier values of these variables, since the worker has other threads."""
+    """The import could not be given these variables' earlier values, since the worker has other threads."""
     if not unseen or name not in _modules.records:
         return
     source = _import_reads.without_checks(_modules.records[name].source())
