@@ -132,6 +132,7 @@ class Caller:
                 self._forget_soon()
 
     @_pickling.despite_threads
+    @_heap.without_collections()
     def _compare(self) -> Watch:
         global _unchanged
         if _unchanged is not None and not self._is_slow and not _unchanged.has_changed():

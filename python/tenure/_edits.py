@@ -12,6 +12,7 @@ import operator
 import sys
 import threading
 import time
+import weakref
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import chain
@@ -68,8 +69,13 @@ class Heap:
         self.originals: dict[int, _heap.Original] = {}
         """Those of the objects that the imports made."""
         known = {key: found for key, (it, _) in self.objects.items() if (found := _heap.original_of(it))}
-        waiting = [key for key, it in known.items() if _heap.has_exact_identity(self.objects[key][0], it)]
-        waiting += map(id, self.modules)
+        self._add_originals(list(map(id, self.modules)), known)
+        rest = (key for key in known if key not in self.originals)
+        self._add_originals(
+            [it for it in rest if _heap.has_exact_identity(self.objects[it][0], known[it])], known
+        )
+
+    def _add_originals(self, waiting: list[int], known: dict[int, _heap.Original]) -> None:
         while waiting:
             if (key := waiting.pop()) in known and key not in self.originals:
                 self.originals[key] = known[key]
@@ -105,6 +111,10 @@ class Heap:
         return found
 
     @functools.cached_property
+    def difference(self) -> "Difference":
+        return Difference(self)
+
+    @functools.cached_property
     def functions(self) -> list[FunctionType]:
         return [it for it, _ in self.objects.values() if type(it) is FunctionType]
 
@@ -112,7 +122,7 @@ class Heap:
 class Difference:
     def __init__(self, heap: Heap, left: Left = NOTHING, refused: Collection[int] = ()) -> None:
         """Whoever has one of the `refused` objects is edited, as if it had been replaced."""
-        self._heap, self._left = heap, left
+        self._heap, self._left = weakref.proxy(heap), left  # A cycle would keep the values alive.
         self._objects = heap.without(Left(left.objects | frozenset(refused), left.places))
         self.edits: dict[int, Edit] = {}
         self.replaced = set(refused)
@@ -136,6 +146,8 @@ class Difference:
         old = _heap.noted_state(original)
         if not self._are_same(old.fixed, new.fixed):
             return False
+        if new.items is None and _are_identical(old.attributes, new.attributes):  # Most objects end here.
+            return old.digest is None or self._edit_of(value, old, new) is not None
         edit = self._edit_of(value, old, new)
         if edit is None or edit.is_empty():
             return edit is not None
@@ -223,6 +235,10 @@ class Difference:
         form = _heap.form_of(value)
         is_own = form is Form.OWN or (form is Form.OPAQUE and original.state.digest is None)
         return is_own and original.line()[0].step[0] == "module"
+
+
+def _are_identical(old: dict[str, Any], new: dict[str, Any]) -> bool:
+    return len(old) == len(new) and all(map(operator.is_, chain(old, old.values()), chain(new, new.values())))
 
 
 def _unknown(state: State) -> State:

@@ -23,7 +23,7 @@ _WITH_NUMBERS = {"datetime", "decimal", "fractions"}
 
 def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, list[Variable]]:
     """Also returns the logs among them that are dicts."""
-    difference = Difference(heap)
+    difference = heap.difference
     if not difference.edits:
         return Left(), []
     changed = _changed_among(heap, difference, reach)

@@ -21,6 +21,7 @@ from types import (
     BuiltinFunctionType,
     CellType,
     FunctionType,
+    GetSetDescriptorType,
     MappingProxyType,
     MemberDescriptorType,
     MethodType,
@@ -46,6 +47,7 @@ _SIMPLE = {id(it) for it in (str, int, float, bool, bytes, type(None))}
 _NUMBERS_AND_TEXT = (str, int, float, bytes, complex)
 _COLLECTIONS = (list, set, deque)
 _CACHED = functools._lru_cache_wrapper
+_DEFINITIONS = (type, FunctionType, _CACHED)
 _BOUND = (BuiltinFunctionType, MethodType, MethodWrapperType)
 _FROZEN = (
     tuple,
@@ -65,10 +67,11 @@ _TAKEN_APART = {
         *(functools.cached_property, functools.partialmethod, functools.singledispatchmethod),
     )
 }
+_WITH_MORE_PARTS = (*_FROZEN, *_COLLECTIONS, *_NUMBERS_AND_TEXT, dict, type, FunctionType)
 _OF_CONSTANTS = {"dataclasses", "tenure", "typing", "typing_extensions", "__future__"}
 _OF_A_PROCESS = {
     *("_contextvars", "_queue", "_thread", "asyncio", "concurrent", "logging", "mmap", "multiprocessing"),
-    *("os", "queue", "selectors", "socket", "sqlite3", "subprocess", "tempfile", "threading", "unittest"),
+    *("queue", "selectors", "socket", "sqlite3", "subprocess", "tempfile", "threading", "unittest"),
     *("weakref", "_weakrefset"),
 }
 _OF_PYTHON = {
@@ -116,6 +119,15 @@ class State(NamedTuple):
     def weight(self) -> int:
         """The work of comparing it, counted in small objects."""
         return 1 + len(self.items or ()) // 100 + (self.digest[1] >> 16 if self.digest else 0)
+
+
+class _Class(NamedTuple):
+    itself: tuple[type]
+    form: Form
+    slots: dict[str, Any]
+    dict_getter: Any
+    is_plain: bool
+    """Whether its instances have nothing but attributes."""
 
 
 class Id(int):
@@ -171,7 +183,8 @@ weight = 0
 """That of all the originals."""
 lock = threading.RLock()
 
-_forms: dict[int, tuple[type, Form, dict[str, Any]]] = {}
+_classes: dict[int, _Class] = {}
+_marks_of_classes: dict[int, tuple[Any, ...]] = {}
 
 
 # What an object is made of
@@ -185,13 +198,25 @@ def _is_jobs(module: object) -> bool:
     return module == "__main__" or (type(module) is str and module in job_modules)
 
 
+def _class_of(kind: type) -> _Class:
+    if (known := _classes.get(id(kind))) is None:
+        bases = _attribute_of(kind, "__mro__")
+        getters = (_attribute_of(it, "__dict__").get("__dict__") for it in bases)
+        getter = next(
+            (it for it in getters if type(it) in (GetSetDescriptorType, MemberDescriptorType)), None
+        )
+        is_plain = not issubclass(kind, _WITH_MORE_PARTS) and _form_of_class(kind) is Form.OPEN
+        known = _classes[id(kind)] = _Class(
+            (kind,), _form_of_class(kind), _slots_of_class(kind), getter, is_plain
+        )
+    return known
+
+
 def form_of(value: object) -> Form:
-    kind = type(value)
-    if id(kind) in _SIMPLE:
+    if id(kind := type(value)) in _SIMPLE:
         return Form.CONSTANT
-    if (known := _forms.get(id(kind))) is None:
-        known = _forms[id(kind)] = kind, _form_of_class(kind), _slots_of_class(kind)
-    return Form.CONSTANT if known[1] is not Form.CONSTANT and _is_constant(value, kind) else known[1]
+    known = _classes.get(id(kind)) or _class_of(kind)
+    return Form.CONSTANT if not known.is_plain and _is_constant(value, kind) else known.form
 
 
 def _is_constant(value: Any, kind: type) -> bool:
@@ -222,7 +247,7 @@ def _form_of_class(kind: type) -> Form:
     if is_stream or is_generator or any(module_of(it).partition(".")[0] in _OF_A_PROCESS for it in bases):
         return Form.OWN
     native = next(it for it in bases if _attribute_of(it, "__flags__") & _IMMUTABLE_TYPE)
-    if module_of(native) == "_random" or name == "memmap":
+    if module_of(native) == "_random" or name in ("memmap", "_Environ"):
         return Form.OWN
     if native is getattr(sys.modules.get("numpy"), "ndarray", None) and (native is kind or _is_jobs(module)):
         return Form.ARRAY
@@ -245,7 +270,7 @@ def _slots_of_class(kind: type) -> dict[str, Any]:
 
 
 def slots_of(value: object) -> dict[str, Any]:
-    return _forms.get(id(type(value)), (None, None, {}))[2]
+    return _class_of(type(value)).slots
 
 
 def namespace_of(value: Any) -> dict[str, Any] | None:
@@ -253,31 +278,28 @@ def namespace_of(value: Any) -> dict[str, Any] | None:
     kind = type(value)
     if issubclass(kind, type):
         return gc.get_referents(_attribute_of(value, "__dict__"))[0]  # type: ignore[no-any-return]
-    if _attribute_of(kind, "__dictoffset__"):
-        for base in _attribute_of(kind, "__mro__"):
-            getter = _attribute_of(base, "__dict__").get("__dict__")
-            if type(getter) is _GETTER or type(getter) is MemberDescriptorType:
-                return getter.__get__(value)  # type: ignore[no-any-return]
-    return None
-
-
-_GETTER = type(vars(type)["__dict__"])
+    getter = _class_of(kind).dict_getter
+    return None if getter is None else getter.__get__(value)
 
 
 def state_of(value: Any) -> State:
     kind = type(value)
-    if issubclass(kind, ModuleType):
-        own = _attributes_in(namespace_of(value))
-        inner = f"{own.get('__name__')}."
-        return State({key: it for key, it in own.items() if sys.modules.get(inner + key, ABSENT) is not it})
-    if (form := form_of(value)) is Form.OWN:
+    known = _classes.get(id(kind)) or _class_of(kind)
+    if known.form is Form.OWN:
         return State({})
-    if form is Form.OPAQUE:
+    if known.form is Form.OPAQUE:
         return _state_of_opaque(value)
     attributes = _attributes_in(namespace_of(value))
-    for name, slot in slots_of(value).items():
+    for name, slot in known.slots.items():
         with contextlib.suppress(AttributeError, ValueError):
             attributes[name] = slot.__get__(value)
+    if known.is_plain:
+        return State(attributes, None, None, known.itself)
+    if issubclass(kind, ModuleType):
+        inner = f"{attributes.get('__name__')}."
+        return State(
+            {key: it for key, it in attributes.items() if sys.modules.get(inner + key, ABSENT) is not it}
+        )
     if issubclass(kind, dict):
         entries = dict.copy(value) if kind is dict else None
         if entries is None:
@@ -290,7 +312,7 @@ def state_of(value: Any) -> State:
         return State(attributes, None, tuple(base.__iter__(value)), (kind, longest))
     if kind is FunctionType:
         return _state_of_function(value, attributes)
-    if form is Form.ARRAY:
+    if known.form is Form.ARRAY:
         return _state_of_array(value, attributes)
     if issubclass(kind, type):
         attributes = {name: it for name, it in attributes.items() if not name.startswith("__pydantic_")}
@@ -298,10 +320,8 @@ def state_of(value: Any) -> State:
     if issubclass(kind, _FROZEN):
         namespace = namespace_of(value)
         return State(attributes, fixed=tuple(it for it in gc.get_referents(value) if it is not namespace))
-    if issubclass(kind, _NUMBERS_AND_TEXT):
-        base = next(it for it in _NUMBERS_AND_TEXT if issubclass(kind, it))
-        return State(attributes, fixed=(kind, base.__getnewargs__(value)))
-    return State(attributes, fixed=(kind,))
+    base = next(it for it in _NUMBERS_AND_TEXT if issubclass(kind, it))
+    return State(attributes, fixed=(kind, base.__getnewargs__(value)))
 
 
 def base_of(kind: type) -> type:
@@ -405,6 +425,18 @@ def _state_of_opaque(value: object) -> State:
 # Walking
 
 
+@contextlib.contextmanager
+def without_collections() -> Iterator[None]:
+    """Making a million small objects would have the collector go through all the others many times."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 def objects_among(parts: Iterable[Any]) -> list[Any]:
     """Those that are no constants."""
     return [it for it in parts if id(type(it)) not in _SIMPLE and form_of(it) is not Form.CONSTANT]
@@ -435,7 +467,7 @@ def loaded_roots() -> dict[str, ModuleType]:
 
 def _serial_of(value: object) -> int:
     """An object whose parts do not tell all about it must not be taken for a freed one."""
-    is_needed = issubclass(type(value), (type, FunctionType, _CACHED)) or form_of(value) is Form.OWN
+    is_needed = issubclass(type(value), _DEFINITIONS) or _class_of(type(value)).form is Form.OWN
     return serial_of(value) if is_needed else 0
 
 
@@ -460,8 +492,16 @@ def _marks(values: tuple[Any, ...] | None) -> Any:
 
 
 def marked(state: State) -> State:
-    attributes = {name: _mark(it) for name, it in state.attributes.items()}
-    return State(attributes, _marks(state.keys), _marks(state.items), _marks(state.fixed), state.digest)
+    attributes, keys, items, fixed, digest = state
+    if not _SIMPLE.issuperset(map(id, map(type, attributes.values()))):
+        attributes = {name: _mark(it) for name, it in attributes.items()}
+    if len(fixed) == 1 and id(fixed[0]) in _classes:  # A million instances share their class's mark.
+        fixed = _marks_of_classes.get(id(fixed[0])) or _marks_of_classes.setdefault(
+            id(fixed[0]), _marks(fixed)
+        )
+    else:
+        fixed = _marks(fixed)
+    return State(attributes, keys and _marks(keys), items and _marks(items), fixed, digest)
 
 
 def is_plain_key(key: Any) -> bool:
@@ -469,16 +509,18 @@ def is_plain_key(key: Any) -> bool:
     return (id(type(key)) in _SIMPLE and key == key) or (type(key) is tuple and all(map(is_plain_key, key)))
 
 
-def steps_from(kind: type, state: State) -> Iterator[tuple[Step, Any]]:
-    yield from ((("attribute", name), it) for name, it in state.attributes.items())
-    how = "unordered" if issubclass(kind, tuple | frozenset) else "part"
-    yield from (((how, number), it) for number, it in enumerate(state.fixed))
-    if state.keys is not None and state.items is not None:
-        for number, (key, it) in enumerate(zip(state.keys, state.items, strict=True)):
-            yield ("key", key) if is_plain_key(key) else ("item", number), it
-        yield from ((("item", -1), it) for it in state.keys if id(type(it)) not in _SIMPLE)
-    elif state.items and not _SIMPLE.issuperset(map(id, map(type, state.items))):
-        yield from ((("item", number), it) for number, it in enumerate(state.items))
+def _steps_from(kind: type, state: State) -> list[tuple[Step, Any]]:
+    """To its parts, except the simplest constants."""
+    how = "unordered" if issubclass(kind, (tuple, frozenset)) else "part"
+    steps: list[tuple[Step, Any]] = [
+        (("attribute", name), it) for name, it in state.attributes.items() if id(type(it)) not in _SIMPLE
+    ]
+    steps += [((how, number), it) for number, it in enumerate(state.fixed)]
+    if state.items and not _SIMPLE.issuperset(map(id, map(type, state.items))):
+        for number, it in enumerate(state.items):
+            has_key = state.keys is not None and is_plain_key(state.keys[number])
+            steps.append((("key", state.keys[number]) if has_key and state.keys else ("item", number), it))
+    return steps + [(("item", -1), it) for it in objects_among(state.keys)] if state.keys else steps
 
 
 def note_import(name: str, before: dict[str, Any] | None = None) -> None:
@@ -491,7 +533,8 @@ def note_import(name: str, before: dict[str, Any] | None = None) -> None:
             settled.pop(stale, None)
         job_modules.add(name)
         unwatched.discard(name)
-        _note_all(name, module)
+        with without_collections():
+            _note_all(name, module)
         roots[name], version = module, version + 1
         earlier = old.state.attributes if old else {}
         for key in originals[id(module)].state.attributes.keys() & (before or {}).keys():
@@ -555,8 +598,10 @@ def _note_all(name: str, module: ModuleType) -> None:
         weight += state.weight()
         if kept is not None:
             kept[id(value)] = value
-        for step, it in steps_from(type(value), state):
-            if id(type(it)) not in _SIMPLE and form_of(it) is not Form.CONSTANT:
+        for step, it in _steps_from(type(value), state):
+            if (found_before := originals.get(id(it))) is not None and found_before.module == name:
+                continue
+            if form_of(it) is not Form.CONSTANT:
                 is_sure = original.is_sure and step[0] not in ("item", "unordered")
                 (sure if is_sure else unsure).append((it, original, step))
 

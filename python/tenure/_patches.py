@@ -101,7 +101,8 @@ def patches_of(
     """
     excused = set[Name]()
     while True:
-        difference = Difference(heap, left, [it for it in refused if isinstance(it, int)])
+        objects = [it for it in refused if isinstance(it, int)]
+        difference = Difference(heap, left, objects) if objects or any(left) else heap.difference
         edited = dict[Name, list[tuple[int, Edit]]]()
         for name, key, edit in _by_variable(difference.edits):
             edited.setdefault(name, []).append((key, edit))
