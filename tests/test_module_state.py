@@ -373,9 +373,9 @@ def test_logs_that_the_driver_and_its_tasks_only_add_to_need_no_new_workers(site
 
 def test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent(site):
     book = """
-        import threading
+        import socket
         class Trade:
-            def __init__(self): self.lock, self.size = threading.Lock(), 5
+            def __init__(self): self.socket, self.size = socket.socket(), 5
         LISTED, NAMED, PAIRED = [], {}, {}
         def listed(): return sum(it.size for it in LISTED)
         def named(): return sum(it.size for it in NAMED.values())

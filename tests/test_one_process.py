@@ -855,6 +855,7 @@ PROGRAMS = {
         see(len({call(config.draw) for _ in range(3)}))
         CALLS = []
         count = remote(lambda: CALLS.append(config.RATE) or len(CALLS))
+        config.SUBMITTED.append(put(0))
         for _ in range(3):
             config.SUBMITTED.append(count.remote())
         see(sorted(get(config.SUBMITTED)))
@@ -2152,7 +2153,7 @@ def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(
     driver = site.start("""
         import engine
         engine.ENGINE = engine.Engine()
-        engine.ENGINE.paths = 9
+        engine.ENGINE.paths, engine.ENGINE.socket = 9, __import__("socket").socket()
         report([run(lambda: engine.ENGINE.paths), run(engine.square, 2)])
         """)
     assert driver.read() == ["error", 4] and "has changed engine.ENGINE" in driver.finish()

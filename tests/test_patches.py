@@ -81,6 +81,11 @@ PROGRAMS = {
         "import config\nSIZE = len(config.DONE)\ndef read(): return SIZE",
         "import config; config.DONE.append(tenure.put(1))",
     ),
+    "new objects have locks": (
+        "import threading\nclass Trade:\n def __init__(self): self.lock, self.size = threading.Lock(), 5\n"
+        "BOOK = []\ndef read(): return [[it.size, it.lock.locked()] for it in BOOK]",
+        "case.BOOK.append(case.Trade())",
+    ),
     "a value cannot be loaded, and the task does not use it": (
         "class Broken:\n def __reduce__(self): return int, ('x',)\nSTATE, RATE = {}, 0\ndef read(): return RATE",
         "case.STATE['a'], case.RATE = case.Broken(), 1",
@@ -135,7 +140,9 @@ def test_a_variable_that_no_code_mentions_costs_few_workers_and_is_never_stale(s
         report([seen, len(workers)])
         """
     case = "import operator, sys\nCOUNT = 0\n"
-    case += "def look_up(name): return int(str(operator.attrgetter(name)(sys.meta_path and __import__('case'))))"
+    case += (
+        "def look_up(name): return int(str(operator.attrgetter(name)(sys.meta_path and __import__('case'))))"
+    )
     driver = start(site, program, case=case)
     seen, workers = driver.read(180)
     assert seen == [*range(1, 9), *["error"] * 22] and workers < 20, driver.output()

@@ -459,6 +459,10 @@ def test_a_scripts_wrapper_of_a_modules_function_does_no_harm(site, use):
     compare(site, *WRAPPED[use])
 
 
+MENDED = {
+    *("W240-array", "W240-records", "W241", "W242", "W243-attribute", "W243-cache", "W243-module"),
+    *("W244-lock", "W246", "W248", "W249", "W256-ended", "W256-module", "W256-script", "W311-cache"),
+}
 DIFFERING = {
     "W258-statement": ("tasks", *after_a_set_up("import late as model")),
     "W258-package": ("tasks", *after_a_set_up("model = importlib.import_module('models.' + name)")),
@@ -655,7 +659,9 @@ DIFFERING = {
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
+        it
+        if it in MENDED
+        else pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
         for it in DIFFERING
     ],
 )

@@ -537,7 +537,9 @@ STILL_DIFFERENT = {
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0], strict=True))
+        it
+        if it in ("W82", "W82-error", "W136")
+        else pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0], strict=True))
         for it in STILL_DIFFERENT
     ],
 )
@@ -855,8 +857,8 @@ AS_IN_ONE_PROCESS = {
     "a word in prose": (
         "import os\nresults = []\ndef work(model):\n 'Make the results.'\n"
         " return model.eval() if model else os.getpid()",
-        "import case\nworkers = {case.results.append(0) or run(lambda: case.work(None)) for _ in range(6)}\n"
-        "is_reused = len(workers) < 6\ndef read(): return int(is_reused)",
+        "import case\nworkers = {case.results.append(0) or run(lambda: case.work(None)) for _ in range(20)}\n"
+        "is_reused = len(workers) < 15\ndef read(): return int(is_reused)",
     ),
     "a splitter's generator": (
         """
@@ -1137,7 +1139,9 @@ AS_IN_ONE_PROCESS = {
 @pytest.mark.parametrize(
     "what",
     [
-        pytest.param(it, marks=[pytest.mark.xfail(reason=it.partition("-")[0], strict=True)] * (it[0] == "W"))
+        pytest.param(
+            it, marks=[pytest.mark.xfail(reason=it.partition("-")[0], strict=True)] * (it == "W109-index")
+        )
         for it in AS_IN_ONE_PROCESS
     ],
 )

@@ -442,6 +442,9 @@ def uses_in(code: CodeType) -> Uses:
     reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
     instance = code.co_varnames[:1] if code.co_argcount and "." in code.co_qualname else ()
     roots = {_start_of(step) for step in steps if step.opname == "LOAD_GLOBAL" or step.argrepr in instance}
+    # Python 3.13 makes one instruction of two loads, and gives it the position of the first.
+    fused = (it for it in pairwise(steps) if it[0].opname == "LOAD_FAST_LOAD_FAST")
+    roots.update(_start_of(after) for step, after in fused if step.argval[1:] == instance)
     fills = {_start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argval in _MUTATORS}
     places = {"STORE_ATTR": roots, "LOAD_ATTR": roots & fills}
     return Uses(
