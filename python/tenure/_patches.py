@@ -377,7 +377,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         if kind is FunctionType and (reduced := self._reduce_function(obj)) is not None:
             return reduced
         if self._has_generators:
-            return _pickling._PicklerOfVariables.reducer_override(self, obj)
+            return _pickling.FunctionPickler.reducer_override(self, obj)
         return super().reducer_override(obj)
 
     def _reduce_function(self, function: FunctionType) -> Any:

@@ -5,6 +5,7 @@ One that has no parcel comes from the driver's own files, or its import fails. I
 Python holds its global import lock while it calls `find_spec`, so nothing here may import a new module.
 """
 
+import contextlib
 import itertools
 import json
 import os
@@ -14,7 +15,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._code import folders, local, questions, unsent
+from tenure._code import first_texts, folders, local, pins, questions, revisions, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
@@ -34,14 +35,20 @@ class Importer:
         self._client = client
         self._guard = guard
         self._differences = differences
-        self._names: frozenset[str] = frozenset()
-        self._names_asked_in: str | None = None
+        self._is_listed = dict.fromkeys(json.loads(client.want(pins.MISSED_KEY)), False)
+        self._found_by_itself: set[str] = set()
         self._places: dict[str, _Place] = {}
         self._unsent: dict[str, Source] = {}
         self._py_module_names: set[str] = set()
         self._first_path: frozenset[str] = frozenset()
         self._parcel_paths: set[str] = set()
         self._names_in_folders: dict[str, list[str]] = {}
+
+    def fetch_revised(self) -> None:
+        """Those that `prefer_drivers` has fetched before this worker knew which data its tasks have."""
+        for name, place in list(self._places.items()):
+            if place.source.parcel and revisions.has_changed(place.source.parcel.digest):
+                self._fetch(name)
 
     def add_py_module(self, parcel: Parcel) -> str:
         """Returns the entry that the caller must put on `sys.path`."""
@@ -94,13 +101,29 @@ class Importer:
         if top in self._unsent:
             return self._find_unsent(name, list(sys.path if path is None else path), target)
         if top not in self._places and top not in self._py_module_names:
-            return None
+            return self._find_edited(name, path)
         if name != top and top in self._places and (own := self._find_tasks_own(name)) is not None:
-            return own
+            return first_texts.freeze(self._client, own) or own
         spec = self._find_in_parcels(name, list(sys.path if path is None else path), target)
         if spec is not None and (place := self._places.get(top)) is not None:
             _point_at_original(spec, place)
         return spec
+
+    def _find_edited(self, name: str, path: Sequence[str] | None) -> ModuleSpec | None:
+        """See `first_texts`."""
+        if path is None:
+            entries = (it for it in sys.path if isinstance(it, str) and it not in self._first_path)
+            added = [it for it in entries if not self._guard.is_sent(it) and local.is_local(it)]
+            own = PathFinder.find_spec(name, added) if added and self._first_path else None
+            if own is None or (spec := PathFinder.find_spec(name)) is None or spec.origin != own.origin:
+                return None
+            self._found_by_itself.add(name)
+        elif name.partition(".")[0] in self._found_by_itself:
+            spec = PathFinder.find_spec(name, path)
+        else:
+            return None
+        is_local = spec and spec.origin and local.is_local(os.path.dirname(spec.origin))
+        return first_texts.freeze(self._client, spec) if spec and is_local else None
 
     def _find_unsent(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
         source = self._unsent[top := name.partition(".")[0]]
@@ -141,6 +164,7 @@ class Importer:
 
     def note_start(self) -> None:
         self._first_path = frozenset(sys.path)
+        first_texts.watch_writes(self._client)
 
     def _added_entries(self) -> list[str]:
         """Those that a task has put first on `sys.path`. Python ignores one that is no string."""
@@ -183,12 +207,9 @@ class Importer:
         return None if is_imported else spec
 
     def _may_be_local(self, name: str) -> bool:
-        # The driver lists a name before it submits a task that needs it, so once a task is often enough.
-        task = self._client.running_task()
-        if task is None or task[0] != self._names_asked_in:
-            self._names = frozenset(json.loads(self._client.want("names")))
-            self._names_asked_in = None if task is None else task[0]
-        return name in self._names
+        if name not in self._is_listed:
+            self._is_listed[name] = bool(self._client.want(pins.LISTED_PREFIX + name))
+        return self._is_listed[name] or name in pins.now().late_names
 
     def _fetch(self, name: str, key: str = "") -> None:
         if (source := Source.decode(self._client.want(key or f"module/{name}"))) is None:
@@ -199,6 +220,7 @@ class Importer:
         copy = self._guard.add(source.parcel)
         here, original = copy.folder, source.shared_location()
         if original is not None and not _may_read_all(original, copy.manifest):
+            _link_data_beside(original, here)
             original = None
         self._places[name] = _Place(here, original, source)
         if source.location and original is None:
@@ -225,6 +247,15 @@ def _may_read_all(original: str, members: Iterable[str]) -> bool:
         os.access(path, os.R_OK | os.X_OK if os.path.isdir(path) else os.R_OK) or not os.path.exists(path)
         for path in paths
     )
+
+
+def _link_data_beside(original: str, copy: str) -> None:
+    """`__file__` will be in the copy. What lies beside the driver's package must still be found."""
+    with contextlib.suppress(OSError), os.scandir(os.path.dirname(original)) as entries:
+        for entry in entries:
+            if not entry.name.endswith((*local.CODE_SUFFIXES, ".pyc")) and not folders.has_code(entry.path):
+                with contextlib.suppress(FileExistsError):  # It is the package, or another worker was first.
+                    os.symlink(entry.path, os.path.join(copy, entry.name))
 
 
 def _point_at_original(spec: ModuleSpec, place: _Place) -> None:

@@ -10,10 +10,13 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
 | `folder/...` | The modules in a folder that only a task has on its path, or the `Source` of one |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
-| `command_lines` | Those that the driver's imports had: see `_command_line` |
+| `text/...` | A file that a worker has found by itself: see `first_texts` |
+| `pins`, `missed`, `first/NAME` | What has changed since earlier calls: see `pins` |
+| `work_folders` | Those in which the driver's imports removed files: see `_open_files` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
+| `report/output/...` | Nothing. The key names a file that a task has written: see `outputs` |
 | `report/...` | Nothing. The key says which versions differ on a node. |
 """
 
@@ -23,13 +26,12 @@ import json
 import os
 import sys
 import threading
-import time
 import warnings
 from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
-from tenure import _command_line
-from tenure._code import local, packages, questions, reloads
+from tenure import _command_line, _open_files
+from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads, revisions
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -52,7 +54,7 @@ class Sender:
 
     def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
-        self._start = time.monotonic()
+        self._outputs = outputs.Outputs()
         # These names, and the modules in these folders, are left to `runtime_env`.
         self._names_sent = env.module_names() | local.NEVER_SENT
         self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
@@ -65,11 +67,16 @@ class Sender:
         self._loaded_by_workers: set[str] = set()
         self._frozen: set[str] = set()
         self._reloads = reloads.Reloads()
+        self._revisions = revisions.Revisions(_MODULE_LIMIT_BYTES, self._reloads.note_revised)
         self._mismatches = packages.Mismatches(installed)
         for archive in reversed(env.archives()):
             self._offer(archive)
         client.offer("names", b"[]")
-        self._command_line, self._command_lines = list(map(str, sys.argv)), b""
+        client.offer(pins.MISSED_KEY, b"[]")
+        self._command_line = list(map(str, sys.argv))
+        self._missed: list[str] = []
+        self._pin(pins.Pins())
+        self._work_folders = b""
         self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
@@ -80,6 +87,7 @@ class Sender:
     def stop(self) -> None:
         """Call it once the client is closed."""
         self._reloads.stop()
+        self._revisions.stop()
         if self._thread is not threading.current_thread():
             self._thread.join(_STOP_TIMEOUT_S)
 
@@ -89,8 +97,14 @@ class Sender:
             self.note_function()
 
     def note_call(self) -> None:
-        if self._reloads.is_data_written() or reloads.suspects:
+        if self._reloads.is_data_written() or reloads.suspects or self._revisions.has_news():
             self.note_function()
+
+    def warn_of_old_data(self) -> None:
+        _warn(
+            "Package data has changed since this pool's first call, and its workers keep what they had, "
+            "except through __file__ on a node that shares that folder. Make a new pool for the change."
+        )
 
     def note_function(self) -> None:
         """A function has been pickled, or modules have been loaded since the last submission."""
@@ -99,6 +113,7 @@ class Sender:
         with self._lock:
             # Each step notes its work only once that is done, so that the next call repeats one that
             # Ctrl-C has cut short.
+            self._revisions.update()
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
@@ -106,17 +121,28 @@ class Sender:
             elif reloads.suspects:  # A reload adds no module, but may have had another command line.
                 self._offer_command_lines()
             if len(self._names) != len(self._names_offered):
-                self._check_not_too_late(self._names - self._names_offered)
-                self._client.offer("names", json.dumps(sorted(self._names)).encode())
+                self._offer_names(self._names - self._names_offered)
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
-            for warning in self._reloads.warnings():
+            for warning in (*self._reloads.warnings(), *self._revisions.warnings()):
                 _warn(warning)
 
+    def _pin(self, latest: pins.Pins) -> None:
+        self._client.offer(pins.KEY, latest.encode())
+        pins.enter(latest)
+
+    def _offer_names(self, new: set[str]) -> None:
+        self._check_not_too_late(new)
+        if late := {it for it in new if not self._client.offer(pins.LISTED_PREFIX + it, b"listed")}:
+            self._pin(pins.now()._replace(late_names=tuple(sorted(late.union(pins.now().late_names)))))
+        self._client.offer("names", json.dumps(sorted(self._names)).encode())
+
     def _offer_command_lines(self) -> None:
-        if (lines := _command_line.for_workers(self._command_line)) != self._command_lines:
-            self._client.offer(_command_line.KEY, lines)
-            self._command_lines = lines
+        if (lines := _command_line.for_workers(self._command_line)) != pins.now().command_lines:
+            self._pin(pins.now()._replace(command_lines=lines))
+        if (folders := _open_files.work_folders()) != self._work_folders:
+            self._client.offer(_open_files.KEY, folders)
+            self._work_folders = folders
 
     def _check_not_too_late(self, new_names: set[str]) -> None:
         """A worker gives up a module of its node's for the driver's only as it starts."""
@@ -204,6 +230,7 @@ class Sender:
             return self._refuse(location, files, error)
         self._offer(archive)
         self._reloads.watch_data(name, archive)
+        self._revisions.watch(parts, archive)
         return Source.sent(location, archive.parcel)
 
     def _pack_zipped(self, loader: zipimporter) -> Source | None:
@@ -232,7 +259,14 @@ class Sender:
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
             if key.startswith(questions.PREFIX):
-                self._client.offer(key, questions.answer(key, self._start))
+                self._client.offer(key, questions.answer(key, self._outputs.has))
+            elif key.startswith(outputs.PREFIX):
+                self._outputs.note(key)
+            elif key.startswith(pins.LISTED_PREFIX):
+                self._missed.append(key.removeprefix(pins.LISTED_PREFIX))
+                self._client.offer(pins.MISSED_KEY, json.dumps(self._missed).encode())
+            elif key.startswith(first_texts.PREFIX):
+                self._client.offer(key, first_texts.answer(key))
             elif key.startswith(FOLDER_PREFIX):
                 answer = b"null"
                 with contextlib.suppress(Exception):

@@ -13,35 +13,40 @@ import threading
 
 from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
-from tenure._code.parcels import Manifest, Parcel
+from tenure._code.parcels import Manifest, Parcel, Revision
 from tenure._native import Client, checksum, file_checksum
 
 _LIBRARY = re.compile(r"\.so(\.\d+)*$")
 
 
 class Unpacked:
-    """A copy that all jobs with this parcel share. It has the parcel's files and no others."""
+    """A copy for one job, since its tasks may add files, which must last and which other jobs must not see.
 
-    def __init__(self, parcel: Parcel, client: Client, slot: Slot | None = None) -> None:
+    Jobs with the same parcel share its archive, so the node fetches it once.
+    """
+
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
         self._parcel = parcel
         self._client = client
-        self.slot = slot or Slot(cache.on_disk(), parcel.digest, parcel.unpacked_bytes)
+        self.slot = slot
         self.folder = os.path.join(self.slot.path, "files")
         self._verified: dict[str, tuple[int, int, int]] = {}
         """The inode, size and change time that each file had when its content was last found right."""
         self.changed: set[str] = set()
         """The files that have not been right at all times since the caller last cleared this."""
         self.manifest = self._read_manifest() or self._fill()
+        self._index()
+        self._require_right_to_execute()
+        self.repair()
+        self.changed.clear()
+
+    def _index(self) -> None:
         self.folders = {""}
         self._by_base_name: dict[str, list[str]] = {}
         for name in self.manifest:
             self._by_base_name.setdefault(os.path.basename(name), []).append(name)
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
-        self._require_right_to_execute()
-        self._remove_additions()
-        self.repair()
-        self.changed.clear()
 
     def is_unchanged(self, base_names: set[str]) -> bool:
         """Whether the files with these names, in whichever folder, have been right all along."""
@@ -81,7 +86,11 @@ class Unpacked:
                     raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", name)
 
     def _archive(self) -> bytes:
-        return self._parcel.fetch(self._client)
+        shared = Slot(self.slot.root, f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
+        with shared.filling():
+            if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
+                shared.write("archive", archive := self._parcel.fetch(self._client))
+        return archive
 
     def _read_manifest(self) -> Manifest | None:
         data = self.slot.read("manifest")
@@ -98,6 +107,7 @@ class Unpacked:
             return self.manifest
 
     def _unpack(self, archive: bytes, names: set[str]) -> None:
+        times = parcels.times_in(archive)
         for name, content, is_executable in parcels.members(archive, names):
             if name.endswith("/"):
                 os.makedirs(self._path(name), exist_ok=True)
@@ -105,14 +115,26 @@ class Unpacked:
             if os.path.isdir(self._path(name)):
                 cache.remove(self._path(name))
             if content is None:
-                self._make_placeholder(name)
+                self._make_link(name, unsent.PLACEHOLDER)
             else:
-                self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644)
+                self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644, times.get(name))
+        for name in names:
+            if (target := self._target_of(name)) is not None:
+                if not os.path.islink(self._path(name)):
+                    cache.remove(self._path(name))
+                self._make_link(name, target)
+        for name in times.keys() - self.manifest.keys():  # These are folders.
+            with contextlib.suppress(FileNotFoundError):  # A task has removed it.
+                cache.set_time(self._path(name), times[name])
 
-    def _make_placeholder(self, name: str) -> None:
+    def _target_of(self, name: str) -> str | None:
+        entry = self.manifest[name][0]
+        return entry.removeprefix(parcels.LINK) if entry.startswith(parcels.LINK) else None
+
+    def _make_link(self, name: str, target: str) -> None:
         """In one step, or another worker would take the gap for damage."""
         os.makedirs(os.path.dirname(path := self._path(name)), exist_ok=True)
-        os.symlink(unsent.PLACEHOLDER, link := f"{self.slot.by_descriptor}/link-{os.urandom(8).hex()}")
+        os.symlink(target, link := f"{self.slot.by_descriptor}/link-{os.urandom(8).hex()}")
         os.replace(link, path)
 
     def _damaged(self) -> set[str]:
@@ -122,6 +144,8 @@ class Unpacked:
 
     def _is_right(self, name: str) -> bool:
         try:
+            if (target := self._target_of(name)) is not None:
+                return os.readlink(self._path(name)) == target
             status = os.stat(path := self._path(name))
         except OSError:
             return False
@@ -139,35 +163,49 @@ class Unpacked:
         self._verified[name] = stamp
         return True
 
-    def _remove_additions(self) -> None:
-        """An added file may hide a module, or be stale bytecode, or change what a task finds."""
-        for name, entry in self.manifest.items():
-            is_withheld = entry[0] == parcels.WITHHELD and self._is_right(name)
-            if is_withheld and not unsent.is_placeholder(self._path(name)):
-                self._make_placeholder(name)
-        for folder in self.folders:
-            for name in self._names_in(folder):
-                if name in self.manifest or name in self.folders:
-                    continue
-                if os.path.basename(name) != "__pycache__":
-                    cache.remove(self._path(name))
-                    continue
-                # Compilers such as Numba keep their work there, and may be writing it now.
-                for file in self._names_in(name):
-                    if file.endswith(".pyc"):
-                        cache.remove(self._path(file))
 
-    def _names_in(self, folder: str) -> list[str]:
-        with contextlib.suppress(OSError):
-            return [os.path.join(folder, entry) for entry in os.listdir(self._path(folder))]
-        return []
+class Revised(Unpacked):
+    """A copy for one worker, whose data follows the script's changes: see `revisions`."""
+
+    _revision: Revision | None = None
+    _revised: Manifest = {}  # noqa: RUF012 (it is replaced, and never changed)
+
+    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
+        super().__init__(parcel, client, slot)
+        self._first = self.manifest
+
+    def show(self, revision: Revision | None) -> None:
+        """With `None`, the files are as they were first sent."""
+        if revision is self._revision:
+            return
+        old, old_folders, old_revised = self.manifest, self.folders, self._revised
+        self._revised = {} if revision is None else parcels.describe(revision.archive)[0]
+        removed = set(() if revision is None else revision.removed)
+        self.manifest = {name: it for name, it in self._first.items() if name not in removed} | self._revised
+        self._revision = revision
+        self._index()
+        for name in (old.keys() - self.manifest.keys()) | old_revised.keys() | self._revised.keys():
+            self._verified.pop(name, None)
+            if not name.endswith("/"):
+                cache.remove(self._path(name))
+        for folder in sorted(old_folders - self.folders, reverse=True):
+            with contextlib.suppress(OSError):  # A task has made a file there.
+                os.rmdir(self._path(folder))
+        damaged = self.changed.copy()
+        self.repair()
+        self.changed = damaged | (self.changed & old.keys()) - old_revised.keys() - self._revised.keys()
+
+    def _unpack(self, archive: bytes, names: set[str]) -> None:
+        super()._unpack(archive, names - self._revised.keys())
+        if self._revision is not None:
+            super()._unpack(self._revision.archive, names & self._revised.keys())
 
 
 class WorkingDir(Unpacked):
-    """A copy for one job, since its tasks may add and change files, which other jobs must not see.
+    """A copy whose files the job's tasks may also change.
 
     A file that a task changes is first *released*: a marker in the slot tells all the job's workers here that
-    it is no longer to be verified. Jobs with the same parcel share its archive, so the node fetches it once.
+    it is no longer to be verified.
     """
 
     def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
@@ -225,13 +263,3 @@ class WorkingDir(Unpacked):
             super()._unpack(archive, names)
         finally:
             self._unpacking_threads.discard(thread)
-
-    def _archive(self) -> bytes:
-        shared = Slot(self.slot.root, f"{self._parcel.digest}_archive", self._parcel.unpacked_bytes)
-        with shared.filling():
-            if parcels.digest_of(archive := shared.read("archive")) != self._parcel.digest:
-                shared.write("archive", archive := super()._archive())
-        return archive
-
-    def _remove_additions(self) -> None:
-        pass
