@@ -81,6 +81,32 @@ PROGRAMS = {
         "import config\nSIZE = len(config.DONE)\ndef read(): return SIZE",
         "import config; config.DONE.append(tenure.put(1))",
     ),
+    "set-ups have been noted in functions": (
+        """
+        import mimetypes
+        def register(name): mimetypes.add_type("text/curve", name)
+        def once(name, is_done=False):
+            def set_up():
+                nonlocal is_done
+                if not is_done: register(name); is_done = True
+            return set_up
+        def in_a_default(done=[]): done or done.append(register(".b1"))
+        def in_an_attribute():
+            if not hasattr(in_an_attribute, "done"): register(".c1"); in_an_attribute.done = True
+        SET_UPS = once(".a1"), in_a_default, in_an_attribute
+        def read(): return [it() or name in mimetypes.types_map for it, name in zip(SET_UPS, (".a1", ".b1", ".c1"))]
+        """,
+        "case.read()",
+    ),
+    "connections have been made under computed names": (
+        """
+        import sqlite3
+        def read():
+            if "LINK" not in globals(): globals()["LINK"] = sqlite3.connect(":memory:")
+            return list(LINK.execute("select 1").fetchone())
+        """,
+        "case.read()",
+    ),
     "new objects have locks": (
         "import threading\nclass Trade:\n def __init__(self): self.lock, self.size = threading.Lock(), 5\n"
         "BOOK = []\ndef read(): return [[it.size, it.lock.locked()] for it in BOOK]",

@@ -191,7 +191,9 @@ class WrongAnswerError(Exception):
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(
+        it
+        if it == "W83"
+        else pytest.param(
             it, marks=pytest.mark.xfail(reason=it, raises=WrongAnswerError, strict=it in ("W24", "W88"))
         )
         for it in CASES

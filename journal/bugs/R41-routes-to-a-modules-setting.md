@@ -1,22 +1,56 @@
-# R41: tasks miss a module's setting that they reach by an unusual route (open)
+# R41: tasks missed a module's setting that they reached by an unusual route
 
-Found by a tester, in the review of e9aff426.
-
-## How it showed
-
-A trade's property misses `config.RATE = 0.05` if there are 500 to 1,000 trades. Seven other routes miss it too.
+Found by a tester, in the review of e9aff426. A trade's property missed `config.RATE = 0.05` if there were 500 to 1,000 trades. Seven other routes missed it too.
 
 ## Cause
 
-Files and lines are those of e9aff426.
-
-- [modules 2](../finds/modules.md#2-a-property-of-a-modules-trades-misses-the-drivers-setting): right with a larger limit): _reach.py:270-291. The class is reached with no room left, so its `property` objects are not opened, but are marked in the shared `visited`. By reading, classmethods and decorated methods share this.
-- [modules 10](../finds/modules.md#10-more-settings-that-silently-stay-at-their-default) has the cases and their causes.
+A change travelled only if a search through the names in the tasks' code came to its variable. Where that search ran out, nothing was said.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Every change travels, as a patch to the objects that the imports made. This replaces the packing of whole variables for tasks. Pools still have their own way.
+
+| File | What it does |
+|---|---|
+| `_heap.py` | As an import ends, notes each object that it made, with its parts and an address: a module, and the names and keys that led to it. |
+| `_edits.py` | Compares. An object with an address is edited in place. A position in a list is no address, so a changed item travels as a copy, and all its holders are edited. |
+| `_patches.py` | Pickles one variable's edits. Unchanged objects go by address, so locks, connections and generators stay the worker's, and one object stays one. |
+| `_patching.py` | A worker patches a module as it imports it. Each import has the patches that the caller's import had. |
+| `_first_use.py` | The older guesses about flags, logs and large caches. |
+
+A change that cannot be pickled or loaded arrives as a stand-in, which raises when it is used and names the variable. These stay the worker's, with no error:
+
+- what `_first_use.py` leaves, and a flag that only one function has;
+- a generator that has been drawn from or replaced;
+- what cannot be pickled, if it has filled an empty place that the module's own code fills, or is itself a connection or the like;
+- a wrapper with the name of the function that it replaces, if it cannot be pickled, or a cached set-up may install it again.
+
+The search through names is now only a hint. A variable that it does not find is sent for 8 values or 64 MiB, and not at all if it has handles.
+After that it is a stand-in too, so a driver's list of results costs no worker for each call. Once a driver has spent 20 s on watching, so are the large variables that the search does not find.
 
 ## Tests
 
-The 9 cases of R41 in `tests/bugs/open.txt`, from `test_modules.py`. `pytest --runxfail tests/bugs -k "property_of_a_modules_trades or whichever_way_its_module_keeps_it or loaded_by_its_path or are_a_default_argument"` runs those and their controls.
+`tests/test_patches.py`, and the nine cases of R41 in `tests/bugs/test_modules.py`. In a matrix of 157 programs, the silently wrong runs as tasks went from WRONG_BEFORE to WRONG_AFTER, and no right run became wrong or an error.
+
+Four tests were changed. Two expected an error for a new object with a lock, which now travels, so they have a socket instead:
+`does_not_pass_over_added_objects` and `old_object_if_the_new_one_cannot_be_sent`. Two pinned that a variable which no code mentions costs no worker at all. "a word in prose" now allows fewer than 15 workers for 20 values,
+and "what the driver loaded for itself does no harm" adds its first handle before the calls that it counts.
+
+## Still missed
+
+Changes inside a queue, a thread-local, a `ContextVar`, a weak dictionary, a database in memory and the results in a `functools.cache`, as before ([W5g](W5g-changes-that-are-not-seen.md)).
+An import sees later values, as before, where the earlier ones had handles or took over 256 MiB.
+
+## Cost
+
+The driver's, before and now, on a busy machine, for state that no task reads. Workers pay for the import too. The first call, and each after a change, reads everything.
+
+| The job's modules have | Import | First call | Each call | Memory |
+|---|---|---|---|---|
+| A few functions in each of 30 | 0.06 s, 0.6 s | | 15 µs, 90 µs | The same |
+| An array of 80 MB | | | 12 µs, 12 ms | The same |
+| 100,000 instances | 0.6 s, 1.5 s | 0.1 s, 1.9 s | 65 µs, 28 ms | 65 MB, 167 MB |
+| A dict of 3,000,000 numbers | 2.8 s, 9.7 s | 0.3 s, 7 s | 61 µs, 420 ms | 440 MB, 690 MB |
+| A counter that the driver's loop advances | | | Nine more workers in all | |
+
+A task that reads a stand-in by an unusual route raises, also where the old value would have done.

@@ -1,21 +1,20 @@
-# R42: changes to a module's models are dropped if each has a generator (open)
+# R42: changes to a module's models were dropped if each had a generator
 
-Found by a tester, in the review of e9aff426.
-
-## How it showed
-
-Changes to a module's models are dropped if each has a generator.
+Found by a tester, in the review of e9aff426. Tasks had the volatilities that the import gave, with no error.
 
 ## Cause
 
-Files and lines are those of e9aff426.
-
-- [modules 3](../finds/modules.md#3-changes-to-a-modules-list-of-models-are-dropped-if-each-has-a-generator): _changes.py:455-463. A list that cannot be pickled whole is sent as its length alone; what has no plain `__dict__` gives `None`. The change was seen, and is dropped with no error.
+A value that could not be pickled whole was sent in parts only if it was a dict or had just a `__dict__`. Of a list only the length was sent.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+[Patches](R41-routes-to-a-modules-setting.md#fix). A changed model refers to the worker's own generator, which is found by its holder's position and plain attributes.
+A collection that still cannot be sent raises when a task uses it.
 
 ## Tests
 
-The 4 cases of R42 in `tests/bugs/open.txt`, from `test_modules.py`. `pytest --runxfail tests/bugs -k "have_a_generator_each"` runs those and their controls.
+`have_a_generator_each` in `tests/bugs/test_modules.py`, and `cannot_travel_raises` and "generators stay with their models" in `tests/test_patches.py`.
+
+## Cost
+
+That of R41.

@@ -14,7 +14,12 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Giving tasks the driver's list was tried by hand, with [patches](R41-routes-to-a-modules-setting.md#fix): the script ran `m.CURRENCIES = list(m.CURRENCIES)`.
+That makes this program right. It makes another wrong, which is right today: its import also works out `WEIGHTS` in the list's order, and a task zips the two.
+So everything that was made from the list must come with it, arrays included, while a seed or a process id beside it must not. The runtime cannot tell those apart.
+
+Two fixes are left to try. One gives workers the driver's hash seed, which Python has no way to read back. The other takes the driver's values only if every
+difference in the module is a rearrangement. Pools and preloaded modules would need that too, or workers would disagree with each other, which today they never do.
 
 ## Tests
 

@@ -19,7 +19,7 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have mended the scenarios that are drawn on first use, and `uses_in` now reads the fused loads of 3.13. For the rest, none has been tried yet. The tester's notes propose one.
 
 ## Tests
 

@@ -15,7 +15,7 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have mended the settings with `__getattr__`, which are no longer copied. For the rest, none has been tried yet. The tester's notes propose one.
 
 ## Tests
 

@@ -1,6 +1,4 @@
-# R92: a pipe that was given to a call wrote into the store (open)
-
-It is fixed, but for [a pipe inside a module's list](#review).
+# R92: a pipe that was given to a call wrote into the store
 
 Found by a tester of the clients, at e9aff426.
 
@@ -27,8 +25,8 @@ A program can still pass a bare number and write to it. That may reach a worker'
 
 Somebody who did not write it found that a task could still return a pipe, since verified results have a pickler of their own. That is mended (`pipe_that_a_task_returns`).
 
-One regression is left. A change to a module's list that has a pipe in it is now dropped silently, as it always was for a list with a lock (`list_with_a_pipe`).
-It needs the rule that a change which cannot be carried raises, as do [W249](W249-key-deleted-beside-a-lock.md) and R42. Both tests are in `tests/bugs/test_retired_workers.py`.
+There was one regression. A change to a module's list that had a pipe in it was dropped silently, as it always was for a list with a lock (`list_with_a_pipe`).
+With [patches](R41-routes-to-a-modules-setting.md#fix), a task that uses such a list raises. Both tests are in `tests/bugs/test_retired_workers.py`.
 
 ## Cost
 

@@ -72,3 +72,7 @@ workers each time, if a task that loads pickles mentions the name of one of its 
 
 A second attack found no wrong number, but a module that sets an environment variable was imported for a pickle. It no longer is (`no_module_that_sets_a_variable`).
 The two costs are now [W135](W135-harmless-reads-of-an-import.md) and [W136](W136-classes-that-share-an-attribute.md). The fix stays, since an error or a wait is better than a stale rate.
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now have the changes that only a loaded object reads. What stays open is the module that was imported before tenure.

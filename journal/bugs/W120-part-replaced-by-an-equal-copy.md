@@ -1,4 +1,6 @@
-# W120: a part that was replaced by an equal copy was still shared in a task (partly open)
+# W120: a part that was replaced by an equal copy was still shared in a task
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# W136: a pickle's attribute brings an unrelated class's changes along (open)
+# W136: a pickle's attribute brings an unrelated class's changes along
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# W240: the trades of a large book missed the driver's settings (partly open)
+# W240: the trades of a large book missed the driver's settings
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# W241: tasks miss what a module's metaclass keeps (open)
+# W241: tasks miss what a module's metaclass keeps
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# W242: a module that only tasks import misses the driver's settings (partly open)
+# W242: a module that only tasks import misses the driver's settings
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

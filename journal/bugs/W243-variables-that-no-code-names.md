@@ -1,4 +1,6 @@
-# W243: tasks miss a change to a variable that their code does not name (partly open)
+# W243: tasks miss a change to a variable that their code does not name
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

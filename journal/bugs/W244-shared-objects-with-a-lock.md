@@ -32,3 +32,7 @@ The three `W244` cases in `tests/test_risk_programs.py` are expected to fail.
 ## Cost
 
 None.
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. An object with a lock now reaches tasks, with a new lock. One with a connection or a generator is still made afresh, since a client that a driver has merely used looks the same. Pools are as before.

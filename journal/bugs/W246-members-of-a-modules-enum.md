@@ -1,4 +1,6 @@
-# W246: tasks miss a change to a member of a module's enum (open)
+# W246: tasks miss a change to a member of a module's enum
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

@@ -24,3 +24,7 @@ None.
 
 A factory that counts in its closure looked new, and was replaced by a copy. That was parted from the other functions of its closure, and read old values of the module's globals. A factory with a process id as its default gave the driver's. All three are right without the fix, so it was undone.
 "members, factories and keys of each process" in `tests/test_risk_programs.py` now guards against that.
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now have the new factory. Pools are as before.

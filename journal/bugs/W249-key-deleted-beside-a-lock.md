@@ -1,4 +1,6 @@
-# W249: tasks still have a key that was deleted from a dict with a lock (open)
+# W249: tasks still have a key that was deleted from a dict with a lock
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 
 ## How it showed
 

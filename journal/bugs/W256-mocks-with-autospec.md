@@ -48,3 +48,7 @@ These were right without the fix, and not with it. The first review had found th
 
 So it was undone. The old bug gives a wrong number too, for every wrapper that changes a result. But most wrappers only time, log, retry or cache, and those give the right number where workers ignore them.
 Neither bug is clearly the likelier, and the fix made right programs wrong.
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now run a wrapper that can be pickled, unless a cached set-up may install it again, and an import has the patches of its time. A mock with `autospec`, a wrapper that cannot be pickled, and pools are as before.

@@ -25,3 +25,7 @@ The cases `W311` in `tests/test_risk_programs.py` are expected to fail.
 ## Cost
 
 None.
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. In a task, such a function now reads the data that the task has under the same names (`Borrowing` in `_globals.py`). What it assigns itself stays its own. Pools are as before.

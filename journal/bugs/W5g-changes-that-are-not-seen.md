@@ -58,3 +58,7 @@ An import that reads the value indirectly, through a function, still gets the sc
 With mpmath, tasks agreed with one process under `workdps`, with `prec` beside `dps`, with modules that set the precision as they are imported, and before the script's assignment had run.
 An assignment to `decimal.DefaultContext` gave tasks a precision that the script's own context did not have. So tasks get no assignment in `decimal`, as before.
 A library's flag that the script assigns now reaches tasks. That stays, as [W224](W224-a-librarys-flag.md).
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now see changes inside a closure, a function's defaults and the libraries' objects that can be pickled. Pools are as before.

@@ -54,3 +54,7 @@ We had workers repeat such an import with the earlier values, where those were s
 Tasks no longer had the driver's temporary folder, the name of its run, or the time of its import. A fourth, whose import reads a file that has changed since, got the later contents in place of an error.
 
 No fix is left for the label. One is left to try for the error: to repeat the import with the earlier values, and still send the variables. An import that makes or clears a folder named by the variable would then do so to the driver's.
+
+## With patches
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. For tasks, no module is sent whole any more. Each import has the values of its time, so `W82` and `W82-error` pass. `W82-run` stays open, since it needs the opposite of `W82`.

@@ -1,5 +1,7 @@
 # W83: a task passed over objects that the driver had added to a module
 
+[Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
+
 ## How it showed
 
 The driver added trades that have a lock or a generator to a module's list or dict, and a task summed none.

@@ -12,7 +12,7 @@ from types import CellType, FunctionType, NoneType
 from typing import Any
 
 from tenure import _heap, _loaders, _patches, _pickling
-from tenure._edits import Difference, Heap, Left, is_definition
+from tenure._edits import Difference, Edit, Heap, Left, is_definition
 from tenure._patches import Name, Patch
 from tenure._reach import Reach, Variable, uses_in
 
@@ -73,18 +73,43 @@ def _changed_among(heap: Heap, difference: Difference, reach: Reach) -> set[Vari
 
 
 def _notes_of_set_ups(heap: Heap, difference: Difference) -> Iterator[int]:
-    """A flag that only one closure has, as under a `once` decorator, and singletons that have no data."""
+    """Flags that only one function has, as under a `once` decorator, and singletons that have no data."""
     for key, edit in difference.edits.items():
         value, state = heap.objects[key]
-        if type(value) is CellType and type(edit.attributes.get("cell_contents")) is bool:
-            holders = [heap.objects[it][0] for it in heap.holders[key]]
-            if len(holders) == 1 and type(holders[0]) is FunctionType:
-                cells = [it for it in holders[0].__closure__ or () if len(heap.holders[id(it)]) == 1]
-                yield from map(id, cells)
-                parts = _heap.objects_among(it for cell in cells for it in heap.objects[id(cell)][1].parts())
-                yield from (id(it) for it in parts if _is_data(heap, it) and len(heap.holders[id(it)]) == 1)
-        elif state.keys and state.items and edit.items and all(map(_is_bare, state.keys, state.items)):
+        if state.keys and state.items and edit.items and all(map(_is_bare, state.keys, state.items)):
             yield key
+        elif (function := _only_holder_of(heap, key)) is not None and _is_a_flag(value, edit, function):
+            yield key
+            # The function will fill the rest of its closure again.
+            cells = [it for it in function.__closure__ or () if len(heap.holders[id(it)]) == 1]
+            parts = _heap.objects_among(it for cell in cells for it in heap.objects[id(cell)][1].parts())
+            yield from map(id, cells)
+            yield from (id(it) for it in parts if _is_data(heap, it) and len(heap.holders[id(it)]) == 1)
+
+
+def _only_holder_of(heap: Heap, key: int) -> FunctionType | None:
+    """The function itself, or one that has it in its closure or as a default."""
+    for _ in range(3):
+        if type(value := heap.objects[key][0]) is FunctionType:
+            return value
+        if len(holders := heap.holders.get(key, ())) != 1:
+            break
+        key = holders[0]
+    return None
+
+
+def _is_a_flag(value: object, edit: Edit, function: FunctionType) -> bool:
+    code, new = function.__code__, [*edit.attributes.values(), *edit.entries.values(), *(edit.items or ())]
+    if type(value) is set:
+        return "add" in code.co_names and all(type(it) is str for it in new)
+    if type(value) is list:
+        return "append" in code.co_names and bool(new) and all(it is None or it is True for it in new)
+    is_named = type(value) in (CellType, dict) or set(code.co_names).issuperset(edit.attributes)
+    return (
+        is_named
+        and bool(new)
+        and all(type(it) is bool and any(it is each for each in code.co_consts) for it in new)
+    )
 
 
 def _is_bare(kind: object, instance: object) -> bool:

@@ -5,7 +5,7 @@ what each process makes for itself on first use, such as a connection, stays the
 """
 
 import contextlib
-import functools
+import inspect
 import io
 import math
 import os
@@ -54,6 +54,9 @@ class Refused(_Unusable):
         pass
 
     add = append = discard = remove = _ignore
+
+    def __iadd__(self, amount: object) -> "Refused":
+        return self
 
 
 class Refusal(NamedTuple):
@@ -275,7 +278,9 @@ class _Writer:
         old, new = _heap.noted_state(self.heap.originals[key]), self.heap.objects[key][1]
         before, now = old.items or (), new.items or ()
         is_kept = self.difference._are_same(before, now[: len(before)])
-        return is_kept and self._is_filled(key) and all(map(self._error_of, now[len(before) :]))
+        added = now[len(before) :]
+        is_filled = all(map(_is_of_a_process, added)) or self._is_filled(key)
+        return is_kept and is_filled and all(map(self._error_of, added))
 
     def _functions_naming(self, names: set[Any]) -> Iterator[FunctionType]:
         for it in self.heap.functions if names else ():
@@ -286,7 +291,9 @@ class _Writer:
     def _is_assigned(self, key: int, name: str) -> bool:
         """By a function of the modules' that a task may call, unlike a setter that the script calls."""
         holder = self.heap.objects[key][0]
-        if type(holder) is CellType or type(getattr(type(holder), name, None)) is functools.cached_property:
+        inherited = inspect.getattr_static(type(holder), name, None)
+        is_lazy = hasattr(type(inherited), "__get__") and not hasattr(type(inherited), "__set__")
+        if type(holder) is CellType or (is_lazy and type(inherited) is not FunctionType):
             return True
         for function in self._functions_naming({name}):
             uses, code = uses_in(function.__code__), function.__code__
@@ -313,9 +320,14 @@ class _Writer:
         )
         if not (before is None or before is _heap.ABSENT or is_renewed or (known and known.kind is object)):
             return False
-        if before is None and value is not None and _heap.form_of(value) is _heap.Form.OWN:
+        if (before is None or (before is _heap.ABSENT and not is_entry)) and _is_of_a_process(value):
             return True
         return self._is_filled(key) if is_entry else self._is_assigned(key, name)
+
+
+def _is_of_a_process(value: object) -> bool:
+    form = _heap.form_of(value)
+    return form is _heap.Form.OWN or (form is _heap.Form.OPAQUE and _heap.state_of(value).digest is None)
 
 
 def _has_this_process_id(value: object) -> bool:
