@@ -2,7 +2,7 @@
 
 import pytest
 
-# Each has the source of `case`, and what the driver does. Then `case.read` gives the same there and in a task.
+# Each has the source of `case`, and what the driver does. Then `case.read` gives the same in a task.
 PROGRAMS = {
     "a new dict has the address of one that was left to the worker": (
         """
@@ -24,7 +24,8 @@ PROGRAMS = {
     ),
     "a module is imported afresh": (
         "import config\nRATE = config.RATE\ndef read(): return [RATE, config.RATE]",
-        "import config; config.RATE = 1; import later\ndel sys.modules['config'], sys.modules['case']\nimport case",
+        "import config; config.RATE = 1; import later\n"
+        "del sys.modules['config'], sys.modules['case']\nimport case",
     ),
     "an object moves to another variable": (
         "import threading\nTABLES, NOW = {'a': {'lock': threading.Lock(), 'rate': 1}}, None\n"
@@ -46,7 +47,7 @@ PROGRAMS = {
         import numpy, pandas, scipy.interpolate, scipy.stats
         twice, LAW = numpy.vectorize(lambda x: 2 * x), scipy.stats.norm(1, 2)
         curve, FRAME = scipy.interpolate.interp1d([0, 1], [0, 2]), pandas.DataFrame({"a": [1, 2]})
-        def read(): return [twice([1]).tolist(), LAW.rvs() < 99, float(curve(0.5)), int(FRAME.a.sum())].__repr__()
+        def read(): return repr([twice([1]), LAW.rvs() < 99, curve(0.5), FRAME.a.sum()])
         """,
         "case.read(); case.FRAME['a'] = [3, 4]",
     ),
@@ -94,7 +95,7 @@ PROGRAMS = {
         def in_an_attribute():
             if not hasattr(in_an_attribute, "done"): register(".c1"); in_an_attribute.done = True
         SET_UPS = once(".a1"), in_a_default, in_an_attribute
-        def read(): return [it() or name in mimetypes.types_map for it, name in zip(SET_UPS, (".a1", ".b1", ".c1"))]
+        def read(): return [it() for it in SET_UPS] + [f".{it}1" in mimetypes.types_map for it in "abc"]
         """,
         "case.read()",
     ),
@@ -107,13 +108,18 @@ PROGRAMS = {
         """,
         "case.read()",
     ),
+    "a module with a connection has been reloaded": (
+        "from link import LINK\ndef read(): return list(LINK['sql'].execute('select 1').fetchone())",
+        "import importlib, link; importlib.reload(link)",
+    ),
     "new objects have locks": (
         "import threading\nclass Trade:\n def __init__(self): self.lock, self.size = threading.Lock(), 5\n"
         "BOOK = []\ndef read(): return [[it.size, it.lock.locked()] for it in BOOK]",
         "case.BOOK.append(case.Trade())",
     ),
     "a value cannot be loaded, and the task does not use it": (
-        "class Broken:\n def __reduce__(self): return int, ('x',)\nSTATE, RATE = {}, 0\ndef read(): return RATE",
+        "class Broken:\n def __reduce__(self): return int, ('x',)\n"
+        "STATE, RATE = {}, 0\ndef read(): return RATE",
         "case.STATE['a'], case.RATE = case.Broken(), 1",
     ),
 }
@@ -130,8 +136,9 @@ def start(site, program: str, **modules: str):
 def test_a_task_has_what_the_driver_has_if(site, what):
     case, change = PROGRAMS[what]
     later = "from config import RATE\nALL = {str(it): {} for it in range(300)}\ndef seen(): return RATE"
+    link = "import sqlite3\nLINK = {'sql': sqlite3.connect(':memory:')}"
     program = f"import case\n{change}\nreport([case.read(), run(case.read, timeout=80)])"
-    driver = start(site, program, case=case, config="RATE, DONE = 0, []", later=later)
+    driver = start(site, program, case=case, config="RATE, DONE = 0, []", later=later, link=link)
     own, tasks = driver.read(180)
     assert tasks == own, driver.output()
 
@@ -165,13 +172,11 @@ def test_a_variable_that_no_code_mentions_costs_few_workers_and_is_never_stale(s
             workers.add(run(os.getpid))
         report([seen, len(workers)])
         """
-    case = "import operator, sys\nCOUNT = 0\n"
-    case += (
-        "def look_up(name): return int(str(operator.attrgetter(name)(sys.meta_path and __import__('case'))))"
-    )
+    case = "import operator\nCOUNT = 0\n"
+    case += "def look_up(name): return str(operator.attrgetter(name)(__import__('case')))"
     driver = start(site, program, case=case)
     seen, workers = driver.read(180)
-    assert seen == [*range(1, 9), *["error"] * 22] and workers < 20, driver.output()
+    assert seen == [*"12345678", *["error"] * 22] and workers < 20, driver.output()
 
 
 def test_a_child_has_its_parents_changes_on_top_of_the_drivers(site):

@@ -15,6 +15,7 @@ from tenure import _heap, _loaders, _patches, _pickling
 from tenure._edits import Difference, Edit, Heap, Left, is_definition
 from tenure._patches import Name, Patch
 from tenure._reach import Reach, Variable, uses_in
+from tenure._wrappers import Cached
 
 _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker if the task's code would load it, unless the script has set it."""
@@ -79,12 +80,33 @@ def _notes_of_set_ups(heap: Heap, difference: Difference) -> Iterator[int]:
         if state.keys and state.items and edit.items and all(map(_is_bare, state.keys, state.items)):
             yield key
         elif (function := _only_holder_of(heap, key)) is not None and _is_a_flag(value, edit, function):
-            yield key
-            # The function will fill the rest of its closure again.
-            cells = [it for it in function.__closure__ or () if len(heap.holders[id(it)]) == 1]
-            parts = _heap.objects_among(it for cell in cells for it in heap.objects[id(cell)][1].parts())
-            yield from map(id, cells)
-            yield from (id(it) for it in parts if _is_data(heap, it) and len(heap.holders[id(it)]) == 1)
+            yield from (key, *_closure_of(heap, function, most_holders=1))
+        elif type(value) is CellType and _patches.is_of_a_process(edit.attributes.get("cell_contents")):
+            for holder in heap.holders[key]:  # A flag that says "connected" must stay behind too.
+                cells = getattr(heap.objects[holder][0], "__closure__", None) or ()
+                yield from (id(it) for it in cells if type(_contents_of(heap, it)) is bool)
+    for value, state in heap.objects.values():  # A worker's cache is empty, so it runs the function again.
+        function = state.attributes.get("__wrapped__") if type(value) is Cached else None
+        if (
+            type(function) is FunctionType
+            and not function.__code__.co_argcount
+            and value.cache_info().currsize
+        ):
+            is_filling = not {"add", "append", "extend"}.isdisjoint(function.__code__.co_names)
+            yield from _closure_of(heap, function, math.inf) if is_filling else ()
+
+
+def _contents_of(heap: Heap, cell: CellType) -> object:
+    return heap.objects[id(cell)][1].attributes.get("cell_contents") if id(cell) in heap.objects else None
+
+
+def _closure_of(heap: Heap, function: FunctionType, most_holders: float) -> Iterator[int]:
+    """The cells that a set-up will fill again, and the data that only they have."""
+    for cell in function.__closure__ or ():
+        if 0 < len(heap.holders.get(id(cell), ())) <= most_holders:
+            yield id(cell)
+            if _is_data(heap, value := _contents_of(heap, cell)) and len(heap.holders[id(value)]) == 1:
+                yield id(value)
 
 
 def _only_holder_of(heap: Heap, key: int) -> FunctionType | None:

@@ -509,9 +509,10 @@ def is_plain_key(key: Any) -> bool:
     return (id(type(key)) in _SIMPLE and key == key) or (type(key) is tuple and all(map(is_plain_key, key)))
 
 
-def _steps_from(kind: type, state: State) -> list[tuple[Step, Any]]:
+def _steps_from(kind: type, state: State, came_by: Step) -> list[tuple[Step, Any]]:
     """To its parts, except the simplest constants."""
-    how = "unordered" if issubclass(kind, (tuple, frozenset)) else "part"
+    is_unordered = issubclass(kind, (tuple, frozenset)) and came_by != ("attribute", "__defaults__")
+    how = "unordered" if is_unordered else "part"
     steps: list[tuple[Step, Any]] = [
         (("attribute", name), it) for name, it in state.attributes.items() if id(type(it)) not in _SIMPLE
     ]
@@ -528,9 +529,8 @@ def note_import(name: str, before: dict[str, Any] | None = None) -> None:
     global version
     with lock:
         module, old = sys.modules[name], originals.get(id(roots.pop(name, None)))
-        for stale in [it.id for it in originals.values() if it.module == name] if old else ():
-            del originals[stale]
-            settled.pop(stale, None)
+        for stale in [it for it in originals.values() if it.module == name] if old else ():
+            stale.module, stale.is_sure = "", False  # Another module may still have it.
         job_modules.add(name)
         unwatched.discard(name)
         with without_collections():
@@ -598,12 +598,12 @@ def _note_all(name: str, module: ModuleType) -> None:
         weight += state.weight()
         if kept is not None:
             kept[id(value)] = value
-        for step, it in _steps_from(type(value), state):
+        for inner, it in _steps_from(type(value), state, step):
             if (found_before := originals.get(id(it))) is not None and found_before.module == name:
                 continue
             if form_of(it) is not Form.CONSTANT:
-                is_sure = original.is_sure and step[0] not in ("item", "unordered")
-                (sure if is_sure else unsure).append((it, original, step))
+                is_sure = original.is_sure and inner[0] not in ("item", "unordered")
+                (sure if is_sure else unsure).append((it, original, inner))
 
 
 def is_as_imported(module: str, name: str) -> bool:

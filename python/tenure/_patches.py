@@ -279,7 +279,7 @@ class _Writer:
         before, now = old.items or (), new.items or ()
         is_kept = self.difference._are_same(before, now[: len(before)])
         added = now[len(before) :]
-        is_filled = all(map(_is_of_a_process, added)) or self._is_filled(key)
+        is_filled = all(map(is_of_a_process, added)) or self._is_filled(key)
         return is_kept and is_filled and all(map(self._error_of, added))
 
     def _functions_naming(self, names: set[Any]) -> Iterator[FunctionType]:
@@ -320,12 +320,12 @@ class _Writer:
         )
         if not (before is None or before is _heap.ABSENT or is_renewed or (known and known.kind is object)):
             return False
-        if (before is None or (before is _heap.ABSENT and not is_entry)) and _is_of_a_process(value):
+        if (before is None or (before is _heap.ABSENT and not is_entry)) and is_of_a_process(value):
             return True
         return self._is_filled(key) if is_entry else self._is_assigned(key, name)
 
 
-def _is_of_a_process(value: object) -> bool:
+def is_of_a_process(value: object) -> bool:
     form = _heap.form_of(value)
     return form is _heap.Form.OWN or (form is _heap.Form.OPAQUE and _heap.state_of(value).digest is None)
 
