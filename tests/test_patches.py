@@ -112,6 +112,20 @@ PROGRAMS = {
         "from link import LINK\ndef read(): return list(LINK['sql'].execute('select 1').fetchone())",
         "import importlib, link; importlib.reload(link)",
     ),
+    "an import has taken a client that is made on first use": (
+        """
+        import sqlite3, types
+        CLIENT = None
+        def client():
+            global CLIENT
+            if CLIENT is None: CLIENT = types.SimpleNamespace(link=sqlite3.connect(":memory:"))
+            return CLIENT
+        def read():
+            import taker
+            return [taker.CLIENT is client(), *client().link.execute("select 1").fetchone()]
+        """,
+        "case.client(); import taker",
+    ),
     "new objects have locks": (
         "import threading\nclass Trade:\n def __init__(self): self.lock, self.size = threading.Lock(), 5\n"
         "BOOK = []\ndef read(): return [[it.size, it.lock.locked()] for it in BOOK]",
@@ -138,7 +152,8 @@ def test_a_task_has_what_the_driver_has_if(site, what):
     later = "from config import RATE\nALL = {str(it): {} for it in range(300)}\ndef seen(): return RATE"
     link = "import sqlite3\nLINK = {'sql': sqlite3.connect(':memory:')}"
     program = f"import case\n{change}\nreport([case.read(), run(case.read, timeout=80)])"
-    driver = start(site, program, case=case, config="RATE, DONE = 0, []", later=later, link=link)
+    taker = "import case\nCLIENT = case.client()"
+    driver = start(site, program, taker=taker, case=case, config="RATE, DONE = 0, []", later=later, link=link)
     own, tasks = driver.read(180)
     assert tasks == own, driver.output()
 
@@ -177,6 +192,26 @@ def test_a_variable_that_no_code_mentions_costs_few_workers_and_is_never_stale(s
     driver = start(site, program, case=case)
     seen, workers = driver.read(180)
     assert seen == [*"12345678", *["error"] * 22] and workers < 20, driver.output()
+
+
+@pytest.mark.parametrize("later", ["", "config.OPTIONS['rate'] = 2"])
+def test_a_worker_does_not_import_a_module_that_has_only_taken_a_changed_value(site, later):
+    program = f"""
+        import config
+        config.OPTIONS = {{"rate": 1}}
+        import writer, taker
+        {later}
+        report([run(taker.read), config.OPTIONS["rate"]])
+        """
+    taker = """
+        import config, os
+        from config import OPTIONS
+        def read(): return [OPTIONS is config.OPTIONS, hasattr(os, "HAS_WRITER"), OPTIONS["rate"]]
+        """
+    writer = "import os\nfrom config import OPTIONS\nos.HAS_WRITER = True"
+    driver = start(site, program, config="OPTIONS = None", taker=taker, writer=writer)
+    tasks, rate = driver.read()
+    assert tasks == [True, False, rate], driver.output()
 
 
 def test_a_child_has_its_parents_changes_on_top_of_the_drivers(site):

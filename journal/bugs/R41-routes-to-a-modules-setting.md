@@ -53,4 +53,5 @@ The driver's, before and now, on a busy machine, for state that no task reads. W
 | A dict of 3,000,000 numbers | 2.8 s, 9.7 s | 0.3 s, 7 s | 61 µs, 420 ms | 440 MB, 690 MB |
 | A counter that the driver's loop advances | | | Nine more workers in all | |
 
+A worker imports every module whose objects a patch refers to, such as the plugins in a registry that no task reads.
 A task that reads a stand-in by an unusual route raises, also where the old value would have done.

@@ -122,9 +122,12 @@ class Heap:
 class Difference:
     def __init__(self, heap: Heap, left: Left = NOTHING, refused: Collection[int] = ()) -> None:
         """Whoever has one of the `refused` objects is edited, as if it had been replaced."""
-        self._heap, self._left = weakref.proxy(heap), left  # A cycle would keep the values alive.
+        self._left = left
+        self._heap: Heap = weakref.proxy(heap)  # A cycle would keep the values alive.
         self._objects = heap.without(Left(left.objects | frozenset(refused), left.places))
         self.edits: dict[int, Edit] = {}
+        self.seen: dict[int, Edit] = {}
+        """The edits, and those that the replaced objects would have had."""
         self.replaced = set(refused)
         self._carried = set(refused)
         waiting: Iterable[int] = self._objects
@@ -157,6 +160,7 @@ class Difference:
                 return False
             edit = self._edit_of(value, _unknown(old), new) or edit
         self.edits[key] = edit
+        self.seen.setdefault(key, edit)
         return original.is_sure
 
     def _is_same(self, old: object, new: object) -> bool:
@@ -217,7 +221,8 @@ class Difference:
             self._carried.add(key)
             if key in self._objects:
                 waiting += _heap.objects_among(self._objects[key][1].parts())
-                found.update([key] if key in self._heap.originals else [])
+                if (original := self._heap.originals.get(key)) is not None and not original.is_borrowed:
+                    found.add(key)
         return found
 
     def _values_in(self, key: int) -> Iterator[Any]:

@@ -37,9 +37,7 @@ def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, l
         if is_task:
             left |= loader.written | loader.given
         else:
-            sizes = {
-                it: _patches.size_of(heap, difference, it.read()) for it in loader.written | loader.given
-            }
+            sizes = {it: _patches.size_of(heap, it.module, it.read()) for it in loader.written | loader.given}
             left |= _left_by(loader, sizes, changed) or set()
     filled, attributes = _caches(reach)
     caches = (it for it in changed if id(it.read()) in filled or it.path[-1] in attributes)
@@ -75,7 +73,7 @@ def _changed_among(heap: Heap, difference: Difference, reach: Reach) -> set[Vari
 
 def _notes_of_set_ups(heap: Heap, difference: Difference) -> Iterator[int]:
     """Flags that only one function has, as under a `once` decorator, and singletons that have no data."""
-    for key, edit in difference.edits.items():
+    for key, edit in difference.seen.items():
         value, state = heap.objects[key]
         if state.keys and state.items and edit.items and all(map(_is_bare, state.keys, state.items)):
             yield key
@@ -114,7 +112,7 @@ def _only_holder_of(heap: Heap, key: int) -> FunctionType | None:
     for _ in range(3):
         if type(value := heap.objects[key][0]) is FunctionType:
             return value
-        if len(holders := heap.holders.get(key, ())) != 1:
+        if len(holders := heap.holders.get(key, [])) != 1:
             break
         key = holders[0]
     return None

@@ -14,6 +14,7 @@ import re
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
+from itertools import dropwhile
 from pathlib import PosixPath
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -179,8 +180,8 @@ class _Writer:
     ) -> None:
         self.heap, self.difference, self.refused, self._depth = heap, difference, refused, depth
         self.room = math.inf
-        self.whole: object = None
-        """An object that is not to be sent by its address."""
+        self.copied: set[int] = set()
+        """The ids of originals that are not to be sent by their addresses."""
         self.shared: dict[int, tuple[Patch, int, object]] = {}
         """By `id`, the new objects that a patch has, with their places in its pickle's memo."""
 
@@ -367,7 +368,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         reference: object = None
         if (refusal := self._writer.refused.get(id(obj))) is not None:
             reference = "refused", refusal
-        elif self._writer.difference.is_sent_by_address(obj) and obj is not self._writer.whole:
+        elif self._writer.difference.is_sent_by_address(obj) and id(obj) not in self._writer.copied:
             self.note_model(obj)
             reference = "original", _address_of(_heap.originals[id(obj)])
         elif type(obj) is dict and _is_namespace(obj):
@@ -423,10 +424,17 @@ def _fill_cell(cell: CellType, state: dict[str, object]) -> None:
     cell.cell_contents = state["cell_contents"]
 
 
-def size_of(heap: Heap, difference: Difference, value: object) -> float:
-    """Of its own pickle, even if it is an original. It is infinite if there is none."""
-    writer = _Writer(heap, difference, {})
-    writer.whole = None if _heap.form_of(value) is _heap.Form.OWN else value
+def size_of(heap: Heap, module: str, value: object) -> float:
+    """Of a variable's own pickle. It is infinite if there is none."""
+    writer, later = _Writer(heap, heap.difference, {}), set(dropwhile(module.__ne__, _heap.roots.copy()))
+    # A later import has only taken what a loader made, which must not hide a connection in that.
+    parts = heap.led_to([value]).keys() & heap.originals.keys()
+    writer.copied = {
+        it
+        for it in parts
+        if heap.originals[it].module in later - {module} and not _edits.is_definition(heap.objects[it][0])
+    }
+    writer.copied |= set() if _heap.form_of(value) is _heap.Form.OWN else {id(value)}
     with contextlib.suppress(Exception):
         _pickling.dump(_Pickler(writer, sink := Sink(), False), value)
         return math.inf if _loaders.is_output_or_input(value) else sink.size

@@ -10,6 +10,7 @@ import io
 import pickle
 import sys
 import threading
+from collections.abc import Iterable
 from types import FunctionType, ModuleType
 from typing import Any, cast
 
@@ -78,7 +79,7 @@ class Import:
 
     def note_end(self) -> None:
         if sys.modules.get(self._name) is self._module:
-            _heap.note_import(self._name, self._before)
+            _heap.note_import(self._name, self._before, vars(_importing).get("older", ()))
             _task_imports.refuse_if_read(self._name, self._unseen)
             package, _, child = self._name.rpartition(".")
             if final and type(sys.modules.get(package)) is ModuleType:  # A patch may import what needs this.
@@ -93,31 +94,35 @@ class Import:
 
 
 def _note_found(name: str, outer: list[str]) -> None:
+    """The imports inside another share its one look."""
     global _last_found, _changes_seen, _weight_read
     has_news, _changes_seen = _changes_seen != _modules.changes_seen, _modules.changes_seen
     if not outer:
-        _importing.modules, _importing.has_looked, _importing.weight = (
-            _heap.loaded_roots(),
-            False,
-            _heap.weight,
-        )
-    is_wanted = _importing.weight < _LIGHT or not _importing.modules.keys().isdisjoint(_modules.uses_of(name))
-    is_affordable = _weight_read < _FREE_WEIGHT + _FREE_LOOKS * _importing.weight
-    if (has_news or (is_wanted and is_affordable)) and not (
-        _importing.has_looked or _loading or name in earlier
-    ):
-        _importing.has_looked, _weight_read = True, _weight_read + _importing.weight
-        compare_with_sources()
-        heap = Heap(_importing.modules.values())
-        patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))
-        # A handle would keep its value for good. An empty patch stands for the one that is sent.
-        _last_found = {
-            name: it._replace(data=b"", handles=[]) if it.handles else it for name, it in patches.items()
-        }
-    _last_found = {
-        key: it for key, it in _last_found.items() if key[0] in _importing.modules and key[0] != name
-    }
+        _importing.modules, _importing.weight = _heap.loaded_roots(), _heap.weight
+        _importing.has_looked, _importing.older = False, ()
+    modules, weight = _importing.modules, _importing.weight
+    is_wanted = weight < _LIGHT or not modules.keys().isdisjoint(_modules.uses_of(name))
+    is_wanted = has_news or (is_wanted and _weight_read < _FREE_WEIGHT + _FREE_LOOKS * weight)
+    if is_wanted and not (_importing.has_looked or _loading or name in earlier):
+        _importing.has_looked, _weight_read = True, _weight_read + weight
+        _last_found, _importing.older = _look(modules.values())
+    _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
+
+
+@_heap.without_collections()
+def _look(modules: Iterable[ModuleType]) -> tuple[dict[Name, Patch], set[int]]:
+    """The patches, and the ids of the objects that no import has made."""
+    compare_with_sources()
+    heap = Heap(modules)
+    patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))
+    # A handle would keep its value for good. An empty patch stands for the one that is sent.
+    empty = {name: Patch(name, "", b"", [], (), "") for name, it in patches.items() if _has_handles(it)}
+    return patches | empty, heap.objects.keys() - heap.originals.keys()
+
+
+def _has_handles(patch: Patch) -> bool:
+    return bool(patch.handles) or any(map(_has_handles, patch.needs))
 
 
 def compare_with_sources() -> None:
@@ -162,10 +167,8 @@ def _catch_up() -> None:
     while unloaded := [it for it in _target() if it.key not in _loaded and _is_loadable(it)]:
         for patch in unloaded:
             _load(patch)
-    wanted, keys = (
-        [it for it in _target() if it.key in _loaded and it.name[0] in _heap.roots],
-        keys_of(_target()),
-    )
+    wanted = [it for it in _target() if it.key in _loaded and it.name[0] in _heap.roots]
+    keys = keys_of(_target())
     stale = {it.name for it, _ in _applied.values() if it.key not in keys}
     stale |= {it.name for it in wanted if it.key not in _applied}
     for patch, undo in reversed([it for it in _applied.values() if it[0].name in stale]):
