@@ -214,6 +214,19 @@ def test_a_worker_does_not_import_a_module_that_has_only_taken_a_changed_value(s
     assert tasks == [True, False, rate], driver.output()
 
 
+def test_a_task_has_data_from_a_module_that_only_the_driver_can_import(site):
+    program = """
+        import os
+        os.IS_DRIVER = True
+        import loader, config
+        config.OPTIONS = loader.OPTIONS
+        report(run(lambda: config.OPTIONS))
+        """
+    loader = "import os\nOPTIONS = {'rates': [os.IS_DRIVER]}"
+    driver = start(site, program, config="OPTIONS = None", loader=loader)
+    assert driver.read() == {"rates": [True]}, driver.output()
+
+
 def test_a_child_has_its_parents_changes_on_top_of_the_drivers(site):
     case = """
         import tenure

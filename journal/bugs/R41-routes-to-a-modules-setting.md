@@ -13,7 +13,7 @@ Every change travels, as a patch to the objects that the imports made. This repl
 | File | What it does |
 |---|---|
 | `_heap.py` | As an import ends, notes each object that it made, with its parts and an address: a module, and the names and keys that led to it. |
-| `_edits.py` | Compares. An object with an address is edited in place. A position in a list is no address, so a changed item travels as a copy, and all its holders are edited. |
+| `_edits.py` | Compares. An object with an address is edited in place. A position in a list is no address, so a changed item travels as a copy, and all its holders are edited. So does data from a module that the worker would not otherwise import. |
 | `_patches.py` | Pickles one variable's edits. Unchanged objects go by address, so locks, connections and generators stay the worker's, and one object stays one. |
 | `_patching.py` | A worker patches a module as it imports it. Each import has the patches that the caller's import had. |
 | `_first_use.py` | The older guesses about flags, logs and large caches. |
@@ -53,5 +53,5 @@ The driver's, before and now, on a busy machine, for state that no task reads. W
 | A dict of 3,000,000 numbers | 2.8 s, 9.7 s | 0.3 s, 7 s | 61 µs, 420 ms | 440 MB, 690 MB |
 | A counter that the driver's loop advances | | | Nine more workers in all | |
 
-A worker imports every module whose objects a patch refers to, such as the plugins in a registry that no task reads.
+A worker imports every module whose functions, classes or connections a patch refers to, such as the plugins in a registry that no task reads.
 A task that reads a stand-in by an unusual route raises, also where the old value would have done.

@@ -15,11 +15,11 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
-from itertools import chain
+from itertools import chain, repeat
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _heap, _watch
+from tenure import _heap, _modules, _watch
 from tenure._heap import ABSENT, Form, Id, Objects, State
 from tenure._summaries import is_data_of
 
@@ -130,16 +130,20 @@ class Difference:
         """The edits, and those that the replaced objects would have had."""
         self.replaced = set(refused)
         self._carried = set(refused)
+        self._used_by = functools.cache(_modules._all_used_by)
         waiting: Iterable[int] = self._objects
+        first = None
         while waiting:
             new = {key for key in waiting if key in self._objects and not self._compare(key)}
             new |= self._copied(chain(new, (it for it in waiting if it in self.edits)))
             new -= self.replaced
+            first = list(self.edits) if first is None else first
             self.replaced |= new
             for key in new:
                 self.edits.pop(key, None)
             waiting = {holder for key in new for holder in heap.holders.get(key, ())}
-        self.edits = {key: self.edits[key] for key in self._objects if key in self.edits}
+        # A copy belongs in the patch of the variable that has changed, not of one that merely has it too.
+        self.edits = {key: self.edits[key] for key in chain(first or (), self._objects) if key in self.edits}
 
     def _compare(self, key: int) -> bool:
         """False if it has to be replaced."""
@@ -210,20 +214,35 @@ class Difference:
         )
 
     def _copied(self, keys: Iterable[int]) -> set[int]:
-        """The originals that have no sure address, and so travel as copies along with these."""
-        waiting, found = list[Any](), set[int]()
+        """The originals that travel as copies along with these."""
+        waiting, found = list[tuple[Any, str]](), set[int]()
         for key in keys:
-            waiting += self._values_in(key) if key in self.edits else [self._objects[key][0]]
-        waiting = _heap.objects_among(waiting)
+            values = self._values_in(key) if key in self.edits else [self._objects[key][0]]
+            waiting += zip(_heap.objects_among(values), repeat(self._heap.originals[key].module))
         while waiting:
-            if (key := id(value := waiting.pop())) in self._carried or self.is_sent_by_address(value):
+            value, home = waiting.pop()
+            if (key := id(value)) in self._carried or key not in self._objects:
                 continue
-            self._carried.add(key)
-            if key in self._objects:
-                waiting += _heap.objects_among(self._objects[key][1].parts())
-                if (original := self._heap.originals.get(key)) is not None and not original.is_borrowed:
-                    found.add(key)
+            if not self.is_sent_by_address(value) or self._is_foreign(value, home):
+                self._carried.add(key)
+                waiting += zip(_heap.objects_among(self._objects[key][1].parts()), repeat(home))
+                found.update([key] if key in self._heap.originals else [])
         return found
+
+    def _is_foreign(self, value: Any, home: str) -> bool:
+        """Its address would have a worker import another module, which perhaps only a driver can."""
+        module = self._heap.originals[id(value)].module
+        if (
+            module == home
+            or module in self._used_by(home)
+            or _heap.is_own(value, self._objects[id(value)][1])
+        ):
+            return False
+        if issubclass(type(value), type):
+            return False
+        attributes = self._objects[id(value)][1].attributes
+        maker = value.__module__ if type(value) is FunctionType else attributes.get("__module__")
+        return module not in (maker, _heap.module_of(type(value)))
 
     def _values_in(self, key: int) -> Iterator[Any]:
         edit, state = self.edits[key], self._objects[key][1]
@@ -237,9 +256,7 @@ class Difference:
             return False
         if original.is_sure:
             return True
-        form = _heap.form_of(value)
-        is_own = form is Form.OWN or (form is Form.OPAQUE and original.state.digest is None)
-        return is_own and original.line()[0].step[0] == "module"
+        return _heap.is_own(value, original.state) and original.line()[0].step[0] == "module"
 
 
 def _are_identical(old: dict[str, Any], new: dict[str, Any]) -> bool:

@@ -14,7 +14,7 @@ import io
 import sys
 import threading
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum, auto
 from itertools import chain, pairwise
 from types import (
@@ -140,15 +140,13 @@ UNKNOWN = Id(0)
 
 
 class Original:
-    __slots__ = "id", "is_borrowed", "is_sure", "kind", "module", "parent", "serial", "state", "step"
+    __slots__ = "id", "is_sure", "kind", "module", "parent", "serial", "state", "step"
 
     def __init__(
         self, value: object, state: State, module: str, parent: "Original | None", step: Step
     ) -> None:
         self.kind, self.serial, self.state = type(value), _serial_of(value), marked(state)
         self.id, self.module, self.parent, self.step = id(value), module, parent, step
-        self.is_borrowed = False
-        """Whether the program made it, and the import only took it. Its address would cost that import."""
         self.is_sure: bool = step[0] == "module" or (
             parent is not None and parent.is_sure and step[0] not in ("item", "unordered")
         )
@@ -526,13 +524,8 @@ def _steps_from(kind: type, state: State, came_by: Step) -> list[tuple[Step, Any
     return steps + [(("item", -1), it) for it in objects_among(state.keys)] if state.keys else steps
 
 
-def note_import(name: str, before: dict[str, Any] | None = None, older: Container[int] = ()) -> None:
-    """Notes what a module has, as its import ends.
-
-    Args:
-        before: Its variables from before a reload, which leaves those that it does not assign.
-        older: The ids of the objects that the program had put into other modules.
-    """
+def note_import(name: str, before: dict[str, Any] | None = None) -> None:
+    """`before` has its variables from before a reload, which leaves those that it does not assign."""
     global version
     with lock:
         module, old = sys.modules[name], originals.get(id(roots.pop(name, None)))
@@ -541,7 +534,7 @@ def note_import(name: str, before: dict[str, Any] | None = None, older: Containe
         job_modules.add(name)
         unwatched.discard(name)
         with without_collections():
-            _note_all(name, module, older)
+            _note_all(name, module)
         roots[name], version = module, version + 1
         earlier = old.state.attributes if old else {}
         for key in originals[id(module)].state.attributes.keys() & (before or {}).keys():
@@ -554,11 +547,17 @@ def note_import(name: str, before: dict[str, Any] | None = None, older: Containe
                 forget_value(name, key)
 
 
+def is_own(value: object, state: State) -> bool:
+    """Whether each process has its own, as it does of whatever cannot be pickled."""
+    form = form_of(value)
+    return form is Form.OWN or (form is Form.OPAQUE and state.digest is None)
+
+
 def has_exact_identity(value: object, original: Original) -> bool:
     """Whether no other object can pass for it, or it does no harm if one does."""
-    form = form_of(value)
-    is_own = form is Form.OWN or (form is Form.OPAQUE and original.state.digest is None)
-    return is_own or bool(original.serial) or (kept is not None and original.id in kept)
+    return (
+        bool(original.serial) or is_own(value, original.state) or (kept is not None and original.id in kept)
+    )
 
 
 def parts_in_place(old: State, new: State) -> Iterator[Any]:
@@ -584,7 +583,7 @@ def _is_in_place(original: Original, found: dict[int, dict[int, Any]]) -> bool:
     return id(value) == original.id
 
 
-def _note_all(name: str, module: ModuleType, older: Container[int]) -> None:
+def _note_all(name: str, module: ModuleType) -> None:
     """Sure addresses come first."""
     global weight
     sure, unsure = deque[tuple[Any, Original | None, Step]]([(module, None, ("module", name))]), deque[Any]()
@@ -601,8 +600,6 @@ def _note_all(name: str, module: ModuleType, older: Container[int]) -> None:
         except Exception:  # Another thread is changing it. It will count as new.
             continue
         originals[id(value)] = original = Original(value, state, name, parent, step)
-        if id(value) in older and not issubclass(type(value), type):
-            original.is_borrowed, original.is_sure = True, False
         settled.pop(id(value), None)
         weight += state.weight()
         if kept is not None:

@@ -327,8 +327,7 @@ class _Writer:
 
 
 def is_of_a_process(value: object) -> bool:
-    form = _heap.form_of(value)
-    return form is _heap.Form.OWN or (form is _heap.Form.OPAQUE and _heap.state_of(value).digest is None)
+    return _heap.form_of(value) is not _heap.Form.CONSTANT and _heap.is_own(value, _heap.state_of(value))
 
 
 def _has_this_process_id(value: object) -> bool:

@@ -79,7 +79,7 @@ class Import:
 
     def note_end(self) -> None:
         if sys.modules.get(self._name) is self._module:
-            _heap.note_import(self._name, self._before, vars(_importing).get("older", ()))
+            _heap.note_import(self._name, self._before)
             _task_imports.refuse_if_read(self._name, self._unseen)
             package, _, child = self._name.rpartition(".")
             if final and type(sys.modules.get(package)) is ModuleType:  # A patch may import what needs this.
@@ -99,26 +99,25 @@ def _note_found(name: str, outer: list[str]) -> None:
     has_news, _changes_seen = _changes_seen != _modules.changes_seen, _modules.changes_seen
     if not outer:
         _importing.modules, _importing.weight = _heap.loaded_roots(), _heap.weight
-        _importing.has_looked, _importing.older = False, ()
+        _importing.has_looked = False
     modules, weight = _importing.modules, _importing.weight
     is_wanted = weight < _LIGHT or not modules.keys().isdisjoint(_modules.uses_of(name))
     is_wanted = has_news or (is_wanted and _weight_read < _FREE_WEIGHT + _FREE_LOOKS * weight)
     if is_wanted and not (_importing.has_looked or _loading or name in earlier):
         _importing.has_looked, _weight_read = True, _weight_read + weight
-        _last_found, _importing.older = _look(modules.values())
+        _last_found = _look(modules.values())
     _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
 
 
 @_heap.without_collections()
-def _look(modules: Iterable[ModuleType]) -> tuple[dict[Name, Patch], set[int]]:
-    """The patches, and the ids of the objects that no import has made."""
+def _look(modules: Iterable[ModuleType]) -> dict[Name, Patch]:
     compare_with_sources()
     heap = Heap(modules)
     patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))
     # A handle would keep its value for good. An empty patch stands for the one that is sent.
     empty = {name: Patch(name, "", b"", [], (), "") for name, it in patches.items() if _has_handles(it)}
-    return patches | empty, heap.objects.keys() - heap.originals.keys()
+    return patches | empty
 
 
 def _has_handles(patch: Patch) -> bool:
