@@ -18,7 +18,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -36,18 +36,20 @@ from tenure import (
     _script_copy,
     _session,
     _settings,
+    _task_errors,
+    _waiting,
     _wrappers,
 )
 from tenure._cluster import cluster_resources
 from tenure._code import pins, revisions, sender
-from tenure._native import ObjectRef
+from tenure._native import Client, ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
 from tenure._results import put
 from tenure._script_copy import State
 from tenure._surroundings import Changes
-from tenure._writable import CallPickler, Deferred, Reducer, Writable, WritablePickler
-from tenure.exceptions import ClusterConnectionError
+from tenure._writable import CallPickler, Deferred, GuardingPickler, Reducer, Writable, WritablePickler
+from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
@@ -78,6 +80,16 @@ class Start(NamedTuple):
     data: revisions.History | None = None
 
 
+class Apart(NamedTuple):
+    """A part of a call that shares no object with the rest. It arrives as a function that loads it."""
+
+    value: object
+
+
+class ExitError(Exception):
+    """Carries the code of a call's `SystemExit`."""
+
+
 # The caller's side
 
 
@@ -103,16 +115,20 @@ class Pool:
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
-        self.backlog = _backlog.Backlog()
         self._data: revisions.History | None = None
         """That of its workers, or the latest that the program has been warned of."""
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
+        def reduce(obj: Any) -> Any:
+            if type(obj) is Apart:
+                return Deferred(obj.value, pickler).__reduce__()
+            return reducer and reducer(obj)
+
         script, mentions = self._script, _script.Mentions({}, [])
         if script is None:
-            pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reducer)
+            pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
         else:
-            pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reducer)
+            pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reduce)
         if (code := sender.current) is not None:
             code.note_call()
         with self._lock:
@@ -180,6 +196,15 @@ class Pool:
         self.start = start if initializer is None and is_small and self._data is None else put(start)
 
 
+def await_workers(client: Client, group: int, nodes: set[int]) -> None:
+    """Until a pool that has ended has no worker on those nodes."""
+    # A task lends out its CPU meanwhile, since those workers' threads may wait for tasks.
+    with _waiting.blocked(client, lambda: not nodes):
+        for node in list(nodes):
+            client.await_group(group, node)
+            nodes.discard(node)
+
+
 def _end_group(group: int) -> None:
     if (client := _session.current) is not None:
         client.end_group(group)
@@ -187,41 +212,50 @@ def _end_group(group: int) -> None:
 
 class _GroupedOptions(Options):
     group: tuple[int, bool] | None = None
+    home: int | None = None
     deferred_from = 3
     """All but the arguments of `prepare` and the call, none of which imports anything as it arrives."""
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Options) and (*self, self.group) == (*other, other.group)
+        return isinstance(other, Options) and (*self, self.group, self.home) == (
+            *other,
+            other.group,
+            other.home,
+        )
 
     def __hash__(self) -> int:
-        return hash((*self, self.group))
+        return hash((*self, self.group, self.home))
 
 
 class Call:
     """A packed call, with the script's state as it was then."""
 
     def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
-        self._start, self._group, self._state, self._backlog = pool.start, pool.group, state, pool.backlog
-        self._packed: Deferred | ObjectRef[Deferred] | _backlog.Stored = packed
+        self._start, self._group, self._state = pool.start, pool.group, state
+        self._packed: Deferred | ObjectRef[Deferred] | _backlog.Queued = packed
 
     def hold(self, is_next: bool) -> None:
         """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
-        assert isinstance(self._packed, Deferred)
-        if not self._packed.detach_if_small():
-            self._packed = put(self._packed) if is_next else self._backlog.store(self._packed)
+        packed = self._packed
+        assert isinstance(packed, Deferred)
+        if packed.detach_if_small():
+            return
+        if is_next:
+            with contextlib.suppress(ObjectStoreFullError):
+                self._packed = put(packed)
+                return
+        self._packed = _backlog.Queued(packed)
 
-    def submit(self, task: RemoteFunction[Any], *args: object) -> Any:
+    def submit(self, task: RemoteFunction[Any], *args: object, home: int | None = None) -> Any:
         """The task is given the arguments of `prepare`, a function that loads the call, and `args`.
 
         A handle among those also arrives as a function that loads its value. That may import modules, which
         must see the worker as `prepare` leaves it.
         """
-        if isinstance(self._packed, _backlog.Stored):
-            with self._backlog.room:
-                self._packed = self._packed.load()  # That frees its chunks.
-                return self.submit(task, *args)
+        if isinstance(self._packed, _backlog.Queued):
+            self._packed = self._packed.load()  # That frees its chunks.
         options = _GroupedOptions(*task._options)
-        options.group = self._group
+        options.group, options.home = self._group, home
         return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
 
 
@@ -346,7 +380,21 @@ def finish() -> None:
 
 def pack_result(value: object) -> Writable:
     """loky returns copies of functions, and the standard pool returns their names."""
-    return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _ResultPickler)
+    return Writable(value, _ReturnPickler if _started is not None and _started.inherits else _BatchPickler)
+
+
+@contextlib.contextmanager
+def carrying_exits() -> Iterator[None]:
+    """`SystemExit` would end the worker, and the call would be tried again."""
+    try:
+        yield
+    except SystemExit as request:
+        raise ExitError(request.code) from request
+
+
+def as_raised(error: BaseException) -> BaseException:
+    """What the caller of a standard pool would get."""
+    return SystemExit(*error.args) if isinstance(error, ExitError) else _task_errors.as_raised(error)
 
 
 class _ResultPickler(WritablePickler):
@@ -355,6 +403,10 @@ class _ResultPickler(WritablePickler):
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
         return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced
+
+
+class _BatchPickler(_ResultPickler, GuardingPickler):
+    """loky returns a mapped file as such, so its caller may expect to write to that."""
 
 
 class _ReturnPickler(_ResultPickler):
