@@ -23,4 +23,4 @@ Files and lines are those of e9aff426.
 
 ## Tests
 
-The 22 cases of R47 in `tests/bugs/open.txt`, from `test_python_versions.py`. `pytest --runxfail tests/bugs -k "assigns_to_a_slice or through_a_slice or from_a_singleton or each_trade_once or own_connection_although or own_scratch_path or new_that_only_counts or singleton_is_one_object_in_a_task or drawn_on_first_use or or_the_task_raises or calls_a_generic_function or alias_of_the_scripts"` runs those and their controls.
+The cases of R47 in `tests/bugs/open.txt`, from `test_python_versions.py`. `pytest --runxfail tests/bugs -k "assigns_to_a_slice or through_a_slice or from_a_singleton or each_trade_once or own_connection_although or own_scratch_path or new_that_only_counts or singleton_is_one_object_in_a_task or drawn_on_first_use or or_the_task_raises or calls_a_generic_function or alias_of_the_scripts"` runs those and their controls.

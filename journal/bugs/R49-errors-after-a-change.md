@@ -19,4 +19,4 @@ Files and lines are those of e9aff426.
 
 ## Tests
 
-The 4 cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "looks_up_its_attributes or can_be_a_driver or may_use_the_scripts_globals"` runs those and their controls.
+The cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "looks_up_its_attributes or can_be_a_driver or may_use_the_scripts_globals"` runs those and their controls.

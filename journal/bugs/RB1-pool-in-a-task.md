@@ -1,4 +1,4 @@
-# RB1: A pool that a task starts misses the driver's changes to modules (open)
+# RB1: A pool that a task starts misses the driver's changes to modules
 
 Found by a tester, in the review of fb957a63.
 
@@ -16,8 +16,9 @@ Files and lines are those of fb957a63. The cause was read in the code, and not c
 
 ## Fix
 
-Proposed, and not tried. Put the layers of `_changes.inherited` in the pool's `Start`, and enter them before `_inherit`.
+With [patches](R41-routes-to-a-modules-setting.md#fix), a worker's records keep the driver's changes, so its pool sends them as it would the task's own.
+What a pool misses in a driver ([W5g](W5g-changes-that-are-not-seen.md)) it misses here too.
 
 ## Tests
 
-The cases of RB1 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "pool_that_a_task_starts"` runs those and their controls.
+`pool_that_a_task_starts` in `tests/bugs/test_client_programs.py`.
