@@ -81,8 +81,6 @@ class Record:
         self.predates_tenure = False
         self.follows_a_change = False
         """Whether its import may have read what the program had changed in another."""
-        self.compared: Container[str] = ()
-        """The modules that were looked at before its import. It may have found any change in the others."""
         self.names_read: set[str] | None = None
         """By its import. They are worked out only if it uses a module that has a large value."""
         self.plugs_into: set[str] = set()
@@ -339,7 +337,6 @@ def _note_start(name: str) -> None:
             size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
-    records[name].compared = used
     records[_importing.outermost].earlier |= _since_last_import
     _since_last_import.clear()
     if not _importing.notes_files and any(records[it].may_empty_a_file for it in (name, *direct)):

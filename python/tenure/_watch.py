@@ -91,7 +91,7 @@ _spent_s = 0.0
 
 
 class Watch:
-    """Add what to watch, and then `start`. It searches only the functions and classes that are added."""
+    """Compares what has been added. `PickleWatch` also searches all that this leads to."""
 
     def __init__(self) -> None:
         self._clear()
@@ -160,13 +160,6 @@ class Watch:
         self._lengths[0].extend(views)
         self._lengths[1].extend(lengths)
         self._found += items
-
-    def start(self, checksum: Callable[[list[object]], object], skipped: Iterable[int] = ()) -> None:
-        """`skipped` has the ids of values whose contents do not matter to the caller."""
-        self._search(dict.fromkeys(skipped))
-        if self._others:
-            self._checksum = (now := functools.partial(checksum, self._others)), now()
-        self._others = []
 
     def _search(self, seen: dict[int, object]) -> None:
         openers: dict[type, Opener] = {}
