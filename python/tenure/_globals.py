@@ -305,12 +305,10 @@ def file_of(module: str) -> str:
     return str(vars(sys.modules[module]).get("__file__") or "")
 
 
-def moved(value: object, callers_file: str, module: str) -> object:
-    """With the paths that the caller made from the module's `__file__` leading to this worker's copy."""
-    values = {"": value}
+def move_paths(values: Namespace, callers_file: str, module: str) -> None:
+    """The paths that the caller made from the module's `__file__` are to lead to this worker's copy."""
     if (move := _Move.between(callers_file, file_of(module), module)) is not None:
         move.apply(values)
-    return values[""]
 
 
 def are_equal(one: object, other: object) -> bool:
@@ -329,6 +327,33 @@ def unite(copy: object, variable: Variable) -> object:
         if _is_equal(copy, _fingerprint_as_imported(namespace, name)):
             return namespace[name]
     return copy
+
+
+of_the_running_task: Namespace = {}
+"""Its copy of the script's globals."""
+
+
+class Borrowing(dict[str, Any]):
+    """The globals of a script's function that a module holds. It reads those that the running task has too.
+
+    Otherwise it would miss a rate that the task sets, or keep a cache that the task clears.
+    """
+
+    def __init__(self, sent: Namespace | None = None) -> None:
+        self._sent: Namespace = {}
+        self.update(sent or {})
+
+    def update(self, sent: Namespace) -> None:  # type: ignore[override]
+        super().update(sent)
+        self._sent.update(sent)
+
+    def __getitem__(self, name: str) -> Any:
+        own = super().__getitem__(name)
+        is_data = own is self._sent.get(name) and not is_code(own)
+        return of_the_running_task.get(name, own) if is_data else own
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Borrowing, (dict(self),)
 
 
 of_the_script: list[FunctionType] = []
