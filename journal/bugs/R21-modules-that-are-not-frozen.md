@@ -1,4 +1,4 @@
-# R21: a module in a folder that tasks add was never frozen (open)
+# R21: a module in a folder that tasks add was never frozen
 
 Found by a tester, in the review of e9aff426.
 
@@ -27,9 +27,10 @@ A question to the driver for each such module in each worker. A module that a ta
 
 ## Review
 
-An edit in place, and a module that a task writes again or moves into place, were right. These are left, in `tests/bugs/test_pinned_programs_and_classes.py`:
+An edit in place, and a module that a task writes again or moves into place, were right. The reviewer's cases are in `tests/bugs/test_pinned_programs_and_classes.py`. Nobody has attacked these two mends:
 
-- Only the text of a file that a worker finds is pinned, and not whether it finds one. If the module is removed or added, or its folder is replaced, an unread result is rebuilt with another value
-  (`tasks_own_folder_had`). The driver could list each such folder once, and answer by path and not by the folder's identity.
-- A regression: if the script, or a task's forked process, generates such a module again, later tasks have its first text and nobody is warned (`generates_again`). The script's writes could count as a task's do.
-- A regression with no test: a task that writes any `.py` file tells the driver first, and so waits while that is paused.
+- Only the text of a file was pinned, and not whether a worker finds one (`tasks_own_folder_had`). Now any search of a folder that the driver has not on its path causes doubt.
+- If the script, or a task's forked process, generates such a module again, later tasks have its first text, where they had the new one before (`generates_again`). That was silent, and is now reported.
+  It cannot be told from `one_version_of_a_module`, in which the script also writes the file again and the first text is required. The promise of one version (D24) decides between them.
+
+A task that writes any `.py` file tells the driver first, and so waits while that is paused.

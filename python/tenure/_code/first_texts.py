@@ -1,17 +1,19 @@
 """A module that a worker finds by itself, in a folder that a task has put on `sys.path`.
 
 If the file is the driver's very own and in the job's folders, the job has the text that its first import had,
-unless a task writes it. Nothing keeps any other from changing before a rebuild, so it causes doubt.
+unless a task writes it. Nothing keeps any other from changing before a rebuild, nor such a folder from
+gaining or losing modules, so those cause doubt.
 """
 
 import contextlib
 import functools
 import json
 import os
+import sys
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import CodeType
 
-from tenure._code import folders, local, outputs, writes
+from tenure._code import folders, local, outputs, questions, writes
 from tenure._native import Client, note_doubt
 
 PREFIX = "text/"
@@ -46,6 +48,12 @@ def watch_writes(client: Client) -> None:
     writes.watch_all(lambda path, event: outputs.report(client, path) if path.endswith(".py") else None)
 
 
+@functools.cache
+def note_search(client: Client, folder: str) -> None:
+    if os.path.isdir(folder) and not questions.ask(client, "is_on_path", os.path.realpath(folder)):
+        note_doubt("its worker has looked for a module in a folder that the driver has not on its path")
+
+
 def freeze(client: Client, spec: ModuleSpec) -> ModuleSpec | None:
     """What to load in its place, if it has been edited."""
     path, reply = os.path.realpath(spec.origin or ""), b""
@@ -57,5 +65,6 @@ def freeze(client: Client, spec: ModuleSpec) -> ModuleSpec | None:
     if not reply or outputs.has(client, path):
         note_doubt("its worker has imported a module that the job has no copy of")
         return None
+    print(f"tenure: {path} has changed, but this job keeps the text of its first import.", file=sys.stderr)
     spec.loader = _FirstText(spec.name, spec.origin or "", reply.removeprefix(_FOUND))
     return spec

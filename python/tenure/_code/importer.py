@@ -103,6 +103,8 @@ class Importer:
         if path is None:
             entries = (it for it in sys.path if isinstance(it, str) and it not in self._first_path)
             added = [it for it in entries if not self._guard.is_sent(it) and local.is_local(it)]
+            for entry in added if self._first_path else ():
+                first_texts.note_search(self._client, entry)
             own = PathFinder.find_spec(name, added) if added and self._first_path else None
             if own is None or (spec := PathFinder.find_spec(name)) is None or spec.origin != own.origin:
                 return None

@@ -19,7 +19,7 @@ PREFIX = "question/"
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"claim", "has_imported", "import_variables", "imported", "sees", "shares"}
+_SAFE_SUBJECTS = {"claim", "has_imported", "import_variables", "imported", "is_on_path", "sees", "shares"}
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 
 
@@ -43,6 +43,7 @@ def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
+        "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),
         "has_imported": lambda name: name in sys.modules,
         "import_variables": _import_variables,
         "claim": _claim,
