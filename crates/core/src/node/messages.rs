@@ -189,6 +189,10 @@ impl Node {
             Message::Adopt(location) => services.store.adopt(&location, &mut services.cx),
             Message::Adopted(copy) => self.on_adopted(from, copy),
 
+            Message::TakeSecond(location) => services.store.take_second(&location, &mut services.cx),
+            Message::SecondTaken { copy, is_taken } => self.on_second_taken(from, copy, is_taken),
+            Message::Crowded(copy) => self.on_crowded(from, copy),
+
             Message::Ping => services.cx.send(from, Message::Pong),
             Message::Pong => self.on_pong(from),
             Message::Probe(stamp) => services.cx.send(from, Message::ProbeAck(stamp)),
@@ -292,7 +296,7 @@ impl Node {
     fn on_offer(&mut self, from: NodeId, copy: CopyId) {
         self.services.placement.on_draining(from, &self.services.cx);
         match self.owners.get_mut(copy.result.owner).filter(|owner| owner.lists_copy(copy, from)) {
-            Some(owner) => owner.find_heir(copy, &mut self.services),
+            Some(owner) => owner.on_offer(from, copy, &mut self.services),
             None => self.services.cx.send(from, Message::Free(copy)),
         }
     }
@@ -301,6 +305,19 @@ impl Node {
         match self.owners.get_mut(copy.result.owner) {
             Some(owner) => owner.on_adopted(from, copy, &mut self.services),
             None => self.services.cx.send(from, Message::Free(copy)),
+        }
+    }
+
+    fn on_second_taken(&mut self, from: NodeId, copy: CopyId, is_taken: bool) {
+        match self.owners.get_mut(copy.result.owner) {
+            Some(owner) => owner.on_second_taken(from, copy, is_taken, &mut self.services),
+            None => self.services.cx.send(from, Message::Free(copy)),
+        }
+    }
+
+    fn on_crowded(&mut self, from: NodeId, copy: CopyId) {
+        if let Some(owner) = self.owners.get_mut(copy.result.owner) {
+            owner.on_crowded(from, copy, &mut self.services);
         }
     }
 

@@ -118,6 +118,9 @@ impl Node {
                 Err(_) if services.store.has(copy) || services.cx.roster.is_dead(copy.result.owner.node) => {}
                 Err(_) => services.cx.send(copy.result.owner.node, Message::Dropped(copy)),
             },
+            Taker::Second { copy, job } => {
+                services.store.on_second_fetched(copy, job, extent.ok(), &mut services.cx)
+            }
             Taker::StandIn { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);

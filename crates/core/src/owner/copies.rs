@@ -5,7 +5,8 @@
 //!
 //! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
 //! own node, or else the last copy of a held value could be dropped as a spare. Any other that a store would
-//! keep, because it was made or adopted there, is declared spare, so that it cannot fill that node's disk.
+//! keep, because it was made or adopted there, is declared spare, so that it cannot fill that node's disk. The exception
+//! is a doubted result's [second copy](super::precautions).
 
 use super::books::Books;
 use super::entry::Entry;
@@ -45,15 +46,29 @@ pub(super) fn add_lasting(books: &mut Books, copy: CopyId, node: NodeId, cx: &mu
     } else if cx.suspicion.is_suspect(first) {
         return;
     }
-    cx.send_unhurried(if is_relied_on { first } else { node }, Message::Spare(copy), 0);
+    let spare = if is_relied_on { first } else { node };
+    if books.results.second(copy.result.seq) != Some(spare) {
+        cx.send_unhurried(spare, Message::Spare(copy), 0);
+    }
+}
+
+/// A draining node has a listed copy.
+pub(super) fn on_offer(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+    if precautions::relies_on_second(books, copy.result.seq, node) {
+        precautions::move_second(books, copy.result.seq, services);
+    } else {
+        find_heir(books, copy, services);
+    }
 }
 
 /// Asks a node that is staying to take over a value. One that has it already need fetch nothing. But a doubted value's
-/// second copy stays the second, or its owner would have the only one, and could never drop it.
-pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services) {
+/// second copy stays the second if there is any other heir, or the two would become one.
+fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services) {
     let Services { cx, placement, .. } = services;
     let (me, seq) = (cx.me.node, copy.result.seq);
     let is_doubted = books.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+    let second = books.results.second(seq).filter(|_| is_doubted);
+    // The owner could never drop a first copy to make room.
     let has_second_here = is_doubted && !is_first(books, seq, me);
     let is_fit = |node| {
         !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && (node != me || !has_second_here)
@@ -61,10 +76,17 @@ pub(super) fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services
     let with_copy = books
         .results
         .stored_as(copy)
-        .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node)));
-    let last_resort = (!placement.is_draining(me)).then_some(me);
-    let heir = with_copy.or_else(|| placement.policy.next_heir()).or(last_resort);
-    if let (Some(heir), Some(location)) = (heir, books.results.location(seq, cx)) {
+        .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node) && Some(node) != second));
+    let last_resort = second.filter(|&node| is_fit(node)).or((!placement.is_draining(me)).then_some(me));
+    let mut in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(2);
+    let heir = with_copy.or_else(|| in_turn.find(|&node| Some(node) != second)).or(last_resort);
+    if let Some(heir) = heir {
+        ask_to_adopt(books, seq, heir, cx);
+    }
+}
+
+pub(super) fn ask_to_adopt(books: &mut Books, seq: Seq, heir: NodeId, cx: &mut Context) {
+    if let Some(location) = books.results.location(seq, cx) {
         // An heir that has stopped would otherwise be chosen until its verdict.
         cx.expect(heir);
         cx.send(heir, Message::Adopt(location));
@@ -85,9 +107,6 @@ fn promote_next(books: &mut Books, seq: Seq, cx: &mut Context) {
 }
 
 pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
-    if precautions::on_adopted(books, heir, copy, services) {
-        return;
-    }
     let Services { cx, placement, .. } = services;
     // A copy that was listed has been adopted to take the first one's place.
     if !is_listed(books, copy, heir) {
@@ -95,10 +114,15 @@ pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services
     }
     on_copied(books, heir, copy, cx);
     if is_listed(books, copy, heir) && !placement.is_draining(heir) {
-        let me = cx.me.node;
-        books.results.free_copies(copy.result.seq, |node| node != me && placement.is_draining(node), cx);
+        // A second copy is freed only once it has an heir of its own.
+        let (me, seq) = (cx.me.node, copy.result.seq);
+        let second =
+            books.results.second(seq).filter(|&node| precautions::relies_on_second(books, seq, node));
+        let is_freed = |node| node != me && Some(node) != second && placement.is_draining(node);
+        books.results.free_copies(seq, is_freed, cx);
         books.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
     }
+    precautions::on_adopted(books, heir, copy, services);
 }
 
 pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
@@ -111,8 +135,6 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
         precautions::on_copy_lost(books, copy.result.seq, node, services);
-    } else {
-        precautions::on_declined(books, node, copy, services);
     }
 }
 

@@ -1,14 +1,18 @@
 //! The second copy of a [doubted](super::doubted) result, which it has before it is ready.
 //!
-//! The runner's copy stays the one that is never evicted. The second is on the owner's node, as a spare: it is spilled like
-//! any other, but gives way when the disk is full. **So a precaution never takes the room that anything else needs, and
-//! never fails a task.** If the owner's node has no room, now or later, another node takes the second copy.
+//! **While it is held, it has two copies that no store will drop**: the first that is listed, and a second on the owner's
+//! node, or on another if that has no room. `review` checks this whenever a copy comes or goes. A first copy on the owner's
+//! node is enough, since the result would be lost with its owner in any case.
+//!
+//! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
+//! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it.
 //!
 //! What becomes of it after the last hold is in `results/doubted.rs`.
 
 use std::time::Duration;
 
 use super::books::Books;
+use super::copies::ask_to_adopt;
 use super::entry::Entry;
 use super::securing::{self, Insecure};
 use super::timers::Timers;
@@ -24,12 +28,15 @@ const SLOW_LINK_BYTES_PER_US: u64 = 10;
 /// A download that breaks is tried again at the next tick, this many times, before outputs are given up as out of reach.
 const FETCH_RETRIES: u8 = 20;
 
+/// This many nodes are asked in a row for a second copy that something waits for.
+const HEIRS_ASKED: u8 = 8;
+
 /// The attempt whose outputs wait for the copy, unless the result is ready already.
 type Awaited = Option<(TaskSeq, AttemptId)>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Precautions {
-    /// The results for which the owner's node has lately had no room, or no source.
+    /// The results for which the owner's node has lately had no room or no source, or whose second copy has to move.
     efforts: Map<Seq, Effort>,
     reviews: Timers<Seq>,
     has_warned: bool,
@@ -37,8 +44,12 @@ pub(super) struct Precautions {
 
 #[derive(Clone, Copy, Debug)]
 struct Effort {
-    /// The node that was asked instead, if there was one.
+    /// The node that has been asked for a second copy, and has yet to answer.
     heir: Option<NodeId>,
+    /// How many more may be asked if it declines.
+    heirs_left: u8,
+    /// The node whose second copy is to go.
+    leaving: Option<NodeId>,
     awaited: Awaited,
     review_at: Time,
 }
@@ -88,7 +99,7 @@ pub(super) fn on_fetched(
         Err(_) if is_superseded => return,
         Err(Unavailable::NoRoom(_)) => ask_another_node(books, seq, awaited, services),
         Err(Unavailable::NoSource) if awaited.is_none() => {
-            return review_later(books, seq, None, None, services.cx.now + PATIENCE);
+            return review_later(books, seq, services.cx.now);
         }
         Err(Unavailable::NoSource) if is_in_reach && retries > 0 => {
             fetch(books, seq, awaited, retries - 1, services)
@@ -104,50 +115,122 @@ pub(super) fn on_fetched(
     }
 }
 
-/// A node says that it lacks the copy. If it was asked for the second, and outputs wait for that, the next node is tried.
-pub(super) fn on_declined(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+/// A node has answered `TakeSecond`.
+pub(super) fn on_answer(
+    books: &mut Books,
+    node: NodeId,
+    copy: CopyId,
+    is_taken: bool,
+    services: &mut Services,
+) {
     let seq = copy.result.seq;
-    let is_awaited = |effort: &Effort| effort.heir == Some(node) && effort.awaited.is_some();
-    if books.precautions.efforts.get(&seq).is_some_and(is_awaited) && books.results.stored_as(copy).is_some()
-    {
-        let heir = ask_heir(books, seq, None, services);
-        books.precautions.efforts.entry(seq).and_modify(|effort| effort.heir = heir);
+    if is_taken {
+        books.results.add_copy(copy, node, &mut services.cx);
+        books.waiters.wake(seq);
+    }
+    let Some(first) = books.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
+    let effort = books.precautions.efforts.get(&seq).copied();
+    let (second, is_expected) = (books.results.second(seq), effort.is_some_and(|it| it.heir == Some(node)));
+    let leaving = effort.and_then(|it| it.leaving).filter(|&leaving| Some(leaving) == second);
+    if !is_taken || node == first {
+        if is_expected {
+            ask_heir(books, seq, None, services);
+        }
+    } else if second.is_none() || leaving.is_some_and(|leaving| leaving != node) {
+        books.results.set_second(seq, node);
+        books.precautions.efforts.remove(&seq);
+        books.results.free_copies(seq, |each| Some(each) == leaving && each != first, &mut services.cx);
+        resume(books, effort.and_then(|it| it.awaited), true, services);
+    } else if second != Some(node) {
+        services.cx.send(node, Message::Spare(copy));
     }
 }
 
-/// Returns whether the node's copy is the second that was asked for. It is then a spare, like the owner's.
-pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) -> bool {
-    let is_doubted =
-        books.results.get(copy.result.seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+/// Whether the result needs its second copy, and this node has it.
+pub(super) fn relies_on_second(books: &Books, seq: Seq, node: NodeId) -> bool {
+    let needy = books.results.get(seq).filter(|entry| entry.needs_precaution()).and_then(Entry::stored);
+    books.results.second(seq) == Some(node) && needy.is_some_and(|stored| stored.copies[0] != node)
+}
+
+/// A node needs the room of what it takes for a second copy.
+pub(super) fn on_crowded(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+    let seq = copy.result.seq;
+    let Some(first) = books.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
+    if relies_on_second(books, seq, node) {
+        move_second(books, seq, services);
+    } else if node == first && books.results.is_held(seq) {
+        ask_to_adopt(books, seq, node, &mut services.cx);
+    } else if books.precautions.efforts.get(&seq).is_none_or(|effort| effort.heir != Some(node)) {
+        services.cx.send(node, Message::Spare(copy));
+    }
+}
+
+/// Looks for another node to take the second copy, unless one has been asked already.
+pub(super) fn move_second(books: &mut Books, seq: Seq, services: &mut Services) {
+    let (me, leaving) = (services.cx.me.node, books.results.second(seq));
+    if books.precautions.efforts.get(&seq).is_some_and(|it| it.leaving == leaving || it.awaited.is_some()) {
+        return;
+    }
+    if leaving == Some(me) {
+        warn_once(books, seq, services);
+    }
+    let review_at = deadline(books, seq, services.cx.now);
+    begin(books, seq, Effort { heir: None, heirs_left: HEIRS_ASKED, leaving, awaited: None, review_at });
+    ask_heir(books, seq, Some(me), services);
+}
+
+/// A node has said that it will not drop its copy.
+pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+    let seq = copy.result.seq;
+    if books.results.stored_as(copy).is_none_or(|stored| stored.copies[0] != heir) {
+        return;
+    }
+    let is_doubted = books.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
     if is_doubted && heir == services.cx.me.node && services.store.has(copy) {
         // The owner's copy has taken the place of the runner's.
         services.store.keep_in_place(copy);
     }
-    let effort = books.precautions.efforts.get_mut(&copy.result.seq).filter(|it| it.heir == Some(heir));
-    let Some((effort, stored)) = effort.zip(books.results.stored_as(copy)) else { return false };
-    let (awaited, first) = (effort.awaited.take(), stored.copies[0]);
-    let is_second = first != heir && !services.placement.is_draining(first);
-    if is_second {
-        books.results.add_copy(copy, heir, &mut services.cx);
-        services.cx.send(heir, Message::Spare(copy));
+    let unwanted =
+        books.precautions.efforts.get(&seq).filter(|it| it.heir.is_none()).and_then(|it| it.leaving);
+    if let Some(leaving) = unwanted.filter(|&node| node != heir && !services.placement.is_draining(heir)) {
+        books.results.free_copies(seq, |node| node == leaving, &mut services.cx);
     }
-    resume(books, awaited, true, services);
-    is_second
+    review(books, seq, services);
 }
 
 /// A node has dropped a copy of the result, or has been lost.
 pub(super) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, services: &mut Services) {
-    let me = services.cx.me.node;
-    let Some(entry) = books.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
-    let is_here = entry.stored().is_some_and(|stored| stored.copies.contains(&me));
-    // Other nodes drop an unheld value's copies as they please. And one that is being seen to is reviewed in any case.
-    let is_seen_to = books
-        .precautions
-        .efforts
-        .get(&seq)
-        .is_some_and(|effort| effort.awaited.is_some() || !services.cx.roster.is_dead(node));
-    if !is_here && !is_seen_to && (node == me || (entry.holds > 0 && entry.is_finished())) {
+    let efforts = &mut books.precautions.efforts;
+    if services.cx.roster.is_dead(node) && efforts.get(&seq).is_some_and(|it| it.awaited.is_none()) {
+        efforts.remove(&seq);
+    }
+    // Other nodes drop an unheld value's copies as they please, but the owner's own is to be kept for recipes.
+    let is_unheld = books.results.get(seq).is_some_and(|it| it.holds == 0 && it.needs_precaution());
+    if is_unheld && node == services.cx.me.node && !efforts.contains_key(&seq) {
         take(books, seq, None, services);
+    }
+    review(books, seq, services);
+}
+
+/// Gets a held result a second copy, if it needs one and has none. One that is being seen to is reviewed again later.
+fn review(books: &mut Books, seq: Seq, services: &mut Services) {
+    let Some(entry) = books.results.get(seq).filter(|entry| entry.holds > 0 && entry.needs_precaution())
+    else {
+        return;
+    };
+    let (first, is_finished) =
+        (entry.stored().expect("it needs a precaution").copies[0], entry.is_finished());
+    if books.results.second(seq) == Some(first) {
+        books.results.forget_second(seq);
+    }
+    let is_safe = first == services.cx.me.node || books.results.second(seq).is_some();
+    if is_safe || books.precautions.efforts.contains_key(&seq) {
+        return;
+    }
+    if is_finished {
+        take(books, seq, None, services);
+    } else {
+        review_later(books, seq, services.cx.now);
     }
 }
 
@@ -155,67 +238,95 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
     let now = services.cx.now;
     while let Some(seq) = books.precautions.reviews.pop_due(now) {
         let due = books.precautions.efforts.get(&seq).filter(|effort| effort.review_at <= now);
-        let Some(&Effort { heir, awaited, .. }) = due else { continue };
+        let Some(&Effort { awaited, .. }) = due else { continue };
         books.precautions.efforts.remove(&seq);
         // Rather than wait for ever, the result is ready with one copy and its recipe.
         resume(books, awaited, books.results.get(seq).and_then(Entry::stored).is_some(), services);
-        let held = books.results.get(seq).filter(|entry| entry.holds > 0 && entry.needs_precaution());
-        let has_second = |copies: &[NodeId]| heir.is_some_and(|heir| copies[1..].contains(&heir));
-        if held.and_then(Entry::stored).is_some_and(|stored| !has_second(&stored.copies)) {
-            take(books, seq, None, services);
-        }
+        review(books, seq, services);
     }
 }
 
 fn keep(books: &mut Books, copy: CopyId, extent: Extent, services: &mut Services) {
-    if books.results.stored_as(copy).is_some_and(|stored| stored.copies[0] == services.cx.me.node) {
+    let (me, seq) = (services.cx.me.node, copy.result.seq);
+    books.results.add_copy(copy, me, &mut services.cx);
+    books.waiters.wake(seq);
+    match books.results.stored_as(copy).map(|stored| stored.copies[0]) {
         // It may be the only one, so a disk that fails to read it is given as long as for a value with no recipe.
-        services.store.keep(copy, extent, books.results.job);
-    } else {
-        services.store.keep_as_spare(copy, extent, books.results.job);
+        Some(first) if first == me => services.store.keep(copy, extent, books.results.job),
+        _ => {
+            services.store.keep_as_second(copy, extent, books.results.job);
+            books.results.set_second(seq, me);
+        }
     }
-    books.results.add_copy(copy, services.cx.me.node, &mut services.cx);
-    books.waiters.wake(copy.result.seq);
 }
 
 /// Returns whether there is one to ask.
 fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
-    let Services { cx, placement, prints, .. } = services;
+    warn_once(books, seq, services);
+    let Services { cx, placement, .. } = services;
     let Some(task) = books.results.task_of(seq).and_then(|task| books.tasks.get(task)) else { return false };
-    let Some(location) = books.results.location(seq, cx) else { return false };
+    let Some(stored) = books.results.get(seq).and_then(Entry::stored) else { return false };
+    let machine_of = |node| cx.roster.peer(node).map(|peer| peer.address.ip());
+    let neighbour = replica_node(stored.copies[0], &task.template, &placement.policy, machine_of);
+    // A later review asks one node, and another each time. The neighbour may be the one that has no room.
+    let (preferred, heirs_left) = if awaited.is_some() { (neighbour, HEIRS_ASKED) } else { (None, 1) };
+    let (review_at, me) = (deadline(books, seq, cx.now), cx.me.node);
+    begin(books, seq, Effort { heir: None, heirs_left, leaving: None, awaited, review_at });
+    let has_heir = ask_heir(books, seq, preferred.filter(|&node| node != me), services);
+    if !has_heir {
+        books.precautions.efforts.entry(seq).and_modify(|effort| effort.awaited = None);
+    }
+    has_heir
+}
+
+fn warn_once(books: &mut Books, seq: Seq, Services { cx, prints, .. }: &mut Services) {
+    let Some(task) = books.results.task_of(seq).and_then(|task| books.tasks.get(task)) else { return };
     if !std::mem::replace(&mut books.precautions.has_warned, true) {
         let warning = Warning::NoRoomToKeep { task: task.template.name.clone(), node: cx.me.node };
         prints.warn(books.results.job, warning, cx);
     }
-    let first = books.results.stored_as(location.copy).expect("it is stored").copies[0];
-    let machine_of = |node| cx.roster.peer(node).map(|peer| peer.address.ip());
-    let neighbour = replica_node(first, &task.template, &placement.policy, machine_of);
-    let review_at = cx.now + PATIENCE + Duration::from_micros(location.size / SLOW_LINK_BYTES_PER_US);
-    let heir = ask_heir(books, seq, neighbour, services);
-    review_later(books, seq, heir, heir.and(awaited), review_at);
-    heir.is_some()
 }
 
-/// Asks a node that has neither the first copy nor the owner, and returns which.
-fn ask_heir(
-    books: &mut Books,
-    seq: Seq,
-    preferred: Option<NodeId>,
-    services: &mut Services,
-) -> Option<NodeId> {
+/// Asks the next node for the effort's second copy, and returns whether there is one. If there is none and a copy is
+/// leaving, the first copy's node is asked to confirm that it has its own.
+fn ask_heir(books: &mut Books, seq: Seq, preferred: Option<NodeId>, services: &mut Services) -> bool {
     let Services { cx, placement, .. } = services;
-    let unfit = [books.results.get(seq)?.stored()?.copies[0], cx.me.node];
-    let in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(unfit.len() + 1);
-    let heir = preferred.into_iter().chain(in_turn).find(|node| !unfit.contains(node))?;
-    let location = books.results.location(seq, cx)?;
+    let Some(location) = books.results.location(seq, cx) else { return false };
+    let first = books.results.stored_as(location.copy).expect("it is stored").copies[0];
+    let effort = books.precautions.efforts.get_mut(&seq).expect("it has begun");
+    let (me, leaving) = (cx.me.node, effort.leaving);
+    let preferred = preferred.filter(|&node| !placement.is_draining(node));
+    let in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(4).filter(|&node| node != me);
+    let mut fit = preferred.into_iter().chain(in_turn).filter(|&node| node != first && Some(node) != leaving);
+    effort.heir = if effort.heirs_left > 0 { fit.next() } else { None };
+    let Some(heir) = effort.heir else {
+        if leaving.is_some() {
+            ask_to_adopt(books, seq, first, cx);
+        }
+        return false;
+    };
+    effort.heirs_left -= 1;
     cx.expect(heir);
-    cx.send(heir, Message::Adopt(location));
-    Some(heir)
+    cx.send(heir, Message::TakeSecond(location));
+    true
 }
 
-fn review_later(books: &mut Books, seq: Seq, heir: Option<NodeId>, awaited: Awaited, review_at: Time) {
-    books.precautions.efforts.insert(seq, Effort { heir, awaited, review_at });
-    books.precautions.reviews.push(review_at, seq);
+fn deadline(books: &Books, seq: Seq, now: Time) -> Time {
+    let size = books.results.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
+    now + PATIENCE + Duration::from_micros(size / SLOW_LINK_BYTES_PER_US)
+}
+
+fn review_later(books: &mut Books, seq: Seq, now: Time) {
+    begin(
+        books,
+        seq,
+        Effort { heir: None, heirs_left: 0, leaving: None, awaited: None, review_at: now + PATIENCE },
+    );
+}
+
+fn begin(books: &mut Books, seq: Seq, effort: Effort) {
+    books.precautions.efforts.insert(seq, effort);
+    books.precautions.reviews.push(effort.review_at, seq);
 }
 
 /// Outputs that were lost before they had a second copy have not been seen, so their task simply runs again.

@@ -477,8 +477,16 @@ impl Owner {
         hedging::on_crawling(&mut self.books, reader, crawl, services);
     }
 
-    pub fn find_heir(&mut self, copy: CopyId, services: &mut Services) {
-        copies::find_heir(&mut self.books, copy, services);
+    pub fn on_offer(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
+        copies::on_offer(&mut self.books, node, copy, services);
+    }
+
+    pub fn on_second_taken(&mut self, node: NodeId, copy: CopyId, is_taken: bool, services: &mut Services) {
+        precautions::on_answer(&mut self.books, node, copy, is_taken, services);
+    }
+
+    pub fn on_crowded(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
+        precautions::on_crowded(&mut self.books, node, copy, services);
     }
 
     pub fn on_adopted(&mut self, heir: NodeId, copy: CopyId, services: &mut Services) {

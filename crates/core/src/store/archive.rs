@@ -25,7 +25,7 @@ impl Archive {
         let copy = shelf
             .copies
             .get(id)
-            .filter(|copy| matches!(copy.kind, Kind::Primary | Kind::Spare | Kind::Cached));
+            .filter(|copy| matches!(copy.kind, Kind::Primary | Kind::Spare | Kind::Second | Kind::Cached));
         // The owner may have come to keep the value since it asked for this.
         if copy.is_some_and(|copy| !copy.is_kept) {
             shelf.copies.set_kind(id, Kind::Archived);

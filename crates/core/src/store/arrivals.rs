@@ -419,6 +419,10 @@ impl Arrivals {
         self.pending.get(&copy).is_some_and(|arrival| arrival.takers.iter().any(Taker::needs_this_node))
     }
 
+    pub fn is_only_a_precaution(&self, copy: CopyId) -> bool {
+        self.pending.get(&copy).is_some_and(|arrival| arrival.takers.iter().all(Taker::is_precaution))
+    }
+
     pub fn refuse(&mut self, copy: CopyId, why: Unavailable, cx: &mut Context) {
         for taker in self.take(copy) {
             cx.signal(Signal::Acquired { taker, extent: Err(why.clone()) });

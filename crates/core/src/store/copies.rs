@@ -18,8 +18,10 @@ pub(super) enum Kind {
     Cached,
     /// Made here, or kept for a local owner. It may be the only one, so it is spilled instead.
     Primary,
-    /// Its owner relies on another node's, but wants this one too, or did. It is spilled, and dropped only when the disk is full.
+    /// Its owner relies on another node's. It is spilled, and dropped only when the disk is full.
     Spare,
+    /// The second copy of a result that no rebuild may match. It is spilled, and only its owner gives it up (`crowding.rs`).
+    Second,
     /// Its owner is a driver that has been declared dead, and may return (`orphans.rs`).
     Orphan,
     /// Only a rebuild would read it (`archive.rs`).
@@ -69,7 +71,7 @@ struct Share {
     primary_bytes: u64,
     count: usize,
     /// One for each kind.
-    lines: [Line; 5],
+    lines: [Line; 6],
 }
 
 impl Copy {
@@ -78,9 +80,9 @@ impl Copy {
         if self.kind == Kind::Spare && self.extent.is_on_disk() { Kind::Cached } else { self.kind }
     }
 
-    /// Whether its spill must wait for the device. A spare may be the second copy of a result that no rebuild would match.
+    /// Whether its spill must wait for the device.
     pub fn must_reach_device(&self) -> bool {
-        self.is_kept || self.kind == Kind::Spare
+        self.is_kept || matches!(self.kind, Kind::Spare | Kind::Second)
     }
 
     pub fn is_orphan(&self) -> bool {

@@ -12,6 +12,7 @@
 //! | `room` | who gets shared memory, and at whose expense |
 //! | `arrivals`, `sources`, `forwarding` | downloads, and uploads of what is still arriving |
 //! | `meters` | which sources are slow |
+//! | `crowding` | getting back the room of second copies |
 //! | `handover` | emptying a node that is draining |
 //! | `orphans` | what is kept for a driver that has been declared dead |
 //! | `archive` | what is kept only to shorten a rebuild |
@@ -21,6 +22,7 @@ mod archive;
 mod arrivals;
 mod audit;
 mod copies;
+mod crowding;
 mod extents;
 mod forwarding;
 mod handover;
@@ -61,7 +63,7 @@ use crate::{
 /// The writer of a smaller value would be through most of its blocks before other threads could help.
 const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
 
-/// A full disk drops all its spare copies. Filling it with more at once would only have those dropped too.
+/// A disk that has been full takes no second copies for this long, since they would soon have to be moved again.
 const REFUSAL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// Who wants a copy pinned on this node.
@@ -82,6 +84,11 @@ pub(crate) enum Taker {
     },
     /// This node, which takes over a draining node's copy for this job.
     Heir {
+        copy: CopyId,
+        job: JobId,
+    },
+    /// This node, which takes the second copy of a doubted result of this job.
+    Second {
         copy: CopyId,
         job: JobId,
     },
@@ -109,6 +116,7 @@ impl Taker {
             }
             Self::Input { .. }
             | Self::Heir { .. }
+            | Self::Second { .. }
             | Self::StandIn { .. }
             | Self::Borrower
             | Self::Nobody
@@ -116,12 +124,16 @@ impl Taker {
         }
     }
 
+    fn is_precaution(&self) -> bool {
+        matches!(self, Self::Second { .. } | Self::Owner { keeping: Keeping::Precaution { .. }, .. })
+    }
+
     fn access(&self) -> Access {
         match self {
             Self::Upload(_) | Self::LongWait(_) => Access::Upload,
             Self::Read(_) | Self::Input { .. } => Access::View,
             Self::Heir { .. } | Self::Unpacker(_) | Self::Nobody => Access::Check,
-            Self::Owner { .. } | Self::StandIn { .. } | Self::Borrower => Access::Keep,
+            Self::Owner { .. } | Self::Second { .. } | Self::StandIn { .. } | Self::Borrower => Access::Keep,
         }
     }
 }
@@ -265,12 +277,14 @@ impl Store {
         self.shelf.copies.get_mut(copy).into_iter().for_each(|found| found.is_kept = false);
     }
 
-    /// Makes sure that the copy in this pinned extent is dropped only when the disk is full, if at all.
-    pub fn keep_as_spare(&mut self, copy: CopyId, extent: Extent, job: JobId) {
-        if self.shelf.copies.get(copy).is_none_or(|found| !matches!(found.kind, Kind::Primary | Kind::Spare))
-        {
-            self.pin(extent);
-            self.shelf.insert(copy, extent, Kind::Spare, job);
+    /// Makes sure that the copy in this pinned extent is not dropped without its owner's consent.
+    pub fn keep_as_second(&mut self, copy: CopyId, extent: Extent, job: JobId) {
+        match self.shelf.copies.get(copy).map(|found| found.kind) {
+            Some(Kind::Primary | Kind::Second) => {}
+            _ => {
+                self.pin(extent);
+                self.shelf.insert(copy, extent, Kind::Second, job);
+            }
         }
     }
 
@@ -284,7 +298,8 @@ impl Store {
 
     /// The copy's owner relies on another node's.
     pub fn make_spare(&mut self, copy: CopyId) {
-        if self.shelf.copies.get(copy).is_some_and(|found| found.kind == Kind::Primary && !found.is_kept) {
+        let found = self.shelf.copies.get(copy);
+        if found.is_some_and(|found| matches!(found.kind, Kind::Primary | Kind::Second) && !found.is_kept) {
             self.shelf.copies.set_kind(copy, Kind::Spare);
         }
     }
@@ -446,6 +461,27 @@ impl Store {
             cx.send(copy.result.owner.node, Message::Adopted(copy));
         }
         self.unpin(extent);
+    }
+
+    // Second copies
+
+    pub fn take_second(&mut self, location: &Location, cx: &mut Context) {
+        let Location { copy, job, size, .. } = *location;
+        if !self.has(copy) && !self.has_room_to_spare(size, cx) {
+            self.on_second_fetched(copy, job, None, cx);
+        } else if let Some(extent) = self.acquire(location, Taker::Second { copy, job }, cx) {
+            self.on_second_fetched(copy, job, Some(extent), cx);
+        }
+    }
+
+    /// Ends the caller's pin.
+    pub fn on_second_fetched(&mut self, copy: CopyId, job: JobId, extent: Option<Extent>, cx: &mut Context) {
+        let owner = copy.result.owner.node;
+        if !cx.roster.is_dead(owner) {
+            extent.into_iter().for_each(|extent| self.keep_as_second(copy, extent, job));
+            cx.send(owner, Message::SecondTaken { copy, is_taken: extent.is_some() });
+        }
+        extent.into_iter().for_each(|extent| self.unpin(extent));
     }
 
     // Transfers and the disk
@@ -645,7 +681,8 @@ impl Store {
 
     /// Whether a copy of this size could probably be had without another's being dropped for it.
     pub fn has_room_to_spare(&self, size: u64, cx: &Context) -> bool {
-        self.is_disk_accepting(cx) || self.shelf.extents.memory_bytes() + size <= self.room.budget
+        self.is_disk_accepting(cx)
+            || (self.room.waiting() == 0 && self.shelf.extents.memory_bytes() + size <= self.room.budget)
     }
 
     pub fn budget_bytes(&self) -> u64 {

@@ -75,7 +75,7 @@ impl Orphans {
 pub(super) fn claim(id: CopyId, shelf: &mut Shelf, cx: &mut Context) {
     match shelf.copies.get(id).map(|copy| copy.kind) {
         Some(Kind::Orphan) => shelf.copies.set_kind(id, Kind::Primary),
-        Some(Kind::Primary | Kind::Spare | Kind::Cached | Kind::Archived) => {}
+        Some(Kind::Primary | Kind::Spare | Kind::Second | Kind::Cached | Kind::Archived) => {}
         None => cx.send(id.result.owner.node, Message::Dropped(id)),
     }
 }

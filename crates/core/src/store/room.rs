@@ -6,7 +6,8 @@
 //! refused instead, since its copy is on disk already.
 //!
 //! **Nobody is turned away for the sake of a spare copy.** Those on a full disk are dropped too. A download may turn
-//! out to be one, so those that are running are waited for.
+//! out to be one, so those that are running are waited for. Second copies are moved by their owners, which is waited for
+//! too. A new second copy is refused instead, or they would push each other out for ever.
 //!
 //! **A disk that is failing, read-only or full of other files is not full of held results.** An applicant waits much
 //! longer for it, unless another node can serve as well. Meanwhile later applicants go first.
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use super::arrivals::Arrivals;
 use super::copies::Kind;
+use super::crowding::Crowding;
 use super::shelf::Shelf;
 use super::space::padded;
 use crate::context::Context;
@@ -29,6 +31,9 @@ const SUSTAINED_WITHIN: Duration = Duration::from_secs(1);
 
 /// How long an applicant waits with both memory and disk full. It is refused if the disk still refuses after that.
 const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The same while second copies take some of the room, since they have to be sent to other nodes first.
+const PATIENCE_WITH_OWNERS: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug)]
 pub(super) struct Applicant {
@@ -77,13 +82,20 @@ pub(super) struct Room {
     pub budget: u64,
     line: VecDeque<Applicant>,
     last_spill: Option<Time>,
+    crowding: Crowding,
     /// Those that have begun to wait for a disk that is at fault, and whose drivers have yet to be told.
     pub unwarned: Vec<Purpose>,
 }
 
 impl Room {
     pub fn new(budget: u64) -> Self {
-        Self { budget, line: VecDeque::new(), last_spill: None, unwarned: Vec::new() }
+        Self {
+            budget,
+            line: VecDeque::new(),
+            last_spill: None,
+            crowding: Crowding::default(),
+            unwarned: Vec::new(),
+        }
     }
 
     pub fn apply(&mut self, applicant: Applicant) {
@@ -134,10 +146,15 @@ impl Room {
                 continue;
             } else if shelf.free_disk(size, cx) {
                 continue;
+            } else if matches!(purpose, Purpose::Download(copy) if arrivals.is_only_a_precaution(copy)) {
+                Err(self.full(size, shelf))
             } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(shelf) {
                 // A full disk must not make held results unreadable.
                 Ok(shelf.extents.allocate_memory(size))
-            } else if shelf.has_refused_since(since + PATIENCE) && !arrivals.is_downloading() {
+            } else if let patience = self.ask_owners_for(size, shelf, cx)
+                && shelf.has_refused_since(since + patience)
+                && !arrivals.is_downloading()
+            {
                 if shelf.is_disk_at_fault && self.line[0].outwaits_fault(arrivals, cx.now) {
                     if !self.line[0].has_been_sent_back() {
                         self.unwarned.push(purpose);
@@ -173,6 +190,9 @@ impl Room {
     ) -> Result<Extent, StoreFull> {
         let fits = size <= self.budget && self.evict_for(size, shelf, cx);
         let is_full = !fits && shelf.is_disk_full(cx.now) && !shelf.free_disk(size, cx);
+        if is_full {
+            self.ask_owners_for(size, shelf, cx);
+        }
         // It cannot wait to see whether the running downloads are held, so their room does not count against it.
         let may_overdraw = || {
             self.has_margin(shelf)
@@ -198,6 +218,12 @@ impl Room {
 
     pub fn waiting(&self) -> usize {
         self.line.len()
+    }
+
+    /// Has second copies moved elsewhere. Returns how long an applicant should wait for room.
+    fn ask_owners_for(&mut self, size: u64, shelf: &Shelf, cx: &mut Context) -> Duration {
+        self.crowding.ask_for(size + self.margin(), shelf, cx);
+        if self.crowding.has_hope { PATIENCE_WITH_OWNERS } else { PATIENCE }
     }
 
     /// Drops restored, archived and cached copies until `size` fits, and returns whether it does.
@@ -240,7 +266,9 @@ impl Room {
         let wanted = (self.bytes_with(size, shelf, cx.now) + self.margin()).saturating_sub(self.budget);
         while shelf.spilling_bytes < wanted && !shelf.is_disk_full(cx.now) {
             let next = |kind| shelf.copies.next_victim(kind, false, &mut shelf.extents);
-            let Some(victim) = [Kind::Spare, Kind::Primary].into_iter().find_map(next) else { break };
+            let Some(victim) = [Kind::Spare, Kind::Second, Kind::Primary].into_iter().find_map(next) else {
+                break;
+            };
             shelf.spill(victim, true, cx);
         }
         if shelf.is_spilling() {

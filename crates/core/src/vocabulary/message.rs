@@ -168,6 +168,16 @@ pub enum Message {
     Adopt(Location),
     Adopted(CopyId),
 
+    // Second copies
+    /// From an owner: fetch this if there is room to spare, and do not drop it unless told to. Always answered.
+    TakeSecond(Location),
+    SecondTaken {
+        copy: CopyId,
+        is_taken: bool,
+    },
+    /// To an owner: the room of this second copy is needed.
+    Crowded(CopyId),
+
     // Anybody
     /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,
     /// whose owner would otherwise be taken to have died with the old incarnation.

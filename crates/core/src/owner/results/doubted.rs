@@ -9,12 +9,24 @@
 use super::{Entry, Results};
 use crate::context::Services;
 use crate::timing::PARK_AFTER;
-use crate::{Message, ResultId, Seq};
+use crate::{Message, NodeId, ResultId, Seq};
 
 /// Dropped values take no more than one part in this many of shared memory for good.
 const MEMORY_PARTS: u64 = 4;
 
 impl Results {
+    pub fn second(&self, seq: Seq) -> Option<NodeId> {
+        self.seconds.get(&seq).copied()
+    }
+
+    pub fn set_second(&mut self, seq: Seq, node: NodeId) {
+        self.seconds.insert(seq, node);
+    }
+
+    pub fn forget_second(&mut self, seq: Seq) {
+        self.seconds.remove(&seq);
+    }
+
     /// A doubted task has these handles, which it retains.
     pub fn add_doubted_reader(&mut self, handles: &[ResultId]) {
         let owner = self.owner;

@@ -18,7 +18,7 @@ use super::seq_map::SeqMap;
 use super::timers::Timers;
 use crate::context::{Context, Services};
 use crate::timing::PARK_AFTER;
-use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq};
+use crate::{JobId, Map, NodeId, OwnerId, ResultId, Seq, TaskSeq};
 use cycles::Cycles;
 use retained::Retained;
 use values::CopyIndex;
@@ -31,6 +31,8 @@ pub(super) struct Results {
     /// How many entries have no holds.
     unheld: usize,
     copies: CopyIndex,
+    /// The node that has promised to keep each doubted result's second copy, which is listed.
+    seconds: Map<Seq, NodeId>,
     /// Those that may have lost their last hold, or their last retainer.
     loose: Vec<Seq>,
     /// Those that may have been superseded.
@@ -63,6 +65,7 @@ impl Results {
             entries: SeqMap::default(),
             unheld: 0,
             copies: CopyIndex::default(),
+            seconds: Map::default(),
             loose: Vec::new(),
             superseded: Vec::new(),
             revived: Vec::new(),
@@ -179,6 +182,7 @@ impl Results {
                 break seq;
             }
         };
+        self.forget_second(seq);
         self.keep_if_named(seq, services);
         before(seq, self, &mut services.cx);
         self.release_inner(seq, services);
@@ -245,6 +249,9 @@ impl Results {
     pub fn validate(&self) {
         assert_eq!(self.entries.iter().filter(|(_, entry)| entry.holds == 0).count(), self.unheld);
         self.validate_retained();
+        for (&seq, &node) in &self.seconds {
+            assert!(self.copies.contains(node, seq), "the second copy of {seq:?} is not listed");
+        }
         let mut copies = 0;
         for (seq, entry) in self.entries.iter() {
             let result = self.owner.result(seq);

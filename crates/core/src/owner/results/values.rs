@@ -166,5 +166,8 @@ impl Results {
             entry.value = Value::Absent;
         }
         self.copies.remove(node, seq);
+        if self.second(seq) == Some(node) {
+            self.forget_second(seq);
+        }
     }
 }
