@@ -68,6 +68,8 @@ pub(super) struct Stored {
     pub is_replicated: bool,
     /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
     pub is_spared: bool,
+    /// It is doubted and has been dropped, and the owner's node has undertaken to keep it while recipes need it.
+    pub is_kept_for_recipes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +117,7 @@ impl Stored {
             is_hedged: false,
             is_replicated: false,
             is_spared: false,
+            is_kept_for_recipes: false,
         }
     }
 

@@ -123,13 +123,13 @@ fn frees_kept_values(entry: &Entry) -> bool {
 /// it went through, or `None` if it must wait for other cuts.
 fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) -> Option<usize> {
     let entry = books.results.entry(seq);
-    // A pack stops at a replica, so the history behind that needs a pack of its own. But only a held result is cut.
-    let (is_held, is_replicated) = (entry.holds > 0, entry.is_replicated());
+    // A pack stops at a replica or a doubted value, so the history behind that needs a pack of its own. But only a held result is cut.
+    let (is_held, stops_packs) = (entry.holds > 0, entry.is_replicated() || entry.needs_precaution());
     let size = entry.stored().filter(|_| is_held).map(|stored| stored.size);
     let lineage_bytes = u64::from(entry.lineage_bytes);
     // With no history, it would save less than it costs to remember a copy on disk.
     let least = 2 * books.tasks.mean_bytes();
-    let is_wanted = (is_held || is_replicated) && lineage_bytes >= least;
+    let is_wanted = (is_held || stops_packs) && lineage_bytes >= least;
     let Some(task) = books.results.task_of(seq).filter(|_| is_wanted) else { return Some(0) };
     if size.is_some_and(|size| size <= lineage_bytes) {
         return cut(books, seq, services).then_some(0);

@@ -90,8 +90,10 @@ pub(super) fn is_pack(seq: Seq) -> bool {
 pub(super) fn pack(books: &mut Books, task: TaskSeq, services: &mut Services) -> Packed {
     let Some((history, frontier)) = trace(books, task) else { return Packed::default() };
     let shared = frontier.iter().map(|handle| books.results.own(*handle).expect("it was traced"));
-    let shared = shared
-        .filter(|entry| entry.holds == 0 && (matches!(entry.value, Value::Absent) || entry.is_replicated()));
+    let shared = shared.filter(|entry| {
+        entry.holds == 0
+            && (matches!(entry.value, Value::Absent) || entry.is_replicated() || entry.needs_precaution())
+    });
     let shared_bytes = shared.map(|entry| u64::from(entry.lineage_bytes / entry.retains)).sum();
     let recipes = history.recipes.len();
     let is_packed = recipes >= LEAST_RECIPES && write(books, task, history, frontier, services).is_some();

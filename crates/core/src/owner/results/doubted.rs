@@ -1,7 +1,8 @@
 //! Doubted values that nothing holds, but that recipes may need.
 //!
 //! A recipe that is not doubted itself can be relied on only while the doubted values that it names still exist. So such a
-//! value is kept by the owner's node like a dropped `put`, and gives up its own recipe, which frees all that is behind it.
+//! value is kept by the owner's node like a dropped `put`. Its own recipe stays as a last resort, in case that copy is damaged,
+//! unless the recipe retains other kept values and there are too many of those.
 //! If only doubted recipes name it, it is freed as usual, since their results have their own copies.
 //!
 //! A kept value is never evicted. So beyond a part of the store, one is kept only once the disk's device has taken it.
@@ -13,6 +14,9 @@ use crate::{Message, NodeId, ResultId, Seq};
 
 /// Dropped values take no more than one part in this many of shared memory for good.
 const MEMORY_PARTS: u64 = 4;
+
+/// A last resort retains no further kept values once all those come to one part in this many.
+const LAST_RESORT_PARTS: u64 = 8;
 
 impl Results {
     pub fn second(&self, seq: Seq) -> Option<NodeId> {
@@ -43,14 +47,15 @@ impl Results {
     }
 
     /// While the result was held, the owner's store may have kept it as its only copy. That would now prevent its archiving.
-    pub(super) fn stop_keeping_if_doubted(&self, seq: Seq, services: &mut Services) {
+    pub(super) fn stop_keeping_if_doubted(&mut self, seq: Seq, services: &mut Services) {
         let doubted = self.get(seq).filter(|entry| entry.is_doubted && entry.output.is_some());
         if let Some(stored) = doubted.and_then(Entry::stored) {
             services.store.stop_keeping(self.copy(seq, stored.checksum));
+            self.retained.remove(seq);
         }
     }
 
-    /// For an unheld result that still needs its precaution. Returns whether it is now kept, and has no recipe.
+    /// For an unheld result that still needs its precaution. Returns whether it is now kept.
     pub(super) fn keep_for_recipes(&mut self, seq: Seq, services: &mut Services) -> bool {
         let (me, Services { cx, store, .. }) = (self.owner.node, services);
         let stored = self.entry(seq).stored().expect("it needs a precaution").clone();
@@ -59,12 +64,17 @@ impl Results {
         let has_room = self.retained_bytes() + stored.size <= store.budget_bytes() / MEMORY_PARTS;
         let can_keep =
             shelved.is_some_and(|it| if it.is_on_disk { store.ensure_flushed(copy, cx) } else { has_room });
+        let is_kept = can_keep || (shelved.is_some() && stored.is_kept_for_recipes);
+        let budget_left = (store.budget_bytes() / LAST_RESORT_PARTS).saturating_sub(self.retained_bytes());
         let entry = self.entry(seq);
+        let listed = entry.stored_mut().expect("it is stored");
         // With no copy here, the others are archived like replicas.
-        entry.stored_mut().expect("it is stored").is_replicated = shelved.is_none();
+        (listed.is_replicated, listed.is_kept_for_recipes) = (shelved.is_none(), is_kept);
         match shelved {
-            Some(_) if can_keep => {
-                (entry.output, entry.lineage_bytes, entry.kept_bytes) = (None, 0, 0);
+            Some(_) if is_kept => {
+                if can_keep && u64::from(entry.kept_bytes) > budget_left {
+                    (entry.output, entry.lineage_bytes, entry.kept_bytes) = (None, 0, 0);
+                }
                 store.keep_in_place(copy);
                 return true;
             }

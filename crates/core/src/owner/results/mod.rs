@@ -209,18 +209,19 @@ impl Results {
             self.free_copies(seq, |node| node != me, &mut services.cx);
             self.parking.push(services.cx.now + PARK_AFTER, seq);
         }
-        Some(Swept { seq, task: task.filter(|_| needs_precaution), is_gone: false })
+        Some(Swept { seq, task: task.filter(|_| self.task_of(seq).is_none()), is_gone: false })
     }
 
     /// Moves to disk the kept values that have gone unheld for long enough.
     pub fn park(&mut self, services: &mut Services) {
         while let Some(seq) = self.parking.pop_due(services.cx.now) {
             let unheld = self.get(seq).filter(|entry| entry.holds == 0).and_then(Entry::stored);
-            let Some(copy) = unheld.map(|stored| self.copy(seq, stored.checksum)) else { continue };
+            let Some(stored) = unheld else { continue };
+            let (copy, is_kept) = (self.copy(seq, stored.checksum), stored.is_kept_for_recipes);
             if !services.store.park(copy, &mut services.cx) {
                 self.on_not_parked(seq, services.cx.now);
                 self.parking.push(services.cx.now + PARK_AFTER, seq);
-            } else if self.entry(seq).needs_precaution() {
+            } else if !is_kept && self.entry(seq).needs_precaution() {
                 self.loose.push(seq);
             }
         }
