@@ -59,7 +59,7 @@ pub(super) struct Stored {
     pub copies: SmallVec<[NodeId; 2]>,
     /// Those of them that are on disks that hang. It is boxed because there is hardly ever one.
     stuck: Option<Box<SmallVec<[NodeId; 2]>>>,
-    /// A rebuild has not matched, so if these copies are on suspects, wait to see what becomes of them.
+    /// A rebuild has not matched, or has lately failed. So if these copies are on suspects, wait to see what becomes of them.
     pub is_irreplaceable: bool,
     /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
     pub is_hedged: bool,

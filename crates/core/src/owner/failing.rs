@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::books::Books;
 use super::ending::RunEnd;
-use super::entry::{Stage, Value};
+use super::entry::{Entry, Stage, Value};
 use super::tasks::Phase;
 use super::{ending, exceptions, retries, securing, stalling, starting, unread};
 use crate::context::Services;
@@ -270,13 +270,16 @@ fn stop(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, how: Stop, servi
     ending::end_run(books, seq, RunEnd::Failed(how), services);
 }
 
-/// A copy on a suspect may yet come back. Failing that, readers get the error, and later ones try again.
+/// A copy on a suspect or a hung disk may yet come back, so its readers wait. Unless the value differed, the rebuild is tried
+/// again meanwhile. With no such copy, readers get the error, and later ones try again.
 pub(super) fn fail_rebuild(books: &mut Books, result: Seq, failure: &Arc<Failure>, services: &Services) {
     let entry = books.results.entry(result);
-    if let Some(stored) = entry.stored_mut() {
-        stored.is_irreplaceable = true;
-    } else {
-        entry.value = Value::Failed(failure.clone());
+    let has_differed = matches!(failure.cause, Cause::Nondeterministic { .. }) && !failure.is_provisional;
+    match entry.stored_mut() {
+        Some(stored) => stored.is_irreplaceable = true,
+        None => entry.value = Value::Failed(failure.clone()),
+    }
+    if entry.stored().is_none() || !has_differed {
         books.failed_rebuilds.push(services.cx.now + REBUILD_FAILURE_LASTS, result);
     }
     books.waiters.wake(result);
@@ -291,6 +294,10 @@ pub(super) fn expire(books: &mut Books, now: Time) {
     }
     while let Some(seq) = books.failed_rebuilds.pop_due(now) {
         forget_failure(books, seq, |_| true);
+        if let Some(stored) = books.results.get_mut(seq).and_then(Entry::stored_mut) {
+            stored.is_irreplaceable = false;
+            books.waiters.wake(seq);
+        }
     }
 }
 
