@@ -16,7 +16,11 @@ pub(super) fn is_doubted(books: &mut Books, seq: TaskSeq, outputs: &[Output], re
     if outputs.iter().all(|output| output.stored_bytes() == 0) {
         return false;
     }
-    if task.is_doubted() || outputs.iter().any(|output| output.doubt.is_some()) {
+    // A rebuild that gives the very values of a run that was trusted is trusted too, whatever else its worker has done.
+    let has_repeated = outputs.iter().enumerate().all(|(index, output)| {
+        results.get(seq.output(index)).is_none_or(|entry| entry.stage == Stage::Finished(Some(output.digest)))
+    }) && task.run.as_ref().is_some_and(|run| run.is_rebuild);
+    if task.is_doubted() || (!has_repeated && outputs.iter().any(|output| output.doubt.is_some())) {
         return true;
     }
     task.template.verify
