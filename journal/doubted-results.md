@@ -17,24 +17,28 @@ If one output of a task is doubted, all are. An output under 1 KiB needs nothing
 
 A doubted result is ready only once its owner's node has a copy. It keeps its recipe, and a rebuild is still compared.
 
-The runner's copy stays the one that is never evicted, and the owner's is a *spare*: it is spilled, and dropped only when the disk is full.
-So there is no budget to choose, and the owner's own `put` and `get` always come first. If the runner is lost, the owner's copy takes its place.
+**A held result has two copies that no store drops**: the runner's, and a *second* on the owner's node. The owner records which node has the second, and `review` in
+`precautions.rs` asks for a new one whenever there is none. If the runner is lost, the owner's copy takes its place, and is then enough.
 
-If the owner has no room, or drops its copy later, another node takes a spare copy, and the driver is warned once. If no node takes one within 3 s,
+If the owner has no room, another node takes the second copy, and the driver is warned once. A node with no room declines. If none takes one within 3 s,
 plus 0.1 s for each MB, the result is ready with one copy and its recipe, and the owner goes on trying. A download that breaks is tried again.
 The task runs again only if its runner is out of reach before anybody has seen the value.
+
+A node that drains, or whose memory and disk are full (`store/crowding.rs`), tells the owner, and keeps its second copy until another node has taken one.
+If eight nodes decline, or there is no other, the owner asks the first copy's node whether it still has it, and frees the second only on its word.
+So the owner's own `put` and `get` come first, unless that would take the last copy in reach.
 
 Steps of a chain do not wait for this, and do not run again for it ([R22](bugs/R22-chains-that-ran-again.md)).
 
 ## After the last hold
 
 - If only doubted tasks have read the value, it is freed. So a chain keeps its end, and its recipes.
-- If a plain result's recipe needs it, the owner keeps it like a dropped `put`, and its own recipe goes. Beyond a quarter of the
+- If a plain result's recipe needs it, the owner keeps it like a dropped `put`, with [its own recipe as a last resort](bugs/RA5-damaged-input-that-had-a-recipe.md). Beyond a quarter of the
   store, that happens only once it is on disk.
 
 Such a value is never evicted. So a plain result is doubted in place of its doubted inputs, which are then freed, if it is at most half their size,
 or if the dropped values that its owner keeps exceed their budget: an eighth of the store, or a quarter of the lineage budget if that is less.
-Its second copy is a spare, and crosses the owner's link like any other.
+Its second copy can be moved, and crosses the owner's link like any other.
 
 That is decided as its task ends, and an input counts only if the program has dropped it, or no other task has been given it. Doubt passes down no further.
 Otherwise one model object would send a whole job's results to its driver.
@@ -42,12 +46,11 @@ Otherwise one model object would send a whole job's results to its driver.
 ## What is left
 
 - Plain data that really differs from run to run is not found out in advance.
-- A full disk drops all its spare copies at once. Until another node has one, each of those results has one copy and its recipe.
-  With no other node that has room, it stays so.
+- If no other node has room, a second copy gives way to a value that must be stored. The result then has one copy and its recipe, until some node has room.
 - A result that is ready is not doubted afterwards. So dropped values can still exceed their budget, and fill a small disk: if the program drops them only after
   many of their readers have finished, if it holds each while several tasks read it, or in the seconds before those beyond a quarter of the store reach the disk and count.
 - A dropped value that the owner has no room for is only archived on other nodes, which may drop it.
-- After a runner's death, the owner's copies of its results are no longer spare, so they can leave a small disk with no room for a `put`.
+- After a runner's death, the owner's copies of its results are never moved, so they can leave a small disk with no room for a `put`.
 
 ## Cost
 

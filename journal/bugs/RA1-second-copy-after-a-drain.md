@@ -1,6 +1,6 @@
-# RA1: a drain leaves a doubted result with one copy (open)
+# RA1: a drain leaves a doubted result with one copy
 
-A loss. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+A loss. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -12,10 +12,11 @@ Later the other was killed, and every such result raised `NondeterministicTaskEr
 `find_heir` (`owner/copies.rs`) makes the node that has the other copy the heir, and `on_adopted` (`copies.rs:99`) then frees the draining node's. Only `on_dropped` and
 `on_node_lost` call `precautions::on_copy_lost`, so nobody asks for a new second copy. The mend for drains covers only a second copy that is on the owner's node.
 
-## Proposed fix
+## Fix
 
-For a result that needs its precaution, choose an heir that has no copy yet, if there is one. Otherwise call `precautions::take` after the draining node's copy is freed.
+A draining node's second copy is moved like one whose room is needed, and the heir of its first copy is not the node of the second, if there is any other. The owner
+checks for two copies after every adoption. See [the second copy](../doubted-results.md#the-second-copy). A drain now sends each such result once.
 
 ## Tests
 
-`test_a_doubted_result_has_two_copies_again_after_one_of_their_nodes_has_left`, in `tests/bugs/test_core_under_faults.py`.
+`test_a_doubted_result_has_two_copies_again_after_one_of_their_nodes_has_left`, in `tests/bugs/test_core_under_faults.py`. In the simulator, `doubted::a_drain_leaves_two_copies`.

@@ -1,6 +1,6 @@
-# RA4: after one failed rebuild, a result on a hung disk is never rebuilt (open)
+# RA4: after one failed rebuild, a result on a hung disk is never rebuilt
 
-A hang. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+A hang. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -12,9 +12,10 @@ waited 50 s later, with no error and no further try, beside two idle nodes. `exp
 `fail_rebuild` (`owner/failing.rs:277`) sets `is_irreplaceable` for any failure while a copy is listed, even a provisional one, and nothing clears it. `demand_in_turn`
 (`owner/starting.rs:69`) then starts no rebuild. For a suspect, a verdict ends that. A stuck copy has no verdict.
 
-## Proposed fix
+## Fix
 
-Set the flag for good only if the value differed. For any other failure, clear it after `REBUILD_FAILURE_LASTS` and wake the waiters.
+The mark lasts only if the value differed. After any other failure it is cleared in 10 s, and the waiters are woken. So a rebuild that always fails is tried again
+every 10 s, for as long as the disk hangs and somebody waits.
 
 ## Tests
 

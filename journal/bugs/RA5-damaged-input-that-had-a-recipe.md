@@ -1,6 +1,6 @@
-# RA5: a damaged copy of a dropped input loses a plain result, though both had recipes (open)
+# RA5: a damaged copy of a dropped input loses a plain result, though both had recipes
 
-A loss. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+A loss. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -11,9 +11,10 @@ The read raised `ObjectLostError`: "no task can rebuild it". With a dense array 
 
 `keep_for_recipes` (`owner/results/doubted.rs`) gives up a dropped doubted value's recipe, and the sweep frees the runner's copy. So a value that had two copies and a recipe has one copy on one disk.
 
-## Proposed fix
+## Fix
 
-Keep the recipe as a last resort, at least while it retains no kept values and the lineage is within its budget. A pack would do beyond that.
+The value keeps its recipe as a last resort. The history behind it counts against the lineage budget, and is packed like that behind a replica.
+The recipe still goes if it retains other kept values, and all those would exceed an eighth of the store. The value is then like a dropped `put`.
 
 ## Tests
 

@@ -1,6 +1,6 @@
-# RA7: a rebuild on a doubted worker leaves its dropped inputs on the driver (open)
+# RA7: a rebuild on a doubted worker leaves its dropped inputs on the driver
 
-An error in a sound program. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+An error in a sound program. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -12,9 +12,10 @@ called `get_runtime_context`. The driver then kept every rebuilt input, and its 
 A rebuild's outputs are doubted like a first run's (`owner/ending.rs:181`), but `commit` marks only a first run's task (`ending.rs:280`), and `replaces_inputs` skips rebuilds (`ending.rs:182`).
 So each rebuilt input seems to have a plain reader, and `keep_for_recipes` keeps it for good, in place of a recipe that has just been shown to work.
 
-## Proposed fix
+## Fix
 
-Do not doubt a rebuild whose first run was not doubted and whose digest matches it. Otherwise mark its task as for a first run.
+What a worker says of its outputs is ignored if they are a rebuild's, have the digests of the run before, and the first run was not doubted. A rebuild that
+differs before anybody has seen the value is doubted as before.
 
 ## Tests
 

@@ -1,6 +1,6 @@
-# RA9: second copies push each other out for ever (open)
+# RA9: second copies push each other out for ever
 
-Endless work. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+Endless work. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -12,9 +12,10 @@ they were watched. Disks kept swinging between half full and full, so which resu
 A node adopts a second copy as it would a draining node's only one (`store/mod.rs:435`), so a full disk drops its spares to make room (`store/shelf.rs:263`). Each result that has
 lost its second copy then asks again (`owner/precautions.rs:139`, and every 3 s at `:154`). Only the owner's own node checks `has_room_to_spare`.
 
-## Proposed fix
+## Fix
 
-Let `Adopt` say that the copy is a spare, and have a node decline one for which it has no room to spare. Lengthen the pause between tries.
+A node is told that a copy is a second (`TakeSecond`), and declines it if it has no room. Such a download never has another second copy moved.
+See [the second copy](../doubted-results.md#the-second-copy). The owner still asks one node every 3 s for each result that lacks a second copy.
 
 ## Tests
 

@@ -30,7 +30,7 @@ pub(super) fn is_doubted(books: &mut Books, seq: TaskSeq, outputs: &[Output], re
 }
 
 /// Whether a first run's outputs are doubted so that its doubted inputs need not be kept for its recipe. Those would never
-/// be evicted, whereas the outputs' second copies are spares. It is so if the outputs are far smaller, or too much is kept.
+/// be evicted, whereas the outputs' second copies can be moved. It is so if the outputs are far smaller, or too much is kept.
 pub(super) fn replaces_inputs(books: &Books, seq: TaskSeq, outputs: &[Output], services: &Services) -> bool {
     let task = books.tasks.get(seq).expect("it has a run");
     // One that the program holds and shares among tasks, such as a model, must not send all their results to the owner.

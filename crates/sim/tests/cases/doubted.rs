@@ -1,6 +1,8 @@
 //! A result that a rebuild might not match has a second copy. Keeping it fails no task, and runs none twice.
 
-use tenure_sim::plan::{Manner, Nature, Pick, Step, Task};
+use std::time::Duration;
+
+use tenure_sim::plan::{Fault, Manner, Nature, Pick, Step, Task};
 
 use crate::script::*;
 
@@ -105,7 +107,7 @@ fn followers_are_void_if_their_leaders_outputs_are_lost_on_the_way() {
     let steps =
         [submit(leader, &[], &[]), submit(link(), &[0], &[]), submit(link(), &[1], &[]), get(2), get(0)];
     let mut script = Script::new(1, steps).at(1.0, crash(1, Manner::Plain));
-    script.0.pace.transfer_per_mib = std::time::Duration::from_secs(30);
+    script.0.pace.transfer_per_mib = Duration::from_secs(30);
     script.check_until_seen("task: run again", 3, is_read);
 }
 
@@ -123,5 +125,35 @@ fn an_owner_with_no_room_has_another_node_take_the_second_copy() {
         is_read(report);
         saw(report, "task: run again", ..1);
         saw(report, "driver: warned of no room for a doubted result", 1..=1);
+    });
+}
+
+/// Slot 1 makes doubted results for a driver whose store and disk each have room for two. Any node reads them at the end.
+fn with_a_small_driver(nodes: usize, results: usize, meanwhile: impl IntoIterator<Item = Step>) -> Script {
+    let anywhere = || Task::new([], vec![value(SMALL, &[])]);
+    let read = |place| [submit(anywhere(), &[place], &[]), Step::Get(vec![Pick::Recent(0)])];
+    let made = (0..results).map(|_| submit(doubted(leaf(1)), &[], &[]));
+    let reads = || (0..results).flat_map(read);
+    let steps = made.chain(reads()).chain(meanwhile).chain(reads()).chain((0..results).map(release));
+    let mut script = Script::new(nodes, steps.collect::<Vec<_>>());
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
+    script
+}
+
+#[test]
+fn a_drain_leaves_two_copies() {
+    for (leaves, dies) in [(1, 2), (1, 3), (2, 1), (3, 1)] {
+        let drain = Fault::Drain { slot: leaves, restart_after: Duration::from_secs(100) };
+        let script = with_a_small_driver(3, 12, [sleep(60.0)]).at(20.0, drain);
+        script.at(40.0, crash(dies, Manner::Plain)).check(|report| saw(report, "task: run again", ..1));
+    }
+}
+
+#[test]
+fn a_full_disk_does_not_drop_the_last_copy_in_reach() {
+    let script = with_a_small_driver(3, 4, [sleep(5.0), put(LARGE, &[]), put(LARGE, &[]), sleep(30.0)]);
+    script.at(4.0, crash(1, Manner::Silent)).check(|report| {
+        is_read(report);
+        saw(report, "task: run again", ..1);
     });
 }
