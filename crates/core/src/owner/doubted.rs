@@ -16,7 +16,11 @@ pub(super) fn is_doubted(books: &mut Books, seq: TaskSeq, outputs: &[Output], re
     if outputs.iter().all(|output| output.stored_bytes() == 0) {
         return false;
     }
-    if task.is_doubted() || outputs.iter().any(|output| output.doubt.is_some()) {
+    // A rebuild that gives the very values of a run that was trusted is trusted too, whatever else its worker has done.
+    let has_repeated = outputs.iter().enumerate().all(|(index, output)| {
+        results.get(seq.output(index)).is_none_or(|entry| entry.stage == Stage::Finished(Some(output.digest)))
+    }) && task.run.as_ref().is_some_and(|run| run.is_rebuild);
+    if task.is_doubted() || (!has_repeated && outputs.iter().any(|output| output.doubt.is_some())) {
         return true;
     }
     task.template.verify
@@ -26,7 +30,7 @@ pub(super) fn is_doubted(books: &mut Books, seq: TaskSeq, outputs: &[Output], re
 }
 
 /// Whether a first run's outputs are doubted so that its doubted inputs need not be kept for its recipe. Those would never
-/// be evicted, whereas the outputs' second copies are spares. It is so if the outputs are far smaller, or too much is kept.
+/// be evicted, whereas the outputs' second copies can be moved. It is so if the outputs are far smaller, or too much is kept.
 pub(super) fn replaces_inputs(books: &Books, seq: TaskSeq, outputs: &[Output], services: &Services) -> bool {
     let task = books.tasks.get(seq).expect("it has a run");
     // One that the program holds and shares among tasks, such as a model, must not send all their results to the owner.
