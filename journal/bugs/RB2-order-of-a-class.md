@@ -16,7 +16,7 @@ Files and lines are those of fb957a63.
 
 ## Fix
 
-The body is sent and assigned in the order of `vars(cls)` (`_classes._whole_body`). Special methods that loading needs early keep their early place.
+The body is sent and assigned in the order of `vars(cls)` (`_classes._whole_body`). Special names are sorted and come first, so that a copy has its original's digest.
 An Executor's worker puts them in order once it has loaded them (`_classes.reorder`).
 
 ## Tests

@@ -139,7 +139,9 @@ def _whole_body(cls: type, body: Attributes) -> Attributes:
     own = vars(cls).copy()
     left_out = {name: it for name, it in own.items() if name not in body and _is_repeated(cls, name, it)}
     whole = body | left_out
-    return {name: whole[name] for name in own if name in whole} | body
+    # A copy gets the special names in another order, and must have the same digest.
+    special = sorted(name for name in whole if name[:1] == name[-1:] == "_")
+    return {name: whole[name] for name in (*special, *own) if name in whole} | body
 
 
 def _is_repeated(cls: type, name: str, value: object) -> bool:
