@@ -31,7 +31,7 @@ from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
-from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
+from tenure._writable import SMALL_BYTES, CallPickler, has_shared_memory, read_only, writes_to_shared_memory
 
 _LARGEST_BASE_BYTES = 16 << 20
 
@@ -412,11 +412,15 @@ class _PiecePickler(_HolderPickler):
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
             own = {name: it for name, it in vars(obj).items() if name[:1] != "_"}
-            if type(copy := obj.copy()) is not type(obj):  # Its class has no `_constructor` of its own.
+            copy = obj.copy(deep=not has_shared_memory(obj))  # A deep copy would take a write to that.
+            if type(copy) is not type(obj):  # Its class has no `_constructor` of its own.
                 object.__setattr__(copy, "__class__", type(obj))
                 copy.__finalize__(obj)
             return _with_attributes(copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
         if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
+            if writes_to_shared_memory(obj):
+                vars(copy := obj.copy(order="K")).update(vars(obj))
+                return read_only, (copy,)
             return _with_attributes(obj.__reduce__(), vars(obj))
         if type(type(obj).__new__) is FunctionType and _is_made_of_its_attributes(type(obj)):
             # A fork would not run it, and a singleton's reads an attribute that is yet to be loaded.

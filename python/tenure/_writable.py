@@ -69,7 +69,8 @@ def writes_to_shared_memory(value: Any) -> bool:
     numpy = sys.modules.get("numpy")
     if numpy is None or not issubclass(type(value), numpy.ndarray) or not value.flags.writeable:
         return False
-    while isinstance(value, numpy.ndarray | memoryview):
+    # `as_strided` puts an object with an array's interface between a view and its array.
+    while isinstance(value, memoryview) or (hasattr(value, "__array_interface__") and hasattr(value, "base")):
         if isinstance(value, numpy.memmap) and value.mode == "c":
             return False
         value = value.obj if isinstance(value, memoryview) else value.base
@@ -148,10 +149,15 @@ def writable(value: T) -> T:
 
 def guarded(value: object) -> object:
     """The value itself, or if it has an array over shared memory, a form in which that arrives read-only."""
+    return Writable(value, GuardingPickler) if has_shared_memory(value) else value
+
+
+def has_shared_memory(value: object) -> bool:
+    """Whether any array inside it is over shared memory, or stands in for that."""
     pickler = GuardingPickler(_Nowhere(), protocol=5, buffer_callback=lambda _: None)
     with contextlib.suppress(Exception):  # Whoever stores it will say why it cannot be pickled.
         _pickling.dump(pickler, value)
-    return Writable(value, GuardingPickler) if pickler.has_guarded else value
+    return pickler.has_guarded
 
 
 class _Nowhere:

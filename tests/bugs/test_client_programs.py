@@ -428,6 +428,7 @@ def test_a_global_that_is_its_own_dict_of_attributes_stays_one(printed, way):
 VIEWS = {
     "control-array": "mapped",
     "records": "mapped.view([('price', 'f8')], numpy.recarray)",
+    "attributes": "mapped.view(type('Prices', (numpy.ndarray,), {})); OUT.unit = 'GBP'",
     "masked": "numpy.ma.array(mapped)",
     "strided": "numpy.lib.stride_tricks.as_strided(mapped)",
     "frame": "pandas.DataFrame(mapped, copy=False)",
@@ -437,7 +438,7 @@ VIEWS = {
 @pytest.mark.parametrize("way", POOLS)
 @pytest.mark.parametrize("view", VIEWS)
 def test_a_calls_write_to_a_mapped_file_arrives_or_raises(printed, tmp_path, view, way):
-    """Only a plain array over the file is made read-only. Any other view is a copy that takes the write."""
+    """Only a plain array over the file was made read-only. Any other view was a copy that took the write."""
     outcome = printed(
         f"""
         import numpy
