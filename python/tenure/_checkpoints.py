@@ -37,6 +37,9 @@ from tenure._script_copy import Parcel, State
 from tenure._surroundings import Changes
 from tenure._writable import SMALL_BYTES, WritablePickler, writes_to_shared_memory
 
+_MOST_EXTRA_BYTES = 32 << 20
+"""Of caches, and of what changed variables only share. All of it is sent again after each change."""
+
 
 class _Inside(NamedTuple):
     """Of a variable that cannot be pickled, or that is a cached function."""
@@ -92,8 +95,11 @@ class Checkpoint(NamedTuple):
     """A string says why they cannot be pickled. `None` says that they are as in the last checkpoint."""
 
     @staticmethod
-    def missing(last: "Checkpoint | None", turn: int, why: str) -> "Checkpoint":
-        return Checkpoint(last.worker if last else b"", last.node if last else None, turn, None, "", [], why)
+    def missing(last: "Checkpoint | None", turn: int, node: int | None, why: str) -> "Checkpoint":
+        """`node` is where that call has run, if that is known."""
+        if last is not None and node in (None, last.node):
+            return Checkpoint(last.worker, last.node, turn, None, "", [], why)
+        return Checkpoint(b"", node, turn, None, "", [], why)
 
     def following(self, last: "Checkpoint | None") -> "Checkpoint":
         """The form in which the caller keeps it."""
@@ -123,10 +129,12 @@ class _Tracker:
         self._environment: set[str] = set()
         self._folder: object = None
 
-    def resume(self, last: Checkpoint | None, turn: int) -> None:
+    def resume(self, last: Checkpoint | None, turn: int, retries_exceptions: bool) -> None:
         is_current = last is None or last.worker == self._worker
         is_current |= last is not None and last.process is None and last.turn == self._turn
-        if self._turn is not None and (not is_current or (turn == self._turn and self._has_returned)):
+        # Only a retry that the program has asked for may start from what the failed attempt has left.
+        is_repeat = turn == self._turn and (self._has_returned or not retries_exceptions)
+        if self._turn is not None and (not is_current or is_repeat):
             # It has run a call that does not count, which cannot be undone. A new worker will get this one.
             os._exit(1)
         if last is not None and not is_current:
@@ -198,9 +206,11 @@ class _Tracker:
         unchanged = Checkpoint(self._worker, node, self._turn, process, version, [], None)
         if last is not None and (last.worker, last.version) == (self._worker, version):
             return unchanged
+        own = (it for at, (_, it) in self._seen.items() if at in self._changed and type(at[0]) is not _Inside)
         try:
             variables = self._unmovable or _pack(
-                _values_to_move(self._seen, self._changed) | dict.fromkeys(deleted, _Deleted)
+                _values_to_move(self._seen, self._changed) | dict.fromkeys(deleted, _Deleted),
+                _MOST_EXTRA_BYTES + sum(it.size_bytes for it in own),
             )
         except Exception as error:
             variables = str(error)
@@ -327,11 +337,13 @@ def _objects_of_pieces(besides: Container[_Place]) -> dict[int, tuple[int, int]]
     return {id(it): (number, at) for number, piece in pieces for at, it in enumerate(piece.objects)}
 
 
-def _pack(values: dict[_Place, object]) -> Parcel:
+def _pack(values: dict[_Place, object], most_bytes: int) -> Parcel:
     pieces, others = _script_copy.current.pieces(), _objects_of_pieces(besides=values)
     values |= {it: (values[it], pieces[it[1]].objects) for it in values if it[0] is None}
     values |= {it: _contents_of(values[it]) for it in values if type(it[0]) is _Inside}
     data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
+    if len(data) + sum(map(len, buffers)) > most_bytes:
+        raise TypeError(f"over {_MOST_EXTRA_BYTES >> 20} MiB is cached, or shared with a changed variable")
     return Parcel((data, [bytes(buffer) for buffer in buffers]), handles, [], frozenset(), [])
 
 

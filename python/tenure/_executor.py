@@ -263,7 +263,8 @@ class Executor(concurrent.futures.Executor):
         self._check_session()
         self._turn += 1
         last, task = self._checkpoint, self._task.options(name=name)
-        handle = call.submit(task, *[last, self._turn] * self._has_checkpoints, home=last and last.node)
+        in_turn = [last, self._turn, bool(task._options.retry_exceptions)] if self._has_checkpoints else []
+        handle = call.submit(task, *in_turn, home=last and last.node)
         events = self._events
         handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
         self._running[future] = handle
@@ -272,7 +273,7 @@ class Executor(concurrent.futures.Executor):
         try:
             if (error := outcome.exception()) is not None:
                 if not isinstance(error, _ENDS_OF_A_WORKER):
-                    self._note(self._report_in(_task_errors.as_raised(error)))
+                    self._note(self._report_in(error))
                 raised = self._as_raised(error)
                 if not isinstance(error, TaskError) or isinstance(raised, BrokenProcessPool):
                     self._note_lost(future, raised)
@@ -287,8 +288,9 @@ class Executor(concurrent.futures.Executor):
 
     def _report_in(self, error: BaseException) -> _Report:
         """The result may not have arrived, or an exception's own pickle may have left the report out."""
+        node, error = _task_errors.node_of(error), _task_errors.as_raised(error)
         why = f"a call has ended in {type(error).__name__}, which says nothing of that"
-        missing = _checkpoints.Checkpoint.missing(self._checkpoint, self._turn, why)
+        missing = _checkpoints.Checkpoint.missing(self._checkpoint, self._turn, node, why)
         unknown = missing if self._has_checkpoints else None
         report: _Report = vars(error).pop(_REPORT_ATTRIBUTE, _Report(unknown, None))
         return report
@@ -337,12 +339,13 @@ def _run_in_turn(
     load: Callable[[], Callable[[], object]],
     last: _checkpoints.Checkpoint | None,
     turn: int,
+    retries_exceptions: bool,
 ) -> tuple[Writable, _Report]:
     tracker = _checkpoints.tracker()
     _detach_reports()
     try:
         _pool.prepare(start, None)
-        tracker.resume(last, turn)
+        tracker.resume(last, turn, retries_exceptions)
         _pool.prepare(start, state)
         call = load()
         with tracker.watching(state, turn):

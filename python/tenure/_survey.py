@@ -41,6 +41,7 @@ class Survey(NamedTuple):
     mark: object
     """Changes when the value does, apart from what is behind its opaque objects."""
     can_be_pickled: bool = True
+    size_bytes: int = 0
 
 
 def of(value: object, opaque: Objects) -> Survey:
@@ -54,7 +55,7 @@ def of(value: object, opaque: Objects) -> Survey:
     sums = [zlib.crc32(each.raw()) for each in pickler.buffers]
     mark = _native.checksum(pickler.file.getvalue()), sums, [each.hex() for each in handles]
     is_code = all(issubclass(type(it), _CODE + _OF_THE_INTERPRETER) for it in pickler.opaque.values())
-    return Survey(mark, can_be_pickled=is_code)
+    return Survey(mark, is_code, pickler.file.tell() + sum(each.raw().nbytes for each in pickler.buffers))
 
 
 def behind(opaque: Objects, left_out: Container[int]) -> Iterator[tuple[object, list[object], object]]:

@@ -155,6 +155,12 @@ def as_raised(error: BaseException) -> BaseException:
     return cause
 
 
+def node_of(error: BaseException) -> int | None:
+    """Where a task has raised it."""
+    origin = vars(error).get("_tenure_origin")
+    return None if origin is None else int(origin[-1], 16)
+
+
 def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | None:
     links: deque[types.TracebackType] = deque(maxlen=_INNERMOST_FRAMES)
     while trace is not None:
