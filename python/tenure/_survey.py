@@ -34,6 +34,9 @@ _OF_THE_INTERPRETER = (
 Objects = dict[int, object]
 """By `id`."""
 
+_Reductions = dict[int, tuple[object, Any]]
+"""By `id`, each object and what it was reduced to."""
+
 
 class Survey(NamedTuple):
     """It refers to no object, since a call may count on a file being closed as soon as it is dropped."""
@@ -44,9 +47,9 @@ class Survey(NamedTuple):
     size_bytes: int = 0
 
 
-def of(value: object, opaque: Objects) -> Survey:
+def of(value: object, opaque: Objects, reductions: _Reductions | None = None) -> Survey:
     """Adds the value's opaque objects to `opaque`."""
-    pickler = _Pickler()
+    pickler = _Pickler(reductions)
     try:
         handles = _pickling.dump(pickler, value)
     except Exception:  # It is nested too deeply, or a thread is changing it.
@@ -61,12 +64,14 @@ def of(value: object, opaque: Objects) -> Survey:
 def behind(opaque: Objects, left_out: Container[int]) -> Iterator[tuple[object, list[object], object]]:
     """Each opaque object that these lead to, with what it hides and a mark of that."""
     waiting, seen = dict(opaque), Objects()
+    # An object's `__reduce__` may make a new closure over it each time, and then the walk would never end.
+    reductions = _Reductions()
     while waiting:
         key, obj = waiting.popitem()
         if key not in seen and key not in left_out:
             seen[key] = obj
             if hidden := _hidden_in(obj):
-                yield obj, hidden, of(hidden, waiting).mark
+                yield obj, hidden, of(hidden, waiting, reductions).mark
 
 
 def _hidden_in(obj: Any) -> list[object]:
@@ -141,8 +146,8 @@ def _memory_of(obj: object) -> bytes:
 
 
 class _Pickler(_script_copy.FingerprintPickler):
-    def __init__(self) -> None:
-        self.file, self.buffers = io.BytesIO(), list[Any]()
+    def __init__(self, reductions: _Reductions | None = None) -> None:
+        self.file, self.buffers, self._reductions = io.BytesIO(), list[Any](), reductions
         super().__init__((), self.file, protocol=5, buffer_callback=self.buffers.append)
         self.opaque: Objects = {}
         self.named: set[int] = set()
@@ -156,9 +161,21 @@ class _Pickler(_script_copy.FingerprintPickler):
             self.bases.append(base)
         if not issubclass(type(obj), _CODE + _OF_THE_INTERPRETER):
             with contextlib.suppress(Exception):
-                return self._reduce(obj)
+                return (
+                    self._reduce(obj)
+                    if self._reductions is None
+                    else self._reduce_once(obj, self._reductions)
+                )
         self.opaque[id(obj)] = obj
         return id, (id(obj),)
+
+    def _reduce_once(self, obj: Any, known: _Reductions) -> Any:
+        """The fourth and fifth parts are iterators over its items, which a pickle uses up."""
+        if id(obj) not in known:
+            parts = enumerate(self._reduce(obj))
+            known[id(obj)] = obj, [list(it) if at in (3, 4) and it is not None else it for at, it in parts]
+        parts = enumerate(known[id(obj)][1])
+        return tuple(iter(it) if at in (3, 4) and it is not None else it for at, it in parts)
 
     def _reduce(self, obj: Any) -> Any:
         if (reduced := super().reducer_override(obj)) is NotImplemented:

@@ -100,6 +100,21 @@ def test_an_exception_that_may_be_retried_uses_one_retry(local, trace):
         assert pool.submit(connect).result() == trace.notes("attempt")[0].pid
 
 
+@pytest.mark.parametrize("maker", [pytest.param("Curve", id="control"), "lambda: type(self)()"])
+def test_a_call_ends_although_the_pickle_of_a_global_makes_a_closure_over_it(site, maker):
+    site.write(
+        "home/job/state.py",
+        f"class Curve:\n    def __reduce__(self): return {maker}, ()\nCURVE = Curve()\ndef call(): return 1",
+    )
+    site.add_nodes()
+    driver = site.start("""
+        import state
+        pool = tenure.Executor(1)
+        report(outcome(lambda: pool.submit(state.call).result(timeout=30)))
+        """)
+    assert driver.read() == 1
+
+
 ONLY_READ = {
     "control": ("rate = functools.cache(lambda: 3)", "return rate()"),
     "a cached client": (
