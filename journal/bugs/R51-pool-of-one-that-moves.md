@@ -43,3 +43,24 @@ compares what the collector says the object refers to, and the object's own memo
 A call waits for a busy node while others are idle. Some moves that happened to be right now raise, as after writing to an open log or using a thread pool in a global.
 Variables that share an object with a changed one, and the entries of caches, go to the caller too. On a busy machine, a call that changes a global took 27 ms for 21 with a small
 module, and 610 ms for 62 if the module also had a list of 200,000 dicts. The protocol has changed.
+
+## Review
+
+About 100 small programs were compared with the standard pool and with the earlier build, with the worker killed half way, and a counter ran while its node was paused, stopped or killed.
+`_cache_entries.py` moved 4,000 random caches exactly on each of Python 3.11, 3.12 and 3.13. The tests are in `tests/bugs/test_pool_moves.py`.
+
+Four regressions were mended. Only the third needs a fault.
+
+- **Every call raised `ObjectStoreFullError`** if a cache held a table larger than the store, or a changed variable had a slice or a part of one. Caches and what is only shared
+  may now add 32 MiB to a checkpoint. Beyond that nothing is sent, and a move raises.
+- **A busy node broke a pool whose first call had raised `JSONDecodeError`.** That exception's pickle leaves out the checkpoint, and with it the node. The node is now taken from the task's error.
+- **Such a call was forgotten** if it ran elsewhere while the first worker was paused, since the next call went back there. The same change mends that.
+- **The first call never ended** if a global's `__reduce__` or `__getstate__` made a closure over it. The survey now reduces each object once.
+
+These are open:
+
+- **Moves that were right now raise** (`have_only_read`): after a call has cached a connection or an object with a lock, filled a cache under `staticmethod`, `property` or a decorator, or a
+  closure's own memo, or used a global cursor or a lock of `multiprocessing`. So do those with over 32 MiB in caches, which is the price of the first mend.
+- **A move drops a link and raises nothing** (`link_that_a_pickle_does_not_show`), as it did before: `dict.keys()`, `numpy.frombuffer` or a weak reference to a changed variable, and a module's own
+  name for `os.environ`.
+- With no test: a cached read-only array is writable after a move, and `cache_info()` counts afresh. A cache that grows is sent whole after each call, until it has 32 MiB.

@@ -38,3 +38,9 @@ A graph that stores into the very region that it reads is still not safe to repe
 ## Cost
 
 The refused writers are refused on one machine too. Each result is pickled once more, without copying its arrays. A slice of a writable map is read-only for tasks and for the caller.
+
+## Review
+
+35 programs of joblib and Dask were compared with loky and with Dask's synchronous scheduler, and graphs over mapped files were rebuilt after their node was killed.
+Apart from the refusals, one answer differed: `store(..., return_stored=True)` returns the right array, but leaves a target in memory unfilled and raises nothing.
+Other views of a mapped file were still copied, which is [RB4](RB4-other-views-of-a-mapped-file.md).

@@ -18,4 +18,5 @@ None has been tried yet, for lack of time. The tester's notes propose one.
 
 ## Tests
 
-The case of R97 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. That of `Executor(1)` passes only because its cancelled call leaves no checkpoint, so the later ones raise `BrokenProcessPool`. `pytest --runxfail tests/bugs -k "starts_no_more_calls"` runs those and their controls.
+The 2 cases of R97 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. The pool there has two workers, since an `Executor(1)` hides the bug: its cancelled call takes the worker
+with it and leaves no checkpoint, so the later calls are still submitted, but raise `BrokenProcessPool`. `pytest --runxfail tests/bugs -k "starts_no_more_calls"` runs those and their controls.

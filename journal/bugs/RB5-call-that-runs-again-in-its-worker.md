@@ -1,4 +1,4 @@
-# RB5: `Executor(1)` applies a call twice if it runs again in the same worker (open)
+# RB5: `Executor(1)` applies a call twice if it runs again in the same worker
 
 Found by a tester, in the review of fb957a63.
 
@@ -10,14 +10,19 @@ The error stays in all later calls. The answers are right if both attempts retur
 
 ## Cause
 
-Files and lines are those of fb957a63. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of fb957a63.
 
 Spoiled outputs make the task run once more (`owner/repeats.rs:135`). `_Tracker.resume` (`_checkpoints.py:107`) restores nothing if the last checkpoint is this worker's own, or if there is none, although the worker has run an attempt since.
 
 ## Fix
 
-Proposed, and not tried. Number the checkpoints. A worker that has begun a call since the one that it is given, and whose own is not the newest, must be retired, and the call sent to a new one.
+Calls are numbered ([R51](R51-pool-of-one-that-moves.md)). A worker that is given a call a second time exits, and a new one goes on from the last checkpoint.
+At first it did so only if the earlier attempt had returned. Now it also does if that has raised, unless the executor has `retry_exceptions`.
 
 ## Tests
 
-The cases of RB5 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "counts_a_call_once"` runs those and their controls.
+`counts_a_call_once` in `tests/bugs/test_client_programs.py`, and `may_be_retried_uses_one_retry` in `test_pool_moves.py`.
+
+## Cost
+
+The exit uses one retry. With `retry_exceptions`, a call that runs again sees what its failed attempt has changed, as it would in a loop.

@@ -194,11 +194,15 @@ def test_a_function_that_a_call_returns_is_the_scripts_own(printed, pool):
 
 @pytest.mark.parametrize("way", ["control", "executor", "threads"])
 def test_a_cancelled_task_starts_no_more_calls(local, trace, way):
-    """Its pool goes on to submit every queued call, and they all run to their ends."""
+    """Its pool goes on to submit every queued call, and they all run to their ends.
+
+    An `Executor(1)` would hide that: its cancelled call leaves no checkpoint, so the later ones raise.
+    """
+    at_once = 2 if way == "executor" else 1
 
     def step(number):
         trace.note("step")
-        if number == 0:
+        if number < at_once:
             trace.stop_at("first")
 
     def call(number):
@@ -208,13 +212,13 @@ def test_a_cancelled_task_starts_no_more_calls(local, trace, way):
     def parent():
         if way == "control":
             return [call(number) for number in range(10)]
-        with tenure.Executor(1) if way == "executor" else ThreadPoolExecutor(1) as pool:
+        with tenure.Executor(2) if way == "executor" else ThreadPoolExecutor(1) as pool:
             futures = [pool.submit(step if way == "executor" else call, it) for it in range(10)]
             trace.note("submitted")
             return [future.result() for future in futures]
 
     result = parent.remote()
-    trace.wait_for("first")
+    trace.wait_for("first", at_once)
     if way != "control":
         trace.wait_for("submitted")
     tenure.cancel(result)
@@ -223,7 +227,7 @@ def test_a_cancelled_task_starts_no_more_calls(local, trace, way):
     deadline = time.monotonic() + 5
     while trace.count("step") < 10 and time.monotonic() < deadline:
         time.sleep(0.05)
-    assert trace.count("step") == 1
+    assert trace.count("step") == at_once
 
 
 @pytest.mark.parametrize("recursive", [pytest.param(False, id="control"), pytest.param(True, id="recursive")])
