@@ -39,3 +39,18 @@ While a task's submitter is paused or cut off, the task's calls may each wait 1.
 
 The protocol has three new messages. An attempt that ends before its children costs two of them, and one that waits for its children costs none.
 An endless chain of tasks that each submit the next is remembered for as long as one of its ancestors is running.
+
+## Review
+
+Two regressions were found, and mended. Their tests are in `tests/bugs/test_held_up_tasks.py`.
+
+- **A late attempt that had opened its file in native code was killed at its next submit**, and the finished file stayed empty. A pause of 3 s was enough.
+  A worker that is part-way through a file, by the rule of `workers/writes.rs`, now submits without waiting. Its children count as repeats. The test is `with_its_file_open`.
+  As in W70, that rule misses a library that has begun to write at chosen offsets.
+- **A task that only submitted was killed, and ran again**, once its submitter had been silent for 25 s with no head. That kill is now only for waits that have no other end.
+  The test is `killed_for_submitting`.
+
+Nothing was found by random nested programs that rewrite a file, while nodes were killed, paused and cut off, the head restarted and the driver paused. With no fault, no task ran twice.
+Submits from callbacks, threads, `asyncio` and a signal handler did not stall. One `cancel` ended a chain of 36,000 tasks that each submit the next, and let every `finally` finish.
+
+What is left: a node keeps about 80 bytes for each child of a running task, even a finished one, where it kept under 20. Those children are needed only for a second, forced `cancel`.

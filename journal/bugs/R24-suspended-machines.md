@@ -22,7 +22,7 @@ Files and lines are those of e9aff426.
 ## What is left
 
 A virtual machine may stop all three clocks, and put its date right only later. Until then, an attempt that was queued
-may start on what is left of its lease, though it writes nothing through Python. And an owner there may free a named value that was loaded
+may start on what is left of its lease, though it writes nothing through Python, unless the pause came within 50 ms of another such write. And an owner there may free a named value that was loaded
 during the pause, whose reader then gets `ObjectFreedError`. Asking the head before each such value is freed is left to try.
 
 ## Tests
@@ -32,4 +32,12 @@ What is left is only reasoned. A library that stopped every clock did not show i
 
 ## Cost
 
-Each write that waits for a lease now takes a round trip to the submitter. On one machine, 2,000 appends took 0.06 s before and after. A step of the date keeps named values for 6 s more.
+A write that waits for a lease now takes a round trip to the submitter, at most once in 50 ms. On one machine, 2,000 appends took 0.06 s before and after. A step of the date keeps named values for 6 s more.
+
+## Review
+
+A round trip for every write was a regression, with no fault. On a node 20 ms from its driver, removing 1,000 files took 21 s, where it had taken 0.02 s.
+A time limit stops in each such wait, so one of 2 s ended a loop that rewrites a file after 15 s. A run of writes now asks once in 50 ms, by two clocks, as a run of submits does.
+That opens no new gap for a busy writer, which already trusted an answer that was on its way when every clock stopped. Such a loop still outlasts its limit by its round trips.
+
+The tests are `round_trip_for_each_file` and `loop_that_rewrites_a_file` in `tests/bugs/test_held_up_tasks.py`. A step of the date was not tried.

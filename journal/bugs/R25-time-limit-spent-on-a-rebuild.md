@@ -29,3 +29,11 @@ weighed, and not built: a limit would then never end a task whose child hangs. H
 ## Cost
 
 A timed task's read that has to wait asks two questions for each result, and not one. A limit no longer ends a task that waits for a slow download, or for a rebuild that hangs.
+
+## Review
+
+A child's write now waits for the driver (W70), and its parent's clock ran meanwhile. So a driver that was paused for 10 s failed a parent with `timeout=8`, which was a regression.
+A timed task that read a finished value of that driver failed too, as it had before. A node now keeps a lease from the driver while a timed task is blocked,
+and stops the clock while that goes unanswered, for up to 25 s. The test is `use_up_the_time_limit` in `tests/bugs/test_held_up_tasks.py`.
+
+The clock still runs while a finished value's owner is on another node that is silent, since only the owner can say that it has finished. That is reasoned.

@@ -86,3 +86,8 @@ If it spun, or polled every 10 ms, it was never taken for stalled. The next run 
 
 That regression stays. It takes a lock and an endless loop as well as the fault, and it is a wait. The old bug took only a hang with the file open, and left that file short with no error.
 `polls_under_a_lock` in `tests/bugs/test_checked.py` shows it, and is expected to fail. Killing such a repeat after the second wait is left to try.
+
+## Review of the third run with `backup=False`
+
+`a_repeat_that_hangs_delays_its_result_only_for_a_while` is as strict as it was. The result now comes after 25 to 26 s, of which the third run takes 3 s.
+So the limit of 28 s leaves the margin that 25 s left, and a second wait for the repeat would still fail it. The count of runs is still exact.

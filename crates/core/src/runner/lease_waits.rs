@@ -4,7 +4,7 @@
 //! file, starts a subprocess or submits a task, and before it calls a function that was slow to load. Everything else runs on,
 //! so a submitter that is only paused loses no work. If the task turns out to have succeeded, the worker is killed instead.
 //!
-//! A write trusts no clock, and takes a lease that was asked for after it began to wait. It takes one from the job's driver too,
+//! A run of writes trusts no clock, and takes a lease that was asked for after it began to wait. It takes one from the job's driver too,
 //! since the submitter may be an attempt that has itself been given up, on this side of a cut. That fences a child too,
 //! so a submit waits only until its submitter would be suspected, and a job goes on while its driver is away.
 //!
@@ -21,7 +21,7 @@ use crate::{LeasePurpose, ProcessId, Reply, RequestId, Time};
 
 /// A worker is killed if its submitter has not answered for this long. No verdict may ever reach this node, and the task
 /// holds a CPU, and perhaps a lock that its replacement needs. A driver that is silent for so long loses its running work anyway.
-const PATIENCE: Duration = DRIVER_GRACE_PERIOD.saturating_add(Duration::from_secs(6));
+pub(super) const PATIENCE: Duration = DRIVER_GRACE_PERIOD.saturating_add(Duration::from_secs(6));
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LeaseWait {
@@ -73,7 +73,7 @@ impl Runner {
         let driver = worker.job.id.driver();
         worker.lease_waits.retain_mut(|wait| {
             let since = if wait.purpose == LeasePurpose::Write { wait.began } else { Time::default() };
-            let leases = &mut self.slots.leases;
+            let (leases, is_submit) = (&mut self.slots.leases, wait.purpose == LeasePurpose::Submit);
             if let Some((turn, id)) = turn {
                 // A kill would not end the wait for a driver, since a submitter that is in reach would send the task again.
                 wait.awaits_driver &=
@@ -89,9 +89,9 @@ impl Runner {
                         cx.signal(Signal::Kill(process, Doom::Stopped));
                         return true;
                     }
-                    _ if wait.purpose == LeasePurpose::Submit && cx.now - wait.began >= SUSPECT_AFTER => {}
+                    _ if is_submit && cx.now - wait.began >= SUSPECT_AFTER => {}
                     _ if !self.slots.leases.has_since(id.submitter, since, cx) => {
-                        if self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
+                        if !is_submit && self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
                             cx.signal(Signal::Kill(process, Doom::Stopped));
                         }
                         self.slots.leases.confirm(id.submitter, since, cx);

@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use super::Runner;
+use super::lease_waits::PATIENCE;
+use super::leases::Leases;
 use super::lending::HeldAnswer;
 use super::slots::Slots;
 use super::worker::{Doom, State, Worker};
 use crate::context::{Context, Signal};
 use crate::reads::{ReadId, Reads};
-use crate::timing::OWN_PAUSE;
+use crate::timing::{OWN_PAUSE, PING_AFTER};
 use crate::{ProcessId, RequestId, Time};
 
 /// The clock starts anyway if the worker has not loaded the function after this long.
@@ -35,7 +37,9 @@ impl Runner {
         let paused = if gap >= OWN_PAUSE { gap } else { Duration::ZERO };
         for worker in self.pool.iter_mut().filter(|worker| worker.state == State::Busy) {
             let Some(limit) = time_limit(worker, &self.slots) else { continue };
-            let paused = if is_held_up(worker, &self.held_answers, reads) { gap } else { paused };
+            let is_stopped = is_held_up(worker, &self.held_answers, reads)
+                || may_wait_for_driver(worker, &mut self.slots.leases, cx);
+            let paused = if is_stopped { gap } else { paused };
             let deadline = worker.deadline.map_or(cx.now + LOADING_ALLOWANCE + limit, |it| it + paused);
             worker.deadline = Some(deadline);
             if deadline <= cx.now {
@@ -54,6 +58,15 @@ fn is_held_up(worker: &Worker, held_answers: &[HeldAnswer], reads: &Reads) -> bo
     };
     let is_held = |read| is_answered(read) || reads.has_finished(read).unwrap_or_else(are_watches_finished);
     !worker.lease_waits.is_empty() || (!worker.reads.is_empty() && worker.reads.iter().map(id).all(is_held))
+}
+
+/// Whether the task is blocked while its job's driver is silent. That holds up the driver's values, and every descendant's writes.
+fn may_wait_for_driver(worker: &Worker, leases: &mut Leases, cx: &mut Context) -> bool {
+    let driver = worker.job.id.driver();
+    !worker.reads.is_empty() && {
+        leases.renew(driver, cx);
+        leases.is_overdue(driver, PING_AFTER, cx.now) && !leases.is_overdue(driver, PATIENCE, cx.now)
+    }
 }
 
 /// Whether the running task has a limit, and its clock has started.

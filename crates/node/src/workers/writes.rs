@@ -59,6 +59,11 @@ pub fn kill_when_done(pid: u32, pidfd: OwnedFd) -> io::Result<()> {
     thread::Builder::new().name("tenure-writes".into()).spawn(watch).map(drop)
 }
 
+/// Whether this process's death would leave a file short.
+pub fn has_unfinished_file() -> bool {
+    !unfinished_files_of(std::process::id(), &BTreeSet::new()).is_empty()
+}
+
 fn await_stop(pid: u32) {
     let is_running =
         |stat: String| stat.rsplit_once(") ").is_some_and(|(_, it)| it.starts_with(['R', 'S', 'D']));

@@ -38,10 +38,24 @@ pub struct Running {
     template: Arc<Template>,
     lineage: u64,
     children: u64,
-    /// When it was last known to be wanted, by two clocks, since the first leaves out a suspension.
-    wanted_at: (Instant, SystemTime),
+    may_submit: Leave,
+    may_write: Option<Leave>,
     pub was_interrupted: bool,
     pub loaded_names: bool,
+}
+
+/// When a task was last let go on, by two clocks, since the first leaves out a suspension.
+#[derive(Clone, Copy)]
+struct Leave(Instant, SystemTime);
+
+impl Leave {
+    fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    fn is_fresh(self) -> bool {
+        self.0.elapsed() < TICK && self.1.elapsed().is_ok_and(|elapsed| elapsed < TICK)
+    }
 }
 
 impl Activity {
@@ -56,7 +70,8 @@ impl Activity {
             template,
             lineage,
             children: 0,
-            wanted_at: (Instant::now(), SystemTime::now()),
+            may_submit: Leave::now(),
+            may_write: None,
             was_interrupted: false,
             loaded_names: false,
         });
@@ -72,18 +87,31 @@ impl Activity {
 
     /// Keeps an attempt that may have been given up from submitting a task. A run of calls asks its node once in a tick.
     pub fn await_lease_to_submit(&self, py: Python<'_>, channel: &Channel) -> PyResult<()> {
-        let is_own = |running: &&mut Running| TURN.get() == Some(running.turn);
-        let Some((instant, date)) = self.running.lock().as_mut().filter(is_own).map(|it| it.wanted_at) else {
-            return Ok(());
-        };
-        if instant.elapsed() < TICK && date.elapsed().is_ok_and(|elapsed| elapsed < TICK) {
-            return Ok(());
-        }
-        channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Submit })?;
-        if let Some(running) = self.running.lock().as_mut().filter(is_own) {
-            running.wanted_at = (Instant::now(), SystemTime::now());
+        if self.with_own(|running| running.may_submit.is_fresh()) == Some(false) {
+            // The answer may be a kill, which would leave the file short for good.
+            if !py.detach(tenure_node::has_unfinished_file) {
+                channel.ask(py, None, |request| Request::AwaitLease {
+                    request,
+                    purpose: LeasePurpose::Submit,
+                })?;
+            }
+            self.with_own(|running| running.may_submit = Leave::now());
         }
         Ok(())
+    }
+
+    /// The same for writes. Each answer takes a round trip to the driver, and a task may remove thousands of files.
+    pub fn await_lease_to_write(&self, py: Python<'_>, channel: &Channel) -> PyResult<()> {
+        if self.with_own(|running| running.may_write.is_some_and(Leave::is_fresh)) != Some(true) {
+            channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Write })?;
+            self.with_own(|running| running.may_write = Some(Leave::now()));
+        }
+        Ok(())
+    }
+
+    /// `None` unless this thread belongs to the running task.
+    fn with_own<T>(&self, action: impl FnOnce(&mut Running) -> T) -> Option<T> {
+        self.running.lock().as_mut().filter(|running| TURN.get() == Some(running.turn)).map(action)
     }
 
     pub fn end(&self) -> Running {

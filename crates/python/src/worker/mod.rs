@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use pyo3::prelude::*;
-use tenure_core::{LeasePurpose, Reply, Request};
+use tenure_core::{Reply, Request};
 use tenure_store::Turnstile;
 
 pub use self::activity::Activity;
@@ -116,9 +116,9 @@ impl Worker {
 
     /// Waits until the running task's submitter has heard from this node. A forked child cannot ask.
     fn await_lease(&self, py: Python<'_>) -> PyResult<()> {
-        let channel = &self.client.get().session.channel;
-        if channel.is_open() {
-            channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Write })?;
+        let Client { session, activity, .. } = self.client.get();
+        if session.channel.is_open() {
+            activity.await_lease_to_write(py, &session.channel)?;
         }
         Ok(())
     }
