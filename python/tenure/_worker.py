@@ -80,7 +80,11 @@ def run(newborn: Newborn) -> NoReturn:
         _changes.start_afresh()
         _prepare(worker, setup)
         is_draining = worker.serve(_has_work, _pool.has_this_worker, files)
-        if is_draining or _pool.has_this_worker():
+        if _pool.has_this_worker():
+            _pool.finish()
+        elif is_draining:
+            # As in a script, threads come first: finalizers close the pools and queues that they use.
+            threading._shutdown()  # type: ignore[attr-defined]
             _pool.finish()
         code = 0
     except SystemExit as request:
