@@ -327,6 +327,7 @@ impl Shell {
             Effect::Spawn(process, _) => self.workers.spawn(process),
             Effect::Kill(process) => self.workers.kill(process, &mut self.events),
             Effect::KillAfterWrites(process) => self.workers.kill_after_writes(process),
+            Effect::Continue(process) => self.workers.resume(process),
             Effect::Log(job, printed) => self.logs.append(calendar::date(), job, *printed),
             Effect::Revoke { process, turn } => self.workers.revoke(process, turn, &mut self.events),
 

@@ -330,6 +330,7 @@ impl<'plan> World<'plan> {
                 machine.kill(process, kills, env);
                 oracle.killed(OwnerId { node, process }, kills, &self.machines, env)?;
             }
+            Effect::Continue(_) => {} // A simulated freeze ends by itself.
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
             Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,

@@ -12,7 +12,7 @@ use super::worker::{Doom, State};
 use super::{Runner, time_limits};
 use crate::context::{Context, Signal};
 use crate::timing::{FAR_SLOWER, FROZEN_PATIENCE};
-use crate::{BackupRule, ProcessId, TaskId};
+use crate::{BackupRule, Effect, ProcessId, TaskId};
 
 const KILLS_REMEMBERED: usize = 256;
 
@@ -22,8 +22,13 @@ pub(super) struct FrozenTasks(VecDeque<TaskId>);
 
 impl Runner {
     pub fn on_frozen(&mut self, process: ProcessId, span: Duration, cx: &mut Context) {
+        let is_draining = self.is_draining();
         let Some(worker) = self.pool.get_mut(process) else { return };
         worker.is_frozen = true;
+        // The drain waits for its exit, and killing it would lose what its threads have yet to write.
+        if is_draining && worker.state == State::Retiring {
+            return cx.effects.push(Effect::Continue(process));
+        }
         if worker.state == State::Idle {
             return self.pool.rest(process, cx.now);
         }

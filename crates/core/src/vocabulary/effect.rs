@@ -146,6 +146,8 @@ pub enum Effect {
     Kill(ProcessId),
     /// The same, but its running task may first finish a file that it is writing. It starts no other task.
     KillAfterWrites(ProcessId),
+    /// Let a worker that a signal has stopped run again.
+    Continue(ProcessId),
     /// Keep what a worker of this job has printed.
     Log(JobId, Box<Printed>),
     /// Swap the worker's turnstile to `turn`, and answer with `Revoked` unless it has exited.

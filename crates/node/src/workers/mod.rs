@@ -88,6 +88,10 @@ impl Workers {
         self.live.get_mut(&process).into_iter().for_each(Worker::kill_after_writes);
     }
 
+    pub fn resume(&self, process: ProcessId) {
+        self.live.get(&process).into_iter().for_each(Worker::resume);
+    }
+
     pub fn revoke(&mut self, process: ProcessId, turn: u64, events: &mut Vec<Event>) {
         events.extend(self.live.get(&process).map(|worker| worker.revoke(turn)));
     }

@@ -156,6 +156,10 @@ impl Worker {
         }
     }
 
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
     pub fn kill_at(&self) -> Option<Instant> {
         self.reprieve.map(|it| it.until)
     }
