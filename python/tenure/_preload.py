@@ -42,6 +42,8 @@ _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
 _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 # SciPy draws the examples in its docstrings. The others are renewed in a forked process, or meant for it.
 _HARMLESS_CALLERS = {"multiprocessing.process", "scipy.stats._distribution_infrastructure", "tempfile"}
+# The runtime notes the directory and the arguments around each import of a module that is not installed.
+_HARMLESS_CALLERS |= {"tenure._code.folders", "tenure._command_line"}
 _PASS_CALLS_ON = {__name__, "pathlib", "posixpath", "random", "secrets", "uuid"}
 _UNREPEATABLE_EVENTS = {
     "os.system": "runs a program",
