@@ -22,7 +22,7 @@ import os
 if "ACCEPTANCE_NODE" in os.environ:
     with open({tally!r}, "a") as tally:
         tally.write(".")
-IMPORTED_BY = os.getpid()
+_IMPORTED_BY = os.getpid()
 """
 
 
@@ -51,18 +51,18 @@ class Library:
         return self.tally.stat().st_size
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def driver_that_accepts_preloading(monkeypatch):
-    """These tests are about the node. Their driver is pytest, whose imports and variables other tests decide.
+    """For tests of the node's own checks, whose driver is pytest. Other tests decide what that has imported.
 
-    So it answers that it has imported the node's modules, with no variable set. `test_preload_conditions` has
-    drivers of their own, which answer for themselves.
+    So it answers that it has imported the node's modules, with no variable set. The tests that a job gains
+    from preloading have scripts as their drivers, which answer for themselves.
     """
     monkeypatch.setattr(questions, "_import_variables", lambda preloaded, loaded: [])
 
 
 @pytest.fixture
-def library(cluster, tmp_path):
+def library(cluster, tmp_path, driver_that_accepts_preloading):
     return Library(cluster, tmp_path)
 
 
@@ -81,23 +81,32 @@ def in_new_job(cluster, expression: str, module: str = "library", **runtime_env)
         tenure.shutdown()
 
 
-IS_PRELOADED = "IMPORTED_BY != os.getpid()"
+IS_PRELOADED = "_IMPORTED_BY != os.getpid()"
 
 
-def test_a_preloaded_module_is_imported_once_for_all_jobs(cluster, library):
+ASKS_IF_PRELOADED = """
+import os, library, tenure
+print(tenure.get(tenure.remote(lambda: library._IMPORTED_BY != os.getpid()).remote()))
+"""
+
+
+def test_a_preloaded_module_is_imported_once_for_all_jobs(cluster, library, script):
     library.write()
     library.add_node()
-    assert [in_new_job(cluster, IS_PRELOADED) for _ in range(3)] == [True] * 3
+    environment = {"TENURE_ADDRESS": cluster.address, "PYTHONPATH": str(library.folder)}
+    assert [script(ASKS_IF_PRELOADED, **environment).succeed() for _ in range(3)] == ["True\n"] * 3
     assert library.imports() == 1
 
 
-def test_up_passes_preload_to_its_nodes():
-    up = command("up", "--nodes=2", "--cpus=1", "--store-memory=64MiB", "--preload=sched,xml.dom")
+def test_up_passes_preload_to_its_nodes(script, tmp_path):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "library.py").write_text("import os, sched\n_IMPORTED_BY = os.getpid()")
+    flags = ["--nodes=2", "--cpus=1", "--store-memory=64MiB", "--preload=sched,library"]
+    up = command("up", *flags, PYTHONPATH=str(folder))
     try:
-        tenure.init(address=up.stdout.strip())
-        assert get(tenure.remote(lambda: {"sched", "xml.dom"} <= sys.modules.keys()).remote())
+        driver = script(ASKS_IF_PRELOADED, TENURE_ADDRESS=up.stdout.strip(), PYTHONPATH=str(folder))
+        assert driver.succeed() == "True\n"
     finally:
-        tenure.shutdown()
         command("down")
 
 
@@ -134,6 +143,20 @@ def test_a_module_that_cannot_be_shared_is_left_to_each_worker(cluster, library,
     assert reason in node.log.read_text()
 
 
+@pytest.mark.parametrize(
+    ("source", "reason"),
+    [("import sys; sys.argv", "reads sys.argv"), ("os.getcwd()", "reads the current directory")],
+)
+def test_a_checkouts_module_is_left_out_only_for_what_it_does_itself(
+    cluster, library, tmp_path, source, reason
+):
+    library.folder = tmp_path / "checkout"
+    library.write(source)
+    node = library.add_node()
+    assert not in_new_job(cluster, IS_PRELOADED)
+    assert f"because its import {reason} (in library)." in node.log.read_text()
+
+
 def test_generators_are_as_random_or_as_fixed_as_without_preloading(cluster, library):
     library.write("""
         import random
@@ -153,13 +176,28 @@ def test_generators_are_as_random_or_as_fixed_as_without_preloading(cluster, lib
     assert seeded == seeded_again
 
 
-def test_a_jobs_variables_are_seen_by_a_module_that_the_node_preloads(cluster, library):
-    library.write(
-        "MODE = os.environ.setdefault('MODE', 'default'); os.environ['N'] = os.getenv('N', '') + '.'"
-    )
+def test_a_preloaded_modules_seeded_generators_are_fixed_and_the_global_ones_are_not(cluster, library):
+    library.write("""
+        import random
+        import numpy as np
+        seeded = [random.Random(1), np.random.default_rng(1 << 127)]
+
+        def draw():
+            return [[each.random() for each in kind] for kind in ([random, np.random], seeded)]
+    """)
     library.add_node()
-    assert in_new_job(cluster, "MODE, os.environ['N']", env_vars={"MODE": "own"}) == ("own", ".")
-    assert in_new_job(cluster, "MODE") == "default"
+    (unseeded, seeded), (unseeded_again, seeded_again) = (in_new_job(cluster, "draw()") for _ in range(2))
+    assert library.imports() == 1
+    assert [one == other for one, other in zip(unseeded, unseeded_again, strict=True)] == [False] * 2
+    assert seeded == seeded_again
+
+
+def test_a_jobs_variables_are_seen_by_a_module_that_the_node_preloads(cluster, library):
+    """A module may set only variables that belong to one process, such as OpenMP's, and stay preloaded."""
+    library.write("MODE = os.getenv('MODE', 'default'); os.environ['KMP_N'] = os.getenv('KMP_N', '') + '.'")
+    library.add_node()
+    assert in_new_job(cluster, "MODE, os.environ['KMP_N']", env_vars={"MODE": "own"}) == ("own", ".")
+    assert in_new_job(cluster, f"MODE, {IS_PRELOADED}") == ("default", True)
 
 
 @pytest.mark.parametrize("way", ["local", "py_modules", "working_dir", "within working_dir"])
@@ -175,7 +213,7 @@ def test_a_jobs_own_module_wins_over_a_preloaded_one(cluster, library, tmp_path,
         "working_dir": {"working_dir": folder},
         "within working_dir": {"working_dir": folder.parent},
     }.get(way, {})
-    assert in_new_job(cluster, "RATE") == "node"
+    assert in_new_job(cluster, f"RATE, {IS_PRELOADED}") == ("node", True)
     if way in ("local", "within working_dir"):
         monkeypatch.syspath_prepend(folder)
     assert in_new_job(cluster, "RATE", **runtime_env) == "job"
@@ -232,9 +270,11 @@ def test_a_preloaded_module_sees_a_file_that_has_appeared_since(cluster, library
 @pytest.mark.parametrize("folder", ["site-packages", "checkout"])
 def test_a_new_worker_gets_the_version_that_the_node_has_now(cluster, library, tmp_path, folder):
     library.folder = tmp_path / folder
-    library.write("VERSION = 1")
+    library.folder.mkdir()
+    # Without the tally, since a file that a checkout's module writes counts as a changed input.
+    (library.folder / "library.py").write_text("import os\n_IMPORTED_BY = os.getpid()\nVERSION = 1")
     library.add_node()
-    assert in_new_job(cluster, "VERSION") == 1
+    assert in_new_job(cluster, f"VERSION, {IS_PRELOADED}") == (1, True)
     library.write("VERSION = 20")
     if folder == "site-packages":
         (library.folder / "library-20.dist-info").mkdir()
@@ -253,29 +293,43 @@ def test_the_driver_is_warned_of_another_version_of_a_preloaded_package(
         assert in_new_job(cluster, IS_PRELOADED)
 
 
-def test_real_libraries_work_in_workers_that_were_forked_after_them(cluster):
-    def compute():
-        loaded = {name for name in ("pandas", "polars", "pyarrow", "sklearn") if name in sys.modules}
-        import numpy as np
-        import pandas as pd
-        import polars as pl
-        import pyarrow as pa
-        from sklearn.cluster import KMeans
+COMPUTES_WITH_REAL_LIBRARIES = """
+import sys
+import pandas, pyarrow.compute, sklearn.cluster, library, tenure
 
-        columns = {"key": np.arange(200_000) % 2, "value": np.ones(200_000)}
-        sums = [
-            pd.DataFrame(columns).groupby("key").sum()["value"].tolist(),
-            pl.DataFrame(columns).group_by("key").sum()["value"].to_list(),
-            pa.table(columns).group_by("key").aggregate([("value", "sum")])["value_sum"].to_pylist(),
-        ]
-        centres = KMeans(2, n_init=1).fit(columns["key"].reshape(-1, 1)).cluster_centers_.round()
-        return loaded, sums, sorted(centres.flat), (np.ones((500, 500)) @ np.ones((500, 500)))[0, 0]
+def compute():
+    loaded = [name for name in ("pandas", "polars", "pyarrow", "sklearn") if name in sys.modules]
+    import os, library
+    import numpy as np
+    import pandas as pd
+    import polars as pl
+    import pyarrow as pa
+    from sklearn.cluster import KMeans
 
+    columns = {"key": np.arange(200_000) % 2, "value": np.ones(200_000)}
+    sums = [
+        pd.DataFrame(columns).groupby("key").sum()["value"].tolist(),
+        pl.DataFrame(columns).group_by("key").sum()["value"].to_list(),
+        pa.table(columns).group_by("key").aggregate([("value", "sum")])["value_sum"].to_pylist(),
+    ]
+    centres = KMeans(2, n_init=1).fit(columns["key"].reshape(-1, 1)).cluster_centers_.round()
+    product = (np.ones((500, 500)) @ np.ones((500, 500)))[0, 0]
+    return library._IMPORTED_BY != os.getpid(), loaded, sums, sorted(centres.flat), product
+
+# Polars starts a thread as it is imported.
+expected = True, ["pandas", "pyarrow", "sklearn"], [[100_000] * 2] * 3, [0, 1], 500
+assert (found := tenure.get(tenure.remote(compute).remote())) == expected, found
+"""
+
+
+def test_real_libraries_work_in_workers_that_were_forked_after_them(cluster, library, script):
+    library.write()
     threads = ["env", "OMP_NUM_THREADS=2", "OPENBLAS_NUM_THREADS=2"]
-    cluster.start(prefix=threads + preloading("pandas,polars,pyarrow.compute,sklearn.cluster"))
-    # Polars starts a thread as it is imported.
-    expected = {"pandas", "pyarrow", "sklearn"}, [[100_000] * 2] * 3, [0, 1], 500
-    assert get(tenure.remote(compute).remote()) == expected
+    modules = "pandas,polars,pyarrow.compute,sklearn.cluster,library"
+    cluster.add_node(prefix=threads + preloading(modules, library.folder))
+    script(
+        COMPUTES_WITH_REAL_LIBRARIES, TENURE_ADDRESS=cluster.address, PYTHONPATH=str(library.folder)
+    ).succeed()
 
 
 def test_timing_imports_changes_neither_warnings_nor_tracebacks(cluster, library):

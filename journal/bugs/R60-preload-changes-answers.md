@@ -49,3 +49,16 @@ The `private` case of `test_a_change_that_the_jobs_own_import_makes_to_a_library
 Comparing private variables too was tried. pandas, scikit-learn and joblib have ones that differ in every process, so no job would keep them preloaded.
 
 SciPy draws the examples in its docstrings as it is imported, and that one module's draws are ignored.
+
+## Review
+
+A tester checked which tests still reach a preloaded interpreter, and found one regression that way. No module outside `site-packages` was preloaded any more: the runtime reads `sys.argv` and the directory around
+such an import, and the module was blamed for that. Those reads are now ignored. Such a module still gains nothing if its import writes a file, which the runtime looks at first and so takes for an input.
+
+These tests had become weaker, and now assert that their first job has the preloaded module:
+
+- The fixture in `tests/test_imports.py` answered for every driver, so nothing there showed that a real job gains. The tests of a single import, of `tenure up` and of real libraries now have scripts as their drivers. The fixture stays for the node's own checks.
+- In that file, the modules of the tests of generators and of a job's variables were left out, as was that of `gets_the_version_that_the_node_has_now[checkout]`.
+- The drivers of `test_preloaded_inputs`, `edited_in_place` and `was_reinstalled` did not import the module, and that of `has_the_file_that_it_reads` sent it.
+
+The tests of sent modules, and of generators that take a seed from the system, now pass because a fresh interpreter is used. That is the rule that they check.

@@ -33,3 +33,5 @@ Observing Python's own calls was tried, and covers the libraries that check a pa
 ## Review
 
 Tried: what pandas, SciPy, scikit-learn, PyArrow, Dask and joblib read as they are imported does not cost them their preloading. Nothing was found.
+
+The tests of this fix were reviewed with those of [R60](R60-preload-changes-answers.md#review).

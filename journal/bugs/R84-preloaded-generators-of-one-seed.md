@@ -19,3 +19,7 @@ No generator is seeded afresh any more. A module whose import takes random numbe
 ## Tests
 
 `test_a_preloaded_modules_generators_of_one_seed_draw_the_same_numbers` in `tests/bugs/test_procedures.py`.
+
+## Review
+
+The tests of this fix were reviewed with those of [R60](R60-preload-changes-answers.md#review).

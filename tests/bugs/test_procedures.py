@@ -342,10 +342,14 @@ def write_package(site, source: str) -> None:
 def test_a_preloaded_module_has_the_file_that_it_reads_as_that_is_when_the_job_starts(site, flags):
     """Tasks have what the file held when the node imported the module, and the driver has what it holds."""
     rates = site.write("rates.txt", "3")
-    write_package(site, f"import pathlib\nRATE = int(pathlib.Path({str(rates)!r}).read_text())\n")
+    source = f"import os\n_IMPORTED_BY = os.getpid()\nwith open({str(rates)!r}) as it: _RATE = int(it.read())"
+    for folder in ("driver/site-packages", "deployed"):  # A module that is sent is never the preloaded one.
+        site.write(f"{folder}/book.py", source)
     add_node_with_checkout(site, flags)
+    first = site.start("import book; report(run(lambda: book._IMPORTED_BY != os.getpid()))")
+    assert first.read() == bool(flags)
     rates.write_text("5")
-    driver = site.start("import book; tenure.init(); report(book.RATE); report(run(lambda: book.RATE))")
+    driver = site.start("import book; tenure.init(); report(book._RATE); report(run(lambda: book._RATE))")
     assert driver.read() == 5
     assert driver.read() == 5
 

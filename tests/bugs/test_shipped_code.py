@@ -112,13 +112,15 @@ def test_module_that_the_driver_finds_late_is_not_hidden_by_one_that_its_worker_
 
 @pytest.mark.parametrize("how", ["--preload=risklib", ""], ids=["preloaded", "at startup"])
 def test_installed_module_that_was_edited_in_place_is_not_run_in_its_old_form(site, how):
-    site.write("node/site-packages/risklib.py", OLD)
+    for side in ("node", "driver"):  # Only a job that imports a preloaded module gets it.
+        site.write(f"{side}/site-packages/risklib.py", OLD + "import os; _IMPORTED_BY = os.getpid()")
     site.write("node/site-packages/sitecustomize.py", "" if how else "import risklib")
     site.cluster.add_node(
         prefix=["env", f"PYTHONPATH={site.root}/node/site-packages", "sh", "-c", f'exec "$@" {how}', "sh"]
     )
-    job = 'report(run(lambda: __import__("risklib").version()))'
-    assert site.start(job).read() == "old"
+    job = 'import risklib; report(run(lambda: __import__("risklib").version()))'
+    first = site.start(f"{job}; report(run(lambda: risklib._IMPORTED_BY != os.getpid()))")
+    assert [first.read(), first.read()] == ["old", True]
     site.write("node/site-packages/risklib.py", NEW + "# of another size")
     assert site.start(job).read() == "new"
 

@@ -305,13 +305,18 @@ def test_preloaded_package_that_was_reinstalled_is_not_run_in_its_old_form(site)
 
     def install(source):
         shutil.rmtree(site.root / "node/site-packages/risklib-1.0.dist-info", ignore_errors=True)
-        site.write("node/site-packages/risklib/__init__.py", source)
+        site.write(
+            "node/site-packages/risklib/__init__.py", source + "\nimport os; _IMPORTED_BY = os.getpid()"
+        )
         digest = hashlib.sha256(source.encode()).hexdigest()
         site.write("node/site-packages/risklib-1.0.dist-info/RECORD", f"risklib/__init__.py,sha256={digest},")
 
     def version_in_a_new_job():
-        return site.start('report(run(lambda: __import__("risklib").version()))').read()
+        """And whether it was preloaded, which it is only for a job that imports it."""
+        task = "lambda: [risklib.version(), risklib._IMPORTED_BY != os.getpid()]"
+        return site.start(f"import risklib; report(run({task}))").read()
 
+    site.write("driver/site-packages/risklib/__init__.py", OLD)
     install(OLD)
     prefix = [
         "env",
@@ -323,9 +328,9 @@ def test_preloaded_package_that_was_reinstalled_is_not_run_in_its_old_form(site)
     ]
     site.cluster.add_node(prefix=prefix)
     site.cluster.wait_for_nodes()
-    assert version_in_a_new_job() == "old"
+    assert version_in_a_new_job() == ["old", True]
     install(NEW + "# of another size")
-    assert version_in_a_new_job() == "new"
+    assert version_in_a_new_job()[0] == "new"
 
 
 @pytest.mark.parametrize("why", ["has no __init__.py", "is ignored by git", "is written after init"])
