@@ -1,4 +1,4 @@
-# R59: a drain kills a pool's workers before their threads and finalizers end
+# R59: a drain kills a pool's workers before their threads and finalizers end (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -26,5 +26,24 @@ A pool's workers are told as soon as they are idle. The others are told when not
 
 ## Cost
 
-A thread that never ends and is no daemon, or a frozen worker, holds `tenure drain` up for ever, and SIGTERM until `--drain-timeout`. The node's log then says that such writes are lost.
+A thread that never ends and is no daemon, or a full `multiprocessing.Queue` that nobody reads, holds `tenure drain` up for ever, and SIGTERM until `--drain-timeout`. The node's log then says that such writes are lost.
 It still exits with 0, and the job is not told. The protocol has a new message.
+
+## Review
+
+A tester drained nodes whose tasks had left threads, pools and queues, and compared with the build before the fix. The cases are in `tests/bugs/test_drain_endings.py`.
+
+Two drains that used to end never did. Both are mended:
+
+- A plain task's thread used a `multiprocessing` pool or queue. The finalizers closed that first, so the thread waited for ever. With a manager, it raised. Such a worker now waits for its threads first, as a script does. A pool's worker keeps the order of a process pool's.
+- A signal had stopped an idle worker. A draining node now continues a stopped worker whose exit it waits for (`Effect::Continue`). Killing it would lose its writes.
+
+Three are left. The earlier build has them too:
+
+- `Finish` begins the interpreter's shutdown while threads still run. A thread that then uses a `ThreadPoolExecutor`, `asyncio.to_thread` or a new `tenure.Executor` raises, and the drain counts as done. Waiting for the threads before the shutdown would
+  hang on those that only the shutdown ends, such as an idle executor's, so a fix must tell the two kinds apart.
+- If another job holds the drain up until its time runs out, plain tasks' workers are never told to finish, so their finalizers do not run. Each could be told once its own table is empty.
+- A drain that runs out of time exits with 0.
+
+Nothing was found with open thread pools, process pools, joblib pools or executors; with threads that submit tasks, read results, import the driver's modules or print; with no head; or with a fork server that was stopped or killed.
+A pool's finalizers ran beside another job's paused driver, its `shutdown` waited for a draining worker's thread, and what that worker owned stayed readable.
