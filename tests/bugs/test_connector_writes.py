@@ -77,7 +77,7 @@ def test_a_task_of_dask_that_has_left_a_thread_is_rebuilt_on_another_node(site):
             threading.Timer(0.1, int).start()
             return np.ones(1 << 18)
         def add_up(draws):
-            if not os.path.exists(sys.argv[1] + "/go"):
+            if not os.path.exists(sys.argv[1] + "/reports"):  # Its second run may begin before `go_on`.
                 report("adding")
                 pause()
             return float(draws.sum())
