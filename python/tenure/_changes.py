@@ -58,6 +58,8 @@ class Changes(NamedTuple):
     draws: dict[str, dict[str, object]]
     first: dict[str, bool]
     """The modules to import before a task can start threads, and whether each had followed a change."""
+    spared: tuple[str, ...] = ()
+    """The modules that a worker does not import for the sake of a patch."""
 
 
 inherited: Changes | None = None
@@ -87,6 +89,7 @@ class Caller:
         self._own: dict[Name, Patch] = {}
         self._left: set[Name] = set()
         self._refused: set[Name] = set()
+        self._unmentioned: set[Name] = set()
         self._logs = _first_use.Logs()
         self._will_forget = False
 
@@ -184,6 +187,7 @@ class Caller:
             for patch in new:
                 _count_version(patch)
             if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
+                self._unmentioned = unmentioned
                 return patches, refused
 
     def _earlier(self, before: Changes, keys: set[str]) -> dict[str, Patches]:
@@ -199,6 +203,16 @@ class Caller:
             earlier[module] += tuple(it for name, it in self._own.items() if name in current)
         return {name: it for name, it in (earlier | before.earlier).items() if _patching.keys_of(it) != keys}
 
+    def _spared(self) -> set[str]:
+        """The modules that only variables which no code mentions refer to, such as a registry's plugins."""
+        unread, read = set[str](), set[str]()
+        for name, patch in self._own.items():
+            if name in self._unmentioned:
+                unread |= patch.modules - {name[0]}
+            else:
+                read.update(patch.modules, *(it.modules for it in patch.needs))
+        return {it for it in unread - read if not self.reach.may_import(it)}
+
     def _publish(self) -> None:
         before, records = inherited or Changes(0, (), {}, {}, {}), _modules.records.copy()
         final = (*before.final, *self._own.values())
@@ -209,15 +223,16 @@ class Caller:
         users = _inheritance._with_dependents(changed, records) if changed else ()
         reached = (it for it in _heap.roots.copy() if it in users and self.reach.is_reached(it))
         first = {name: records[name].follows_a_change for name in reached}
+        spared = tuple(sorted({*before.spared, *self._spared()}))
         if (final, earlier, draws) == (before.final, before.earlier, before.draws):
             group = before.group
         else:
             of_imports = sorted((name, sorted(it.key for it in each)) for name, each in earlier.items())
-            group = int(checksum(repr((sorted(keys), of_imports, draws)).encode())[:16], 16)
+            group = int(checksum(repr((sorted(keys), of_imports, draws, spared)).encode())[:16], 16)
         if not group:
             self.changes = None
         elif self.changes is None or (self.changes.group, self.changes.first) != (group, first):
-            self.changes = Changes(group, final, earlier, draws, first)
+            self.changes = Changes(group, final, earlier, draws, first, spared)
 
 
 caller: Caller | None = None
@@ -326,7 +341,7 @@ def enter_group(*fields: object) -> None:
             )
         _modules.watch()
         _task_imports.Drawing(changes.draws).go_first()
-        _patching.enter(changes.final, changes.earlier)
+        _patching.enter(changes.final, changes.earlier, changes.spared)
         _globals.forget_imports()
         inherited = changes
     for name in changes.first:

@@ -19,6 +19,8 @@ from tenure._wrappers import Cached
 
 _LARGEST_LOADED_BYTES = 16 << 20
 """A larger value is left to the worker if the task's code would load it, unless the script has set it."""
+_MOST_RESULTS = 8
+_HEAVIEST_RESULTS = _LARGEST_LOADED_BYTES >> 16
 _WITH_NUMBERS = {"datetime", "decimal", "fractions"}
 
 
@@ -50,7 +52,8 @@ def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, l
         places.update(
             (key, name) for name in attributes & {*own, *edit.deleted} if not is_definition(own.get(name))
         )
-    objects.update(_notes_of_set_ups(heap, difference))
+    objects.update(_notes_of_set_ups(heap, difference), _notes_of_wrappers(heap, difference, is_task))
+    places.update(_patches.own_places_in_copies(heap))
     tables = sorted(it for it in logs if type(it.read()) is dict)
     return Left(frozenset(objects), frozenset(places)), tables
 
@@ -92,6 +95,45 @@ def _notes_of_set_ups(heap: Heap, difference: Difference) -> Iterator[int]:
         ):
             is_filling = not {"add", "append", "extend"}.isdisjoint(function.__code__.co_names)
             yield from _closure_of(heap, function, math.inf) if is_filling else ()
+
+
+def _notes_of_wrappers(heap: Heap, difference: Difference, is_task: bool) -> Iterator[int]:
+    """What only a decorator's wrapper has is the worker's to make, as a `functools.cache`'s results are.
+
+    A few small results that can be changed do travel from a driver, since a singleton may have settings.
+    """
+    for function in {_only_holder_of(heap, key) for key in difference.seen}:
+        if function is None or not _is_a_decorators(heap, function):
+            continue
+        notes = set(_closure_of(heap, function, most_holders=1))
+        changed = (heap.objects[key][1] for key in notes & difference.seen.keys())
+        parts = _heap.objects_among(it for state in changed for it in state.parts())
+        results = [it for it in parts if id(it) not in notes and not is_definition(it)]
+        is_shared = any(id(it) in heap.originals or not notes >= {*heap.holders[id(it)]} for it in results)
+        if not is_shared and (is_task or not _may_have_settings(heap, results)):
+            yield from notes
+
+
+def _is_a_decorators(heap: Heap, function: FunctionType) -> bool:
+    """Its closure has a function or a class of the job's that was defined elsewhere."""
+    maker = function.__code__.co_qualname.rpartition(".")[0]
+    given = (_contents_of(heap, it) for it in function.__closure__ or ())
+    names = (
+        it.__code__.co_qualname if type(it) is FunctionType else getattr(it, "__qualname__", maker)
+        for it in given
+        if id(it) in heap.objects and (is_definition(it) or type(it) is Cached)
+    )
+    return any(not it.startswith(maker) for it in names)
+
+
+def _may_have_settings(heap: Heap, results: list[Any]) -> bool:
+    """One with a logger or a connection stands for a set-up."""
+    if not 0 < len(results) <= _MOST_RESULTS:
+        return False
+    inside = _heap.walk(results, lambda it: () if id(it) in heap.originals else heap.parts_of(it, Left()))
+    new = [heap.objects[key] for key in inside if key not in heap.originals]
+    is_set_up = any(_heap.is_own(*it) and not _patches.is_a_lock(it[0]) for it in new)
+    return not is_set_up and sum(state.weight() for _, state in new) <= _HEAVIEST_RESULTS
 
 
 def _contents_of(heap: Heap, cell: CellType) -> object:

@@ -46,6 +46,8 @@ class Patch(NamedTuple):
     needs: tuple["Patch", ...]
     """Those that bring the new objects which it shares with them."""
     callers_file: str
+    modules: frozenset[str] = frozenset()
+    """Those of the job's whose objects it refers to."""
 
 
 class Refused(_Unusable):
@@ -131,6 +133,17 @@ def patches_of(
             return {name: it for name, it in patches.items() if it is not None}
 
 
+def own_places_in_copies(heap: Heap) -> Iterator[_edits.Place]:
+    """An item of a list that has only made its connection has not changed, and needs no copy."""
+    difference, new = heap.difference, heap.objects.keys() - heap.originals.keys()
+    if difference.replaced and any(_heap.is_own(*heap.objects[key]) for key in new):
+        writer = _Writer(heap, difference, {})
+        for key in difference.replaced & difference.seen.keys():
+            edit = difference.seen[key]
+            sent = writer.with_sendable_parts(("", ""), key, edit).attributes
+            yield from ((key, name) for name in edit.attributes if name not in sent)
+
+
 def adding_keys(name: tuple[str, ...], entries: dict[Any, object]) -> Patch:
     """For a dict, which keeps the entries that it has."""
     module, variable = name
@@ -203,7 +216,8 @@ class _Writer:
         handles, data = _pickling.dump(pickler, steps), file.getvalue()
         names = name, self._depth, checksum(data), [it.hex() for it in handles], list(pickler.needs)
         needs = tuple(pickler.needs.values())
-        patch = Patch(name, checksum(repr(names).encode()), data, handles, needs, _globals.file_of(name[0]))
+        file_name, modules = _globals.file_of(name[0]), frozenset(pickler.modules)
+        patch = Patch(name, checksum(repr(names).encode()), data, handles, needs, file_name, modules)
         for number, it in pickler.memo.copy().values():
             if id(it) in self.heap.objects and not issubclass(type(it), type | tuple | frozenset):
                 self.shared.setdefault(id(it), (patch, number, it))
@@ -250,7 +264,7 @@ class _Writer:
             return str(error).rstrip(".") or type(error).__name__
         return None
 
-    def _sendable(self, variable: Name, key: int, edit: Edit) -> Edit:
+    def with_sendable_parts(self, variable: Name, key: int, edit: Edit) -> Edit:
         label, left = ".".join(variable), set[str]()
         attributes, entries = edit.attributes.copy(), edit.entries.copy()
         for values in (attributes, entries):
@@ -267,12 +281,15 @@ class _Writer:
         for name in set[str]().union(*(it for it in uses if not left.isdisjoint(it))):
             if type(attributes.get(name)) is bool:
                 del attributes[name]
-        edit = edit._replace(attributes=attributes, entries=entries)
+        return edit._replace(attributes=attributes, entries=entries)
+
+    def _sendable(self, variable: Name, key: int, edit: Edit) -> Edit:
+        edit = self.with_sendable_parts(variable, key, edit)
         if (why := self._error_of((self.heap.objects[key][0], edit.items, edit.contents))) is None:
             return edit
         if edit.items is not None and self._has_only_own_additions(key):
             return edit._replace(items=None)
-        raise _CannotBeSentError(key, Refusal(label, why))
+        raise _CannotBeSentError(key, Refusal(".".join(variable), why))
 
     def _has_only_own_additions(self, key: int) -> bool:
         """As a list of idle connections has, or a dict of them by class."""
@@ -330,6 +347,10 @@ def is_of_a_process(value: object) -> bool:
     return _heap.form_of(value) is not _heap.Form.CONSTANT and _heap.is_own(value, _heap.state_of(value))
 
 
+def is_a_lock(value: object) -> bool:
+    return id(type(value)) in _LOCKS
+
+
 def _has_this_process_id(value: object) -> bool:
     if type(value) is int:
         return value == os.getpid()
@@ -349,6 +370,16 @@ def _home_of(function: FunctionType) -> str | None:
     return None
 
 
+def _name_in_an_unfinished_import(value: object) -> Name | None:
+    """It has no address yet."""
+    if issubclass(type(value), type | FunctionType):
+        with contextlib.suppress(Exception):
+            module, name = cloudpickle._lookup_module_and_qualname(value)
+            if module.__name__ in _heap.job_modules and module.__name__ not in _heap.roots:
+                return module.__name__, name
+    return None
+
+
 def _is_a_wrapper(value: object) -> bool:
     """It has taken the name and the place of a module's function, as `functools.wraps` lets it."""
     return type(value) is FunctionType and _home_of(value) is not None
@@ -360,6 +391,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         self._writer, self._has_generators = writer, has_generators
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
+        self.modules: set[str] = set()
 
     def persistent_id(self, obj: Any) -> bytes | None:
         if id(type(obj)) in _heap._SIMPLE:
@@ -369,7 +401,11 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             reference = "refused", refusal
         elif self._writer.difference.is_sent_by_address(obj) and id(obj) not in self._writer.copied:
             self.note_model(obj)
-            reference = "original", _address_of(_heap.originals[id(obj)])
+            reference = "original", (address := _address_of(_heap.originals[id(obj)]))
+            self.modules.add(address[0][1])
+        elif (name := _name_in_an_unfinished_import(obj)) is not None:
+            reference = "named", name
+            self.modules.add(name[0])
         elif type(obj) is dict and _is_namespace(obj):
             reference = "namespace", obj["__name__"]
         elif (shared := self._writer.shared.get(id(obj))) is not None:

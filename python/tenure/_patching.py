@@ -39,6 +39,8 @@ _importing = threading.local()
 final: Patches = ()
 earlier: dict[str, Patches] = {}
 """By module, what the caller's import found, if that differs."""
+spared: set[str] = set()
+"""The modules that only unread variables refer to. An import may take a lock, or submit tasks without end."""
 _targets: list[Patches] = []
 """Those of the imports that are under way."""
 _applied: dict[str, tuple[Patch, Steps]] = {}
@@ -133,11 +135,12 @@ def compare_with_sources() -> None:
 # The worker's side
 
 
-def enter(patches: Patches, of_imports: dict[str, Patches]) -> None:
+def enter(patches: Patches, of_imports: dict[str, Patches], unneeded: Iterable[str]) -> None:
     """Once for each worker, before any task has run."""
     global final
     final = patches
     earlier.update(of_imports)
+    spared.update(unneeded)
     if patches or of_imports:
         _heap.kept = {key: it for key, (it, _) in _heap.read(_heap.loaded_roots().values()).items()}
     _catch_up()
@@ -227,7 +230,11 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
     if patch.key not in _loaded:
         _loading.add(patch.key)
         try:
-            _loaded[patch.key] = _unpickle(patch)
+            if absent := (spared & patch.modules) - sys.modules.keys():
+                with contextlib.suppress(Exception):  # A copy of an instance needs its class.
+                    _loaded[patch.key] = _unpickle(patch, absent)
+            if patch.key not in _loaded:
+                _loaded[patch.key] = _unpickle(patch, set())
         except (Exception, SystemExit) as error:
             _loaded[patch.key] = _refusing(patch.name, f"{type(error).__name__}: {error}"), {}
         finally:
@@ -235,7 +242,9 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
     return _loaded[patch.key]
 
 
-def _unpickle(patch: Patch) -> tuple[Steps, dict[int, object]]:
+def _unpickle(patch: Patch, absent: set[str]) -> tuple[Steps, dict[int, object]]:
+    """The objects of the `absent` modules become stand-ins."""
+
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, reference: bytes) -> object:
             how, what = pickle.loads(reference)
@@ -243,7 +252,12 @@ def _unpickle(patch: Patch) -> tuple[Steps, dict[int, object]]:
                 return _load(next(it for it in patch.needs if it.key == what[0]))[1][what[1]]
             if how == "namespace":
                 return vars(importlib.import_module(what))
-            return _resolve(what) if how == "original" else what
+            if how == "refused":
+                return what
+            if (module := what[0] if how == "named" else what[0][1]) in absent:
+                why = f"it has an object of {module}, and the code of no task mentions either by name"
+                return Refused(".".join(patch.name), why, "the task")
+            return _resolve(what) if how == "original" else super().find_class(*what)
 
         def find_class(self, module: str, name: str) -> Any:
             return patch.handles.__getitem__ if name == "handle_at" else super().find_class(module, name)
