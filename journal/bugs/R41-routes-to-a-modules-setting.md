@@ -1,4 +1,4 @@
-# R41: tasks missed a module's setting that they reached by an unusual route
+# R41: tasks missed a module's setting that they reached by an unusual route (open)
 
 Found by a tester, in the review of e9aff426. A trade's property missed `config.RATE = 0.05` if there were 500 to 1,000 trades. Seven other routes missed it too.
 
@@ -53,5 +53,26 @@ The driver's, before and now, on a busy machine, for state that no task reads. W
 | A dict of 3,000,000 numbers | 2.8 s, 9.7 s | 0.3 s, 7 s | 61 µs, 420 ms | 440 MB, 690 MB |
 | A counter that the driver's loop advances | | | Nine more workers in all | |
 
-A worker imports every module whose functions, classes or connections a patch refers to, such as the plugins in a registry that no task reads.
+A worker imports the modules whose functions, classes or connections a patch refers to, except as the review says.
 A task that reads a stand-in by an unusual route raises, also where the old value would have done.
+
+## Review
+
+A tester compared 60 programs with one process and with the build before the fix: settings, registries, memos, loggers, lazy tables and connections, threads, arrays and frames.
+Results that were rebuilt after a killed node had the changes of their own time. The tests are in `tests/bugs/test_own_state.py`. The earlier build was right in all that follows.
+
+Mended:
+
+- **A decorator's notes travelled.** With a hand-written `memo`, a loop that called the function and submitted it started a worker for each call, and 8 arrays of 24 MB cost the driver about 1 GB.
+  A set-up under `memo`, `once` or `singleton` was skipped in silence, and an expiring connection was `None`. What only a decorator's wrapper has now stays the worker's, like a `functools.cache`.
+  Up to 8 small results that can be changed still travel from a driver, unless one has a logger, a connection or a generator. Then tasks miss the driver's settings in them, as before the fix.
+- **A list's items that connect on first use** made tasks raise, once the driver had used one. Such a connection no longer counts as a change.
+- **Workers imported a driver's module for a registry that no task reads.** They wrote to its log again or waited for its file lock, and a program whose module submitted a task never ended.
+  Such entries are now stand-ins, which raise. A worker still imports the module if a task's code may import by any name, or if the entry is a lambda or needs a copy of an instance.
+
+Left:
+
+- A decorator's singleton that has data and has also set up a library: tasks skip the set-up. It looks the same as one whose settings the driver has changed (`set_up_beside_data` and `control_settings`).
+- A function that both the driver and tasks call keeps a memo in a default, counts in its own attribute, or takes ids from an `itertools.count`. Each call after the driver's starts a worker.
+- A task that the search does not follow raises on a variable that has been refused, though its own would do: a lazy table of over 64 MiB, or counts that an unpickled model updates, from the ninth value on.
+  A module's own thread dies in the same way if it reads its own list of samples.
