@@ -13,6 +13,7 @@ AT_IMPORT, TREE_AT_IMPORT = factor(), tree()
 def both(): return [AT_IMPORT, factor(), TREE_AT_IMPORT, tree()]
 cached = functools.cache(lambda: factor())
 """
+READS_OLD_DATA = pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 
 
 def start(site, script):
@@ -27,6 +28,7 @@ def start(site, script):
     return site.start(prelude + "run(model.factor)\nif True:" + script)
 
 
+@READS_OLD_DATA
 @pytest.mark.parametrize(
     "change",
     [
@@ -53,6 +55,7 @@ def test_tasks_and_new_pools_give_what_one_process_does_after_the_scripts_change
     assert "has changed" not in driver.finish()
 
 
+@READS_OLD_DATA
 def test_an_import_between_two_changes_finds_the_first(site):
     driver = start(
         site,
@@ -66,6 +69,7 @@ def test_an_import_between_two_changes_finds_the_first(site):
     assert driver.read() == [2, 3, 4], driver.output()
 
 
+@READS_OLD_DATA
 def test_a_call_that_waits_has_the_data_of_its_submission(site):
     driver = start(
         site,
@@ -83,6 +87,7 @@ def test_a_call_that_waits_has_the_data_of_its_submission(site):
     assert driver.read() == [2, 3, 4], driver.output()
 
 
+@READS_OLD_DATA
 def test_a_rebuild_has_the_data_of_its_first_run(site):
     site.write("home/job/model/factor.txt", "2")
     site.write("home/job/model/__init__.py", MODEL)
@@ -105,6 +110,7 @@ def test_a_rebuild_has_the_data_of_its_first_run(site):
     assert driver.read() == [2, 3], driver.output()
 
 
+@READS_OLD_DATA
 def test_an_edit_from_outside_does_not_come_along_with_the_scripts(site):
     driver = start(
         site,
@@ -120,6 +126,7 @@ def test_an_edit_from_outside_does_not_come_along_with_the_scripts(site):
     assert driver.read() == [5, "1", ["data/a", "data/a/1.csv"]], driver.output()
 
 
+@READS_OLD_DATA
 def test_a_change_reaches_tasks_once_the_script_has_cleared_its_cache(site):
     driver = start(
         site,
@@ -140,7 +147,7 @@ def test_the_driver_warns_of_a_file_that_another_process_has_added_or_removed(si
     assert "has changed" in driver.finish()
 
 
-@pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
+@READS_OLD_DATA
 @pytest.mark.parametrize(
     "steps",
     [

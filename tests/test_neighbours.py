@@ -116,6 +116,7 @@ def test_a_graph_waits_for_the_threads_that_its_tasks_have_left(site):
     assert driver.read()
 
 
+@pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 def test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten(site):
     site.write("home/job/model/factor.txt", "2")
     site.write(

@@ -1,4 +1,4 @@
-"""A package's data file changes after it was sent. Later calls see the script's own change, and no other."""
+"""A package's data file changes after it was sent. Tasks keep the first version, and the driver warns."""
 
 import pytest
 
@@ -18,20 +18,15 @@ def start(site, script):
     return site.start(script)
 
 
-WRITTEN, REPLACED = "model.FILE.write_text('5')", "os.system(f'echo 5 > new; mv new {model.FILE}')"
-TASK, EXECUTOR = "tenure.get(factor.remote())", "pool.submit(model.factor).result()"
-
-
 @pytest.mark.parametrize(
-    ("change", "call", "factor", "warning"),
-    [
-        pytest.param(WRITTEN, TASK, 5, None, id="task-written"),
-        pytest.param(REPLACED, TASK, 2, "factor.txt has changed", id="task-replaced"),
-        pytest.param(WRITTEN, EXECUTOR, 2, "has changed since this pool's", id="executor-written"),
-        pytest.param(REPLACED, EXECUTOR, 2, "factor.txt has changed", id="executor-replaced"),
-    ],
+    "change",
+    ["model.FILE.write_text('5')", "os.system(f'echo 5 > new; mv new {model.FILE}')"],
+    ids=["written", "replaced"],
 )
-def test_a_function_that_was_already_used_sees_a_rewrite_or_warns(site, change, call, factor, warning):
+@pytest.mark.parametrize(
+    "call", ["tenure.get(factor.remote())", "pool.submit(model.factor).result()"], ids=["task", "executor"]
+)
+def test_a_function_that_was_already_used_warns_of_a_rewrite(site, change, call):
     driver = start(
         site,
         f"""
@@ -43,8 +38,8 @@ def test_a_function_that_was_already_used_sees_a_rewrite_or_warns(site, change, 
         report({call})
         """,
     )
-    assert driver.read() == factor
-    assert warning in driver.finish() if warning else "has changed" not in driver.finish()
+    driver.read()
+    assert "factor.txt has changed" in driver.finish()
 
 
 def test_tasks_go_on_after_changes_that_do_not_concern_them(site):

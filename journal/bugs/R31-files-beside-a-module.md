@@ -28,4 +28,4 @@ Each job unpacks and compiles its modules once on each node. What Numba keeps in
 
 ## Review
 
-The two replaced tests are as strict about fetching and eviction. A task's file is lost to later tasks once [the script changes the package's data](W331-data-that-the-script-rewrites.md#review-of-the-versions).
+The two replaced tests are as strict about fetching and eviction.

@@ -1,4 +1,4 @@
-# R33: tasks miss a data file that the script adds or removes
+# R33: tasks miss a data file that the script adds or removes (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,12 +14,12 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-A file that the script's own Python code adds or removes is part of [a new version of the data](W331-data-that-the-script-rewrites.md#fix).
-For any other, the driver compares the package's list of files when it next sends a function, and warns once.
+The driver compares the package's list of files when it next sends a function, and warns once for each package (`_code/reloads.py`). Tasks still have the old files.
+Sending them as [a new version of the data](W331-data-that-the-script-rewrites.md#review-of-the-versions) was tried, and undone.
 
 ## Tests
 
-`packages_data_files_or_the_driver_warns` in `tests/bugs/test_modules.py`, and `one_process_does` and `another_process_has_added` in `tests/test_job_files.py`.
+`packages_data_files_or_the_driver_warns` in `tests/bugs/test_modules.py`, and `another_process_has_added` in `tests/test_job_files.py`. There `one_process_does` is expected to fail.
 
 ## Cost
 
@@ -27,5 +27,4 @@ One `stat` for each folder of a package when a function is sent, and a listing i
 
 ## Review
 
-See [W331's](W331-data-that-the-script-rewrites.md#review-of-the-versions). Most of what that leaves comes from files that the script adds as outputs.
 The warning also comes for a file that a task has written in a folder which its node shares with the driver.

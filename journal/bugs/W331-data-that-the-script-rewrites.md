@@ -17,33 +17,15 @@ The driver compared it only when it sent a function (`_code/reloads.py`). By rea
 1. The warning was made an error. That refused functions that never read the file, and missed those that had been sent already. It was undone.
 2. The driver watched the data with inotify and `stat`. Each call carried the files that differed when it was made, and failed if it opened one from Python.
    That stopped the wrong number, except in native code. It was undone for the programs under "Review".
+3. The script's own changes made a new version of the data, with workers of its own. It was undone too: see "Review of the versions".
 
-## Fix
-
-The third attempt makes a new version of the data (`_code/revisions.py`). An audit hook sees which of a package's files the script's own Python code writes, adds, moves or removes.
-The next call packs those, and each function's pickle carries them. So a call has the data of its submission, and so do its children and its rebuilds.
-Each version has workers of its own, with private copies of the package. While such a worker repeats an import, its copy is as the driver's import found it.
-Code keeps one version, and edits from outside change nothing.
-
-## What is left
-
-In these cases calls have the old data, and the driver warns, once for each file:
-
-- Native code or a subprocess wrote the file. inotify does not say which process did, so it looks like an edit from outside.
-- The script still has the file open for writing, so it may be half written.
-- One of the job's `functools` caches had entries at the change, and has not been cleared since. A worker fills its own, and would get another value than the driver has.
-- The call is a pool's that had been used before the change. Its workers must keep their state, and share their copy with others.
-
-The driver hears of other writes from inotify (`_code/rewrites.py`), so the next call warns even if its function was used before.
-Where the kernel refuses inotify, or the write is on another machine, through a memory map or by replacing a folder, the warning waits for a new function.
-The files of `runtime_env` are as they were at `init`. On a node that shares the driver's folder, `__file__` leads to the files as they are now, as before.
+What stays is a warning, which is no fix. The driver hears of writes from inotify (`_code/rewrites.py`), so the next call warns even if its function was used before.
+Each file causes that once. Where the kernel refuses inotify, or the write is on another machine, through a memory map or by replacing a folder, the warning still waits for a new function.
+So does that for [a file that has been added or removed](R33-data-files-added-or-removed.md).
 
 ## Cost
 
 One system call, about 3 µs on a busy machine, for each call of a driver that has sent package data, and one inotify instance, with a watch for each folder. Nothing waits for a worker.
-
-Each version starts new workers, and each of those unpacks the package. So a script that writes in its package between all its calls pays a worker's start for each.
-Every function's pickle holds all the changed files. The first write after a call searches the heap for filled caches.
 
 ## Review
 
@@ -59,29 +41,27 @@ The old bug is worse when it happens, but not likelier, and now has a warning. S
 
 ## Tests
 
-`script_has_rewritten` in `tests/test_neighbours.py` passes, as do the first cases of `tests/test_job_files.py`. There `however_the_script_has_rewritten_it` has what is left, and is expected to fail.
-`tests/test_rewritten_data.py` has the warnings, and programs like those above. Its first test expected a warning after the script's own write, and was replaced:
-`sees_a_rewrite_or_warns` expects the new value and no warning for a task, and the old value and a warning in the other three cases.
+`script_has_rewritten` in `tests/test_neighbours.py` is expected to fail. It accepts the new value, or an error. So are the cases of `tests/test_job_files.py` that are marked `READS_OLD_DATA`,
+and four of `tests/bugs/test_data_versions.py`, about links and new folders. The rest of that file has the programs which the versions broke, and which the next attempt must keep right.
+`tests/test_rewritten_data.py` has the warning, and programs like those above. Its first test was replaced for the third attempt, and is now as it was before.
 
 ## Review of the versions
 
-Scripts that write in their package between calls were compared with the build before, on nodes that share the folder and on others. The cases are in `tests/bugs/test_data_versions.py`.
+In 64bd30b1 an audit hook saw which of a package's files the script's own Python code wrote, added, moved or removed. The next call packed those, and each function's pickle carried them.
+Each version had workers of its own, since a worker may have cached what it has read, and each of those had a private copy of the package. While it repeated an import, that was as the driver's import had found it.
+That gave the new value in the case above, but not after a write by native code, with a filled cache, or in an older pool.
 
-Mended:
+A review found eleven regressions, and mended six. These programs were right before, and were left:
 
-- A task failed if it wrote a file that the script had added, such as a common log. Such a file is now released, as in a working directory.
-- Every task failed once the script had pointed a link at another folder, since files were removed through the old link.
-- A folder that was moved away and made anew kept its old files. If a folder replaced a file, every task failed.
-- `makedirs(exist_ok=True)` counted as a change, and searched the heap before each call: 60 ms with 3 million objects.
-- A pool warned at every call that followed a write. Each import in a task leaked a descriptor.
+- **A wrong answer, with no warning.** On a node that shares the folder, a new worker's import read the driver's live file. It got 5 where the driver had 2, or failed if the file had gone.
+- A task failed if its native code, such as SQLite, wrote a file that the script had added.
+- A file that a task had written beside its module was missing for later tasks.
+- A progress file or a log for each step started a worker for each call: 150 calls took 5.5 s for 0.4 s.
+- Each function's pickle held the script's outputs. With 20 MiB of them and 20 functions, the driver took 650 MiB for 53.
 
-Left, and all right before the fix:
+The mechanism was then narrowed. Only a change to a file that had been sent made a version, and that version's `__file__` led to the private copy on every node. The cases of all five passed, but their causes stayed:
 
-- **A wrong answer, with no warning.** On a node that shares the folder, a new worker's import reads the driver's live file and not the copy. It gets 5 where the driver has 2, or fails if the file has gone.
-  Before, only a worker that happened to be new did so, and the driver warned of a rewrite.
-- A task fails if its native code, such as SQLite, writes a file that the script has added.
-- A file that a task has written beside its module is missing for later tasks, since each version's workers have private copies.
-- A progress file or a log for each step starts a worker for each call, even if git ignores it: 150 calls took 5.5 s for 0.4 s.
-- Each function's pickle holds the script's outputs. With 20 MiB of them and 20 functions, the driver took 650 MiB for 53.
+- An output that the last run has left was sent with the package. So on its second night the same script starts a worker for each call (`earlier_run_has_left`).
+- A task adds to a file beside its module, the script rewrites another, and the next task silently begins that file anew (`adds_to_an_earlier_tasks_file`). On one machine, its output never reaches the driver's folder.
 
-Also, a file that an import keeps open has its old contents in tasks, as before, but the driver no longer warns.
+Nothing tells an input from an output, and two versions cannot share one folder. The old bug warns, and these did not. So the versions were undone.

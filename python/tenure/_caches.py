@@ -8,7 +8,7 @@ import sys
 import weakref
 from typing import Any
 
-from tenure import _classes, _modules
+from tenure import _classes
 from tenure._wrappers import Cached
 
 Name = tuple[str, str, int]
@@ -36,19 +36,6 @@ class _Clear:
 def watch(cached: Any) -> None:
     if _classes.running is None:
         vars(cached).setdefault("cache_clear", _Clear(cached))
-
-
-def filled() -> list[Any]:
-    """The caches of the job's own functions that have entries. From now on they are watched."""
-    used = (it for it in gc.get_referrers(Cached) if type(it) is Cached and Cached.cache_info(it).currsize)
-    found = [it for it in used if (module := _name_of(it)[0]) == "__main__" or module in _modules.records]
-    for it in found:
-        watch(it)
-    return found
-
-
-def times_cleared(cached: Any) -> int:
-    return clearings.get(_name_of(cached), 0)
 
 
 def _name_of(cached: Any) -> Name:

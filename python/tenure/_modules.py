@@ -21,7 +21,7 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _command_line, _copies, _import_context, _open_files, _surroundings
-from tenure._code import local, revisions
+from tenure._code import local
 from tenure._summaries import Summary, read_in_parts, reading_tables_once, serial_of, summary_of
 
 Path = tuple[str, ...]
@@ -246,7 +246,6 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             _import_context.within(context) if context else contextlib.nullcontext(),
             _surroundings.visiting(_import_context.moving[name]) if has_moved else contextlib.nullcontext(),
             _command_line.around_import(name, functools.partial(_sources_of, name), is_first=old is None),
-            revisions.as_imported(name) if old is None else contextlib.nullcontext(),
             _open_files.protecting_the_drivers(name) if old is None else contextlib.nullcontext(),
         ):
             with contextlib.suppress(Exception):

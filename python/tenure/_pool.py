@@ -41,7 +41,7 @@ from tenure import (
     _wrappers,
 )
 from tenure._cluster import cluster_resources
-from tenure._code import pins, revisions, sender
+from tenure._code import pins
 from tenure._native import Client, ObjectRef
 from tenure._options import Options
 from tenure._remote import RemoteFunction
@@ -77,7 +77,6 @@ class Start(NamedTuple):
     """A `Deferred` of the arguments of `_inherit`."""
     has_one_worker: bool = False
     moving_imports: Any = None
-    data: revisions.History | None = None
 
 
 class Apart(NamedTuple):
@@ -115,9 +114,6 @@ class Pool:
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
-        self._data: revisions.History | None = None
-        """That of its workers."""
-        self._has_warned = False
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         def reduce(obj: Any) -> Any:
@@ -130,14 +126,7 @@ class Pool:
             pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
         else:
             pickler = functools.partial(_script.ArgumentPickler, script, mentions, reducer=reduce)
-        if (code := sender.current) is not None:
-            code.note_call()
         with self._lock:
-            if self.start is None:
-                self._data = revisions.current
-            elif code is not None and self._data is not revisions.current and not self._has_warned:
-                self._has_warned = True
-                code.warn_of_old_data()
             # First, so that the closures that share its cells are known.
             initializer = self._describe_initializer() if self.start is None else None
             packed = Deferred(call, pickler)
@@ -181,22 +170,19 @@ class Pool:
         is_watched = self._inherits and start.is_stateful
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
         inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
-        start = start._replace(
-            load_inheritance=inheritance, has_one_worker=self._has_one_worker, data=self._data
-        )
+        start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
         if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
             start = start._replace(moving_imports=_call_settings.moving_imports())
         if start.is_stateful or self._inherits:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
         else:
-            alike = start.changes, self._data and self._data.key
-            self.group = int(_native.checksum(repr(alike).encode())[:16], 16), False
+            self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
             inheritance is None or not (steps or imported) or inheritance.detach_if_small(_INLINE_START_BYTES)
         )
-        self.start = start if initializer is None and is_small and self._data is None else put(start)
+        self.start = start if initializer is None and is_small else put(start)
 
 
 def await_workers(client: Client, group: int, nodes: set[int]) -> None:
@@ -292,8 +278,6 @@ def prepare(start: Start, state: State | None) -> None:
     if _started is None:
         _become_a_child_process()
         pins.follow_driver(_session.client())
-        if start.data is not None:
-            revisions.enter(start.data)
         start.changes.apply()
         if start.moving_imports is not None:
             _call_settings.expect_moves(*start.moving_imports)

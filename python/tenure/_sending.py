@@ -27,7 +27,7 @@ from tenure import (
     _registrations,
     _wrappers,
 )
-from tenure._code import pins, revisions, sender
+from tenure._code import pins, sender
 from tenure._contents import PickleWatch
 from tenure._native import ObjectRef, checksum
 from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
@@ -91,7 +91,7 @@ class _Surroundings:
         self._values = _assigned.now()
         self.assigned = _assigned.to_send(self._values)
         self.group, self.sent = 0, self.history
-        self.data, self.pins = revisions.current, pins.now()
+        self.pins = pins.now()
 
     def choose(self, code: set[CodeType], subclasses: list[type]) -> _environment.History | None:
         """What to send to tasks that can run this code. Their group has what no worker can take back."""
@@ -103,13 +103,12 @@ class _Surroundings:
             sorted(map(repr, map(_registrations.name_of, subclasses))),
             any(self.pins) and self.pins,
             self.assigned,
-            self.data and self.data.key,
         )
         self.group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
         return history
 
     def is_current(self) -> bool:
-        if self.data is not revisions.current or self.pins != pins.now():
+        if self.pins != pins.now():
             return False
         if self._version != _registrations.version or self.clearings != _caches.clearings:
             return False
@@ -246,7 +245,7 @@ def _code_reached_by(caller: _changes.Caller | None) -> list[CodeType]:
 
 def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     """What a worker must load before the function."""
-    steps: list[object] = [_Loads(revisions.enter, data)] if (data := sending.surroundings.data) else []
+    steps: list[object] = []
     if any(sending.surroundings.pins):
         steps.append(_Loads(pins.enter, sending.surroundings.pins))
     reach = None

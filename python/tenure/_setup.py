@@ -11,7 +11,7 @@ from importlib.machinery import PathFinder
 from typing import NamedTuple
 
 from tenure import _command_line, _open_files
-from tenure._code import folders, imports, local, packages, parcels, revisions, unsent
+from tenure._code import folders, imports, local, packages, parcels, unsent
 from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
@@ -107,7 +107,6 @@ class Setup(NamedTuple):
         _forget({*self.replaced_modules, *_stale_startup_modules(importer, preloaded)})
         sys.meta_path.insert(0, importer)
         importer.note_start()
-        revisions.on_entering.append(importer.fetch_revised)
         unsent.watch(client, self.folder, self.import_paths, self.working_dir is not None)
         return guard.watch
 

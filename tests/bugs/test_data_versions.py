@@ -1,4 +1,4 @@
-"""Scripts that write in their own package between calls, which makes new versions of its data."""
+"""Scripts that write in their own package between calls. Versions of its data broke most: see W331."""
 
 import pytest
 
@@ -102,7 +102,7 @@ def test_tasks_follow_a_link_that_the_script_has_pointed_elsewhere(site, target,
 @pytest.mark.parametrize(
     ("name", "first"),
     [
-        pytest.param("new", "pass", id="control"),
+        pytest.param("new", "pass", id="added"),
         pytest.param("v2", "os.rename('model/v2', 'archive')", id="moved_away"),
         pytest.param("factor.txt", "os.remove('model/factor.txt')", id="was_a_file"),
     ],
@@ -231,3 +231,24 @@ def test_a_task_reads_back_its_output_from_a_folder_that_it_has_made_in_a_checko
         report(run(work, os.getcwd()))
         """)
     assert driver.read() == "own"
+
+
+def test_an_output_that_an_earlier_run_has_left_does_not_start_a_worker_for_each_call(site):
+    site.write("home/job/model/progress.txt", "of the last run")
+    driver = start(
+        site,
+        """
+        process, workers = tenure.remote(model.process), set()
+        for step in range(12):
+            workers.add(tenure.get(process.remote()))
+            model.write("progress.txt", str(step))
+        report(len(workers))
+        """,
+    )
+    assert driver.read() < 6
+
+
+@pytest.mark.parametrize("home", ["home", "shared"])
+def test_a_task_adds_to_an_earlier_tasks_file_after_the_script_has_rewritten_another(site, home):
+    script = "run(model.log); model.write('factor.txt', '5'); run(model.log); report(run(model.read, 'run.txt'))"
+    assert start(site, script, home).read() == "lineline"

@@ -11,7 +11,6 @@
 | `imports` | the driver | What each local file contained when it was imported |
 | `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
 | `rewrites` | the driver | Hears of writes to package data that it has sent |
-| `revisions` | both | Package data that the script itself has changed since then |
 | `pins` | both | What imports learn from the driver, as it was at each call |
 | `first_texts` | both | Freezes a module that a worker finds in a folder that a task has added |
 | `cache` | a worker | Space for parcels on the node's disk |
@@ -24,5 +23,5 @@
 | `opens` | a worker | Which files its native code has opened in an old checkout |
 | `importer` | a worker | Imports a module from its parcel |
 
-**A job has one version of each module.** The driver packs it once. Only its data can change: see `revisions`.
+**A job has one version of each module.** The driver packs it once, and never sends another.
 """

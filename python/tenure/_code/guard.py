@@ -21,9 +21,9 @@ from collections.abc import Callable
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
-from tenure._code import cache, folders, parcels, revisions, unsent, writes
+from tenure._code import cache, folders, parcels, unsent, writes
 from tenure._code.parcels import Parcel
-from tenure._code.unpacked import Revised, Unpacked, WorkingDir
+from tenure._code.unpacked import Unpacked, WorkingDir
 from tenure._native import Client, FolderWatch, add_audit_hook, checksum
 
 T = TypeVar("T")
@@ -54,15 +54,7 @@ class Guard:
         sys.path_hooks.insert(0, self._finder_for)
 
     def add(self, parcel: Parcel) -> Unpacked:
-        copy: Unpacked
-        if revisions.has_changed(parcel.digest):
-            if parcel.digest not in revisions.copies:
-                revised = revisions.copies[parcel.digest] = self._unpack(Revised, parcel)
-                writes.watch(revised.folder, revised.release)
-            copy = revisions.copies[parcel.digest]
-            revisions.show()
-        else:
-            copy = self._unpack(Unpacked, parcel)
+        copy = self._unpack(Unpacked, parcel)
         withheld = [name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD]
         unsent.refuse_to_open(copy.folder, withheld)
         return copy
@@ -81,7 +73,7 @@ class Guard:
         return next((copy for copy in self._copies if f"{path}/".startswith(f"{copy.folder}/")), None)
 
     def _unpack(self, kind: type[Copy], parcel: Parcel) -> Copy:
-        name = f"{parcel.digest}_{kind.__name__}_{os.urandom(8).hex() if kind is Revised else self._job_key}"
+        name = f"{parcel.digest}_{kind.__name__}_{self._job_key}"
 
         def unpack(root: str) -> Copy:
             return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))

@@ -15,7 +15,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._code import first_texts, folders, local, pins, questions, revisions, unsent
+from tenure._code import first_texts, folders, local, pins, questions, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
@@ -43,12 +43,6 @@ class Importer:
         self._first_path: frozenset[str] = frozenset()
         self._parcel_paths: set[str] = set()
         self._names_in_folders: dict[str, list[str]] = {}
-
-    def fetch_revised(self) -> None:
-        """Those that `prefer_drivers` has fetched before this worker knew which data its tasks have."""
-        for name, place in list(self._places.items()):
-            if place.source.parcel and revisions.has_changed(place.source.parcel.digest):
-                self._fetch(name)
 
     def add_py_module(self, parcel: Parcel) -> str:
         """Returns the entry that the caller must put on `sys.path`."""

@@ -45,20 +45,12 @@ class Parcel(NamedTuple):
         return b"".join(client.want(f"piece/{self.digest}/{index}") for index in range(self.pieces))
 
 
-class Revision(NamedTuple):
-    """How a parcel's data has changed since it was sent."""
-
-    archive: bytes
-    """Of the files that are new or different."""
-    removed: list[str]
-
-
 class Archive:
     """A parcel with its bytes."""
 
     def __init__(self, data: bytes, sources: Mapping[str, str] = {}) -> None:
         """`sources` has the path that each member was read from."""
-        self.data = data
+        self._data = data
         manifest, unpacked_bytes = describe(data)
         self.names = list(manifest)
         self.sources = sources
@@ -92,7 +84,7 @@ class Archive:
 
     def offer(self, client: Client) -> None:
         for index in range(self.parcel.pieces):
-            piece = self.data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
+            piece = self._data[index * _PIECE_BYTES : (index + 1) * _PIECE_BYTES]
             client.offer(f"piece/{self.parcel.digest}/{index}", piece)
 
 

@@ -31,7 +31,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from zipimport import zipimporter
 
 from tenure import _command_line, _open_files
-from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads, revisions
+from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -67,7 +67,6 @@ class Sender:
         self._loaded_by_workers: set[str] = set()
         self._frozen: set[str] = set()
         self._reloads = reloads.Reloads()
-        self._revisions = revisions.Revisions(_MODULE_LIMIT_BYTES, self._reloads.note_revised)
         self._mismatches = packages.Mismatches(installed)
         for archive in reversed(env.archives()):
             self._offer(archive)
@@ -87,7 +86,6 @@ class Sender:
     def stop(self) -> None:
         """Call it once the client is closed."""
         self._reloads.stop()
-        self._revisions.stop()
         if self._thread is not threading.current_thread():
             self._thread.join(_STOP_TIMEOUT_S)
 
@@ -97,14 +95,8 @@ class Sender:
             self.note_function()
 
     def note_call(self) -> None:
-        if self._reloads.is_data_written() or reloads.suspects or self._revisions.has_news():
+        if self._reloads.is_data_written() or reloads.suspects:
             self.note_function()
-
-    def warn_of_old_data(self) -> None:
-        _warn(
-            "Package data has changed since this pool's first call, and its workers keep what they had, "
-            "except through __file__ on a node that shares that folder. Make a new pool for the change."
-        )
 
     def note_function(self) -> None:
         """A function has been pickled, or modules have been loaded since the last submission."""
@@ -113,7 +105,6 @@ class Sender:
         with self._lock:
             # Each step notes its work only once that is done, so that the next call repeats one that
             # Ctrl-C has cut short.
-            self._revisions.update()
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
@@ -124,7 +115,7 @@ class Sender:
                 self._offer_names(self._names - self._names_offered)
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
-            for warning in (*self._reloads.warnings(), *self._revisions.warnings()):
+            for warning in self._reloads.warnings():
                 _warn(warning)
 
     def _pin(self, latest: pins.Pins) -> None:
@@ -229,8 +220,7 @@ class Sender:
         except (OSError, ValueError) as error:
             return self._refuse(location, files, error)
         self._offer(archive)
-        self._reloads.watch_data(name, archive)
-        self._revisions.watch(parts, archive)
+        self._reloads.watch_data(name, parts, archive)
         return Source.sent(location, archive.parcel)
 
     def _pack_zipped(self, loader: zipimporter) -> Source | None:

@@ -10,11 +10,10 @@ import json
 import os
 import re
 import threading
-from collections.abc import Iterator
 
 from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
-from tenure._code.parcels import Manifest, Parcel, Revision
+from tenure._code.parcels import Manifest, Parcel
 from tenure._native import Client, checksum, file_checksum
 
 _LIBRARY = re.compile(r"\.so(\.\d+)*$")
@@ -38,18 +37,15 @@ class Unpacked:
         self.changed: set[str] = set()
         """The files that have not been right at all times since the caller last cleared this."""
         self.manifest = self._read_manifest() or self._fill()
-        self._index()
-        self._require_right_to_execute()
-        self.repair()
-        self.changed.clear()
-
-    def _index(self) -> None:
         self.folders = {""}
         self._by_base_name: dict[str, list[str]] = {}
         for name in self.manifest:
             self._by_base_name.setdefault(os.path.basename(name), []).append(name)
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
+        self._require_right_to_execute()
+        self.repair()
+        self.changed.clear()
 
     def is_unchanged(self, base_names: set[str]) -> bool:
         """Whether the files with these names, in whichever folder, have been right all along."""
@@ -225,60 +221,8 @@ class WorkingDir(Unpacked):
         return True
 
     def _unpack(self, archive: bytes, names: set[str]) -> None:
-        with self._unpacking():
-            super()._unpack(archive, names)
-
-    @contextlib.contextmanager
-    def _unpacking(self) -> Iterator[None]:
-        """What this thread changes meanwhile is not a task's doing."""
         self._unpacking_threads.add(thread := threading.get_ident())
         try:
-            yield
+            super()._unpack(archive, names)
         finally:
             self._unpacking_threads.discard(thread)
-
-
-class Revised(WorkingDir):
-    """A copy for one worker, whose data follows the script's changes: see `revisions`.
-
-    Tasks may change a file that the script has added, such as a log, since they could have added it too.
-    """
-
-    _revision: Revision | None = None
-    _revised: Manifest = {}  # noqa: RUF012 (it is replaced, and never changed)
-
-    def __init__(self, parcel: Parcel, client: Client, slot: Slot) -> None:
-        super().__init__(parcel, client, slot)
-        self._first, self._first_folders = self.manifest, self.folders
-
-    def release(self, path: str, is_moved: bool) -> None:
-        if path not in self._first and path not in self._first_folders:
-            super().release(path, is_moved)
-
-    def show(self, revision: Revision | None) -> None:
-        """With `None`, the files are as they were first sent."""
-        if revision is self._revision:
-            return
-        old, old_folders, old_revised = self.manifest, self.folders, self._revised
-        self._revised = {} if revision is None else parcels.describe(revision.archive)[0]
-        removed = set(() if revision is None else revision.removed)
-        self.manifest = {name: it for name, it in self._first.items() if name not in removed} | self._revised
-        self._revision = revision
-        self._index()
-        stale = (old.keys() - self.manifest.keys()) | old_revised.keys() | self._revised.keys()
-        with self._unpacking():
-            for name in sorted(stale):  # A link goes first, or files would be removed through it.
-                self._verified.pop(name, None)
-                if not name.endswith("/") and not self._is_released(name):
-                    cache.remove(self._path(name))
-            for folder in sorted(old_folders - self.folders, reverse=True):
-                with contextlib.suppress(OSError):  # A task has made a file there.
-                    os.rmdir(self._path(folder))
-        damaged = self.changed.copy()
-        self.repair()
-        self.changed = damaged | (self.changed & old.keys()) - old_revised.keys() - self._revised.keys()
-
-    def _unpack(self, archive: bytes, names: set[str]) -> None:
-        super()._unpack(archive, names - self._revised.keys())
-        if self._revision is not None:
-            super()._unpack(self._revision.archive, names & self._revised.keys())

@@ -26,8 +26,7 @@ _CHANGED_PATHS: dict[str, list[tuple[int, int | None]]] = {
     "os.truncate": [(0, None)],
     "os.utime": [(0, 3)],
 }
-OF_ENTRIES = ("os.remove", "os.rename", "os.symlink")
-"""These change a name in a folder, and not what a link of that name leads to."""
+_OF_THE_LINK_ITSELF = ("os.remove", "os.rename", "os.symlink")
 _WRITING_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
 
@@ -65,7 +64,7 @@ def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
     with contextlib.suppress(OSError, TypeError, ValueError):
         base = "" if dir_fd is None or dir_fd < 0 else f"/proc/self/fd/{dir_fd}"
         folder, name = os.path.split(whole := os.path.join(base, os.fsdecode(path)))
-        if event in OF_ENTRIES and os.path.islink(whole):
+        if event in _OF_THE_LINK_ITSELF and os.path.islink(whole):
             return os.path.join(os.path.realpath(folder), name)
         return os.path.realpath(whole)
     return ""
