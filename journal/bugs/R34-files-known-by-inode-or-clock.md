@@ -43,10 +43,15 @@ By reading: an import no longer removes a shared file that an earlier job's work
 
 ## Review
 
-Imports that make and remove temporary files and folders in a shared folder were tried. Two regressions are left. The first concerns those (`leaves_no_native_temporary_file` in `tests/bugs/test_data_versions.py`).
-If the module was imported before tenure, the driver does not know in which folders it removed something. A file that native code makes in a worker's import then passes for the driver's, and stays.
+Imports that make and remove temporary files and folders in a shared folder were tried. That found two regressions, whose cases are in `tests/bugs/test_data_versions.py`.
 
-The second is `reads_back_its_output`. A folder that a task makes in a checkout is not watched, so what native code or a forked child writes there is no output, and is refused if the driver has an older file.
-A fix to try: count all that is in a folder which a worker has made.
+- **Mended: `reads_back_its_output`.** What native code or a forked child wrote in a folder that a task had made was no output, and was refused if the driver had an older file.
+  Now all counts that is in a folder which a worker's Python code has made. `old_files_around_it` checks that nothing else does. A folder that native code makes is not seen, as under "Cost".
+- **Narrowed: `leaves_no_native_temporary_file`.** If a module was imported before tenure, the driver does not know in which folders it removed something. So a file that native code made in a worker's import passed for the driver's, and stayed.
+  If such a module's source may remove a file, workers now list the folders that its variables and its strings name, the current one and the temporary one. Each outermost import pays for those listings.
+  **Left:** a folder that the import computes, and keeps in no variable. To remove a file without a listing would risk the driver's output.
+
+A listing takes for new what the driver writes during a worker's import, and that was removed. Now the driver claims what its Python code has written outside an import (`driver_writes_meanwhile`).
+By reading, what its native code writes in that moment can still be removed.
 
 The four cases of `tests/test_job_files.py` about checkouts and imports pass before the fix too. They guard what worked.

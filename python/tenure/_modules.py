@@ -192,6 +192,7 @@ def watch() -> None:
         if spec is not None and spec.name == name and _is_users(spec):
             record = _add_record(spec)
             _command_line.note_earlier_import(name, record.source)
+            _open_files.note_earlier_import(record.source(), vars(module).copy().values())
             if type(spec) is ModuleSpec and getattr(spec, "_initializing", False):
                 spec.__class__ = _UnfinishedSpec
             else:

@@ -21,7 +21,7 @@ import sys
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any, NamedTuple
 
 from tenure import _command_line, _databases
@@ -53,9 +53,14 @@ _LOCKS = {"FileLock", "InterProcessLock", "SoftFileLock", "filelock", "flock", "
 """An import that takes one expects other processes to run it too, and to see what it writes."""
 _NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
+_MAY_REMOVE = re.compile(rb"\b(os\.(remove|replace)|unlink|rename|rmtree|shutil\.move)\(")
+_QUOTED = re.compile(rb"""["']([\w./-]+)""")
 written_by_imports: set[str] = set()
-_changed: set[str] = set()
-"""What this process's Python code has written, made or removed since it first imported a local module."""
+_changed: dict[str, bool] = {}
+"""What this process's Python code has written, made or removed since it first imported a local module.
+
+Each is with whether it is an output: the last change came outside any import, and was no removal.
+"""
 _work_folders: set[str] = set()
 """Those in which its imports have removed or renamed something, which may have been a temporary file."""
 
@@ -123,18 +128,31 @@ def claim_on(path: str, inode: int, was_watched: bool, names: set[str]) -> _Clai
         if is_filled or not is_within:
             return None
     is_seen = known is not None or is_named or os.path.realpath(path) in _changed or not was_watched
-    is_still_open, is_output = known is not None and known.is_still_open, known is not None or is_within
+    is_still_open = known is not None and known.is_still_open
+    is_output = known is not None or is_within or _changed.get(os.path.realpath(path), False)
     return _Claim(path, folders.identity(path), is_still_open, is_output, is_named, is_seen)
 
 
 @functools.cache
 def _watch_changes() -> None:
     def note(path: str, event: str) -> None:
-        _changed.add(path)
-        if event in ("os.remove", "os.rename") and getattr(_importing, "names", None):
+        is_importing = getattr(_importing, "names", None)
+        _changed[path] = not is_importing and event not in ("os.remove", "os.rmdir")
+        if event in ("os.remove", "os.rename") and is_importing:
             _work_folders.add(os.path.dirname(path))
 
     writes.watch_all(note)
+
+
+def note_earlier_import(source: bytes, variables: Iterable[object]) -> None:
+    """Nobody saw where it removed files, so each folder that it names counts. A wrong one is harmless."""
+    if _MAY_REMOVE.search(source):
+        _watch_changes()
+        paths = {str(it) for it in variables if type(it) is str or type(it).__name__ == "PosixPath"}
+        paths.update(map(os.fsdecode, _QUOTED.findall(source)))
+        named = (folder for it in paths for folder in (it, os.path.dirname(it)))
+        for folder in filter(os.path.isdir, {".", os.environ.get("TMPDIR", "/tmp"), *named}):
+            _work_folders.add(_real_path(folder))
 
 
 def work_folders() -> bytes:

@@ -250,5 +250,88 @@ def test_an_output_that_an_earlier_run_has_left_does_not_start_a_worker_for_each
 
 @pytest.mark.parametrize("home", ["home", "shared"])
 def test_a_task_adds_to_an_earlier_tasks_file_after_the_script_has_rewritten_another(site, home):
-    script = "run(model.log); model.write('factor.txt', '5'); run(model.log); report(run(model.read, 'run.txt'))"
+    script = (
+        "run(model.log); model.write('factor.txt', '5'); run(model.log); report(run(model.read, 'run.txt'))"
+    )
     assert start(site, script, home).read() == "lineline"
+
+
+@pytest.mark.parametrize("made", ["data", "data/new", "data_too"])
+def test_making_a_folder_in_a_checkout_does_not_pass_the_old_files_around_it(site, made):
+    for home in ("home", "node/home"):
+        site.write(f"{home}/job/main.py")
+        site.write(f"{home}/job/data/rate.txt", home)
+    site.add_nodes()
+    driver = site.start(f"""
+        def work(here):
+            os.makedirs(here + "/{made}", exist_ok=True)
+            return open(here + "/data/rate.txt").read()
+        report(run(work, os.getcwd()))
+        """)
+    assert driver.read() == "error" and "has another checkout there" in driver.output()
+
+
+def add_model(site, source):
+    site.add_nodes()
+    return site.write("home/job/model.py", source).parent
+
+
+def add_earlier_model(site, source):
+    """The driver imports it before tenure."""
+    job = add_model(site, source)
+    site.write("driver/site-packages/sitecustomize.py", f"import sys; sys.path += ['{job}']; import model")
+
+
+def test_a_module_that_came_before_tenure_keeps_the_drivers_output(site):
+    out = site.root / "shared/out"
+    source = f"""
+        import os, shutil
+        shutil.rmtree(OUT := "{out}", ignore_errors=True)
+        os.makedirs(OUT)
+        def look(): return os.listdir(OUT)
+        """
+    add_earlier_model(site, source)
+    driver = site.start(
+        "import model; open(model.OUT + '/a', 'w').close(); run(model.look); report(model.look())"
+    )
+    assert driver.read() == ["a"]
+
+
+@pytest.mark.parametrize(
+    "between", [pytest.param("/", id="written_out"), pytest.param('", "', id="computed")]
+)
+def test_an_earlier_import_whose_folder_has_no_variable_leaves_no_native_temporary_file(site, between):
+    shared = site.write("shared/kept.txt").parent
+    source = f"""
+        import _io, os
+        def probe(path): _io.FileIO(path, "w").close(), os.remove(path)
+        probe(os.path.join("{site.root}{between}shared", str(os.getpid())))
+        def look(path): return os.listdir(path)
+        """
+    add_earlier_model(site, source)
+    assert site.start(f"import model; report(run(model.look, '{shared}'))").read() == ["kept.txt"]
+
+
+@pytest.mark.parametrize("prepare", [add_earlier_model, add_model])
+def test_a_workers_import_keeps_what_the_driver_writes_meanwhile(site, prepare):
+    shared = site.write("shared/out.txt").parent
+    source = f"""
+        import os, time
+        OUT, BEGUN = "{shared}/out.txt", "{shared}/begun"
+        if "TENURE_CODE_FOLDER" in os.environ:
+            os.mkdir(BEGUN)
+        while not os.path.exists(OUT):
+            time.sleep(0.01)
+        os.remove(OUT)
+        def one(): return 1
+        """
+    prepare(site, source)
+    driver = site.start("""
+        import model
+        one = tenure.remote(model.one).remote()
+        while not os.path.exists(model.BEGUN):
+            time.sleep(0.01)
+        open(model.OUT, "w").close()
+        report([tenure.get(one), os.path.exists(model.OUT)])
+        """)
+    assert driver.read() == [1, True], driver.output()

@@ -32,7 +32,7 @@ def ask(client: Client, subject: str, *arguments: object) -> Any:
     return json.loads(client.want(PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])))
 
 
-def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
+def answer(key: str, is_output: Callable[..., bool]) -> bytes:
     """The driver's side."""
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),

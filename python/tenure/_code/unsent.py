@@ -132,7 +132,8 @@ def _watch_writes() -> None:
         places = [*real_checkouts, _current[0]] if _current and _is_left_behind else real_checkouts
         is_judged = event in _MAKING and any(_is_within(path, it) for it in places)
         if _client and is_judged and not path.startswith(("/dev/", "/proc/", *cache.roots())):
-            outputs.report(_client, path)
+            is_new_folder = event == "os.mkdir" and not os.path.lexists(path)
+            outputs.report(_client, path + "/" * is_new_folder)
 
     writes.watch_all(note)
 
