@@ -25,3 +25,9 @@ A job that is submitting, and whose nodes are all filling, borrows an idle one t
 ## Cost
 
 A field in `Load`, and so a new protocol number. A small job that holds much now starts workers on more nodes.
+
+## Review
+
+A pool's calls moved on too when their node's store was half full, with no fault and with CPUs free. `Executor(1)` then raised `BrokenProcessPool` if its state could not be pickled.
+The fix to [R51](R51-pool-of-one-that-moves.md) keeps such a pool on its worker (`pool_of_one_keeps_its_worker` in `tests/bugs/test_pinned_programs_and_classes.py`).
+A larger pool still moves, and runs its initializer again there.

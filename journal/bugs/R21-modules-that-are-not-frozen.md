@@ -24,3 +24,13 @@ Only the modules on the driver's own path were frozen, and never an absence.
 ## Cost
 
 A question to the driver for each such module in each worker. A module that a task's *subprocess* writes again in the job's folders keeps its first text, as one beside the script always has.
+
+## Review
+
+An edit in place, and a module that a task writes again or moves into place, were right. The reviewer's cases are in `tests/bugs/test_pinned_programs_and_classes.py`. Nobody has attacked these two mends:
+
+- Only the text of a file was pinned, and not whether a worker finds one (`tasks_own_folder_had`). Now any search of a folder that the driver has not on its path causes doubt.
+- If the script, or a task's forked process, generates such a module again, later tasks have its first text, where they had the new one before (`generates_again`). That was silent, and is now reported.
+  It cannot be told from `one_version_of_a_module`, in which the script also writes the file again and the first text is required. The promise of one version (D24) decides between them.
+
+A task that writes any `.py` file tells the driver first, and so waits while that is paused.

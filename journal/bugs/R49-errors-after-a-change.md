@@ -15,8 +15,8 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have mended the settings with `__getattr__`, which are no longer copied. For the rest, none has been tried yet. The tester's notes propose one.
 
 ## Tests
 
-The 4 cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "looks_up_its_attributes or can_be_a_driver or may_use_the_scripts_globals"` runs those and their controls.
+The cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "looks_up_its_attributes or can_be_a_driver or may_use_the_scripts_globals"` runs those and their controls.

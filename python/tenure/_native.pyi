@@ -28,9 +28,11 @@ __all__ = [
     "fork_workers",
     "handle_at",
     "hash_pieces",
+    "is_disrupted",
     "list_files",
     "load_name",
     "make_private_folder",
+    "note_disrupted_task",
     "note_doubt",
     "open_trusted_folder",
     "refill_set",
@@ -178,7 +180,7 @@ class Worker:
     def forward_descriptors(self, to_driver: bool) -> None: ...
     def serve(
         self, has_work: Callable[[bool], bool], is_a_pools: Callable[[], bool], files: FolderWatch
-    ) -> None: ...
+    ) -> bool: ...
     @staticmethod
     def turn_of_thread() -> int | None: ...
     @staticmethod

@@ -5,7 +5,6 @@ its holds before it unpickles anything.
 """
 
 import contextlib
-import copy
 import copyreg
 import functools
 import importlib
@@ -27,7 +26,6 @@ from tenure import (
     _circles,
     _classes,
     _exception_values,
-    _globals,
     _mappings,
     _originals,
     _private_memory,
@@ -39,7 +37,7 @@ from tenure import (
 from tenure._code import local, sender
 from tenure._columns import REDUCERS
 from tenure._native import ObjectRef, checksum, handle_at
-from tenure._reach import Reach, Variable
+from tenure._reach import Reach
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 """The pickle, the buffers that were left out of it, and the handles that it mentions."""
@@ -197,19 +195,6 @@ def is_generator(value: object) -> bool:
     return type(value).__name__ in ("Generator", *GENERATOR_TYPES) and _reduce_global_generator(value) is None
 
 
-class _PicklerOfVariables(FunctionPickler):
-    def __init__(self, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self.attributes: list[dict[str, object]] = []
-        """Those that it has added to arrays."""
-
-    def reducer_override(self, obj: Any) -> Any:
-        reduced = super().reducer_override(obj)
-        if self.adds_attributes and is_jobs_array(obj):
-            self.attributes.append(reduced[2][1])
-        return reduced
-
-
 def reduce_with_attributes(array: Any, can_travel: Callable[[object], bool] | None = None) -> Any:
     """NumPy's pickle leaves out an array's attributes, such as its unit. `None` unless `is_jobs_array`."""
     if not is_jobs_array(array):
@@ -264,26 +249,22 @@ def _set_state_of_array(array: Any, state: tuple[object, dict[str, object]]) -> 
     vars(array).update(state[1])
 
 
-def attributes_of_arrays_in(value: object) -> object:
-    pickler = _PicklerOfVariables(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
-    with contextlib.suppress(Exception):
-        dump(pickler, value)
-    return pickler.attributes
-
-
-class _PicklerWithoutGenerators(_PicklerOfVariables):
+class _PicklerWithoutGenerators(FunctionPickler):
     """The generator that fitting has left in an estimator of scikit-learn's is only part of that model."""
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._of_models: set[int] = set()
 
-    def reducer_override(self, obj: object) -> Any:
+    def note_model(self, obj: object) -> None:
         if str(type(obj).__module__).startswith("sklearn."):
             for name, it in getattr(obj, "__dict__", {}).items():
                 # That parameter is the program's own generator. With copies, all workers would draw alike.
                 if name != "random_state" and type(it).__name__ == "RandomState":
                     self._of_models.update((id(it), id(it._bit_generator)))
+
+    def reducer_override(self, obj: object) -> Any:
+        self.note_model(obj)
         if is_generator(obj) and id(obj) not in self._of_models:
             raise pickle.PicklingError("It has a random generator.")
         return super().reducer_override(obj)
@@ -314,27 +295,10 @@ def despite_threads(function: Callable[_P, _T]) -> Callable[_P, _T]:
 @despite_threads
 def measure(value: object, with_generators: bool) -> tuple[int, object]:
     """The size of its pickle, and a checksum."""
-    pickler = _PicklerOfVariables if with_generators else _PicklerWithoutGenerators
+    pickler = FunctionPickler if with_generators else _PicklerWithoutGenerators
     data, buffers, handles = dump_value(value, pickler)
     checksums = checksum(data), *map(zlib.crc32, buffers), *(handle.hex() for handle in handles)
     return len(data) + sum(map(len, buffers)), checksums
-
-
-class _PicklerOfChanges(_PicklerOfVariables):
-    """A module's sentinel is compared by identity, so the reader takes its own, if that is equal."""
-
-    is_original: Callable[[Variable], bool]
-
-    def reducer_override(self, obj: object) -> Any:
-        homes = filter(self.is_original, self._homes.get(id(obj), ())) if is_token(obj) else iter(())
-        if (home := next(homes, None)) is not None and (twin := copy.copy(obj)) is not obj:
-            return _globals.unite, (twin, home)
-        return super().reducer_override(obj)
-
-    @functools.cached_property
-    def _homes(self) -> dict[int, list[Variable]]:
-        modules = _classes.modules_of_the_job()
-        return _globals.objects_of_modules({id(it) for each in modules for it in vars(each).copy().values()})
 
 
 def is_token(value: object) -> bool:
@@ -348,14 +312,6 @@ def is_token(value: object) -> bool:
     return all(
         type(it) in (bool, float, int, str, NoneType) for it in getattr(value, "__dict__", {}).values()
     )
-
-
-@despite_threads
-def freeze(value: object, is_original: Callable[[Variable], bool]) -> tuple[bytes, list[ObjectRef[Any]]]:
-    pickler = _PicklerOfChanges(file := io.BytesIO(), protocol=5)
-    pickler.is_original = is_original
-    handles = dump(pickler, value)
-    return file.getvalue(), handles
 
 
 def dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:

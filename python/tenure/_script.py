@@ -31,7 +31,7 @@ from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
-from tenure._writable import SMALL_BYTES, CallPickler, writes_to_shared_memory
+from tenure._writable import SMALL_BYTES, CallPickler, has_shared_memory, read_only, writes_to_shared_memory
 
 _LARGEST_BASE_BYTES = 16 << 20
 
@@ -202,7 +202,7 @@ class _Walk:
     def __init__(self, script: Script) -> None:
         self._script = script
         self.pieces: list[_Piece] = []
-        self._state = State({}, {}, [], [])
+        self._state = State({}, {}, [], [], {})
         self._seen: set[tuple[int, str]] = set()
         self._constants: list[tuple[int, str, int, int]] = []
         self._members: list[tuple[int, str, int, int]] = []
@@ -219,6 +219,8 @@ class _Walk:
             self.visit_piece(recipe)
             if isinstance(holder, type) and not isinstance(holder, enum.EnumType):
                 self._state.classes.append(id(holder))
+            if isinstance(holder, type):
+                self._state.orders[id(holder)] = [it for it in list(vars(holder)) if it[:2] != "__"]
             for variable in list(_variables_of(holder)):
                 self.visit_variable(*variable)
 
@@ -266,9 +268,10 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
             yield from _variables_of_members(holder)
         attributes = _classes.reduce(holder, False)[2][1]
-        # Loading an instance may need the special ones, and any other may lead to an instance.
-        names = sorted(attributes, key=lambda name: not name.startswith("__"))
-        yield from ((holder, name, attributes[name]) for name in names if name != "__slotnames__")
+        # Constants, special methods and private helpers sort before the methods that may lead to an instance.
+        yield from (
+            (holder, name, attributes[name]) for name in sorted(attributes) if name != "__slotnames__"
+        )
 
 
 def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:
@@ -421,11 +424,15 @@ class _PiecePickler(_HolderPickler):
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
             own = {name: it for name, it in vars(obj).items() if name[:1] != "_"}
-            if type(copy := obj.copy()) is not type(obj):  # Its class has no `_constructor` of its own.
+            copy = obj.copy(deep=not has_shared_memory(obj))  # A deep copy would take a write to that.
+            if type(copy) is not type(obj):  # Its class has no `_constructor` of its own.
                 object.__setattr__(copy, "__class__", type(obj))
                 copy.__finalize__(obj)
             return _with_attributes(copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
         if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
+            if writes_to_shared_memory(obj):
+                vars(copy := obj.copy(order="K")).update(vars(obj))
+                return read_only, (copy,)
             return _with_attributes(obj.__reduce__(), vars(obj))
         if type(type(obj).__new__) is FunctionType and _is_made_of_its_attributes(type(obj)):
             # A fork would not run it, and a singleton's reads an attribute that is yet to be loaded.

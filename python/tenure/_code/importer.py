@@ -68,17 +68,6 @@ class Importer:
         specs = (PathFinder.find_spec(name, sent) for name in names)
         return names & {*self._places, *self._unsent} | {spec.name for spec in specs if spec and spec.loader}
 
-    def adopt(self, name: str) -> None:
-        """The node has preloaded an exact copy of this module. The rest of it must come from the parcel."""
-        if name not in self._places:
-            self._fetch(name)
-        for loaded in [each for each in sys.modules if each.partition(".")[0] == name]:
-            spec = local.spec_of(loaded)
-            # A namespace package has no origin, and works out its path from its parent's.
-            if spec and spec.name == loaded and spec.origin and spec.submodule_search_locations:
-                folder = os.path.join(self._places[name].import_path, *loaded.split("."))
-                spec.submodule_search_locations[0] = folder
-
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
@@ -108,6 +97,8 @@ class Importer:
         if path is None:
             entries = (it for it in sys.path if isinstance(it, str) and it not in self._first_path)
             added = [it for it in entries if not self._guard.is_sent(it) and local.is_local(it)]
+            for entry in added if self._first_path else ():
+                first_texts.note_search(self._client, entry)
             own = PathFinder.find_spec(name, added) if added and self._first_path else None
             if own is None or (spec := PathFinder.find_spec(name)) is None or spec.origin != own.origin:
                 return None

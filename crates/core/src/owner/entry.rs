@@ -59,7 +59,7 @@ pub(super) struct Stored {
     pub copies: SmallVec<[NodeId; 2]>,
     /// Those of them that are on disks that hang. It is boxed because there is hardly ever one.
     stuck: Option<Box<SmallVec<[NodeId; 2]>>>,
-    /// A rebuild has not matched, so if these copies are on suspects, wait to see what becomes of them.
+    /// A rebuild has not matched, or has lately failed. So if these copies are on suspects, wait to see what becomes of them.
     pub is_irreplaceable: bool,
     /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
     pub is_hedged: bool,
@@ -68,6 +68,8 @@ pub(super) struct Stored {
     pub is_replicated: bool,
     /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
     pub is_spared: bool,
+    /// It is doubted and has been dropped, and the owner's node has undertaken to keep it while recipes need it.
+    pub is_kept_for_recipes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +117,7 @@ impl Stored {
             is_hedged: false,
             is_replicated: false,
             is_spared: false,
+            is_kept_for_recipes: false,
         }
     }
 
