@@ -37,7 +37,7 @@ def key_of(subject: str, *arguments: object) -> str:
     return PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])
 
 
-def answer(key: str, is_output: Callable[[str, str | None], bool]) -> bytes:
+def answer(key: str, is_output: Callable[..., bool]) -> bytes:
     """The driver's side."""
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
