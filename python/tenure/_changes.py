@@ -84,6 +84,8 @@ class Caller:
         self._watch: Watch | None = None
         self._is_partial = False
         """Whether the watch leaves anything out, which the code of a later call may need."""
+        self._compared_for: dict[Variable, bool] = {}
+        """The variables that had been reached by then, and whether the code only added to each."""
         self._own: dict[Name, Patch] = {}
         self._left: set[Name] = set()
         self._refused: set[Name] = set()
@@ -105,11 +107,11 @@ class Caller:
                 is_stale = (watch := self._watch) is None or watch.has_changed()
             count, self._is_slow = self._explored, _edits.spent_s > _SLOW_S
             while is_stale or count != len(self.reach.names):  # Pickling a changed value may add names.
-                variables = self.reach.variables
                 self.reach.explore()
                 count = len(self.reach.names)
-                if is_stale or ((self._own or self._is_partial) and variables != self.reach.variables):
-                    watch, is_stale = self._compare(), False
+                reached = {it: self.reach.is_only_added_to(it) for it in self.reach.variables}
+                if is_stale or ((self._own or self._is_partial) and reached != self._compared_for):
+                    watch, is_stale, self._compared_for = self._compare(), False, reached
                 self._publish()
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
