@@ -65,8 +65,9 @@ inherited: Changes | None = None
 _versions = Counter[Name]()
 _bytes = defaultdict[Name, float](float)
 _last_keys: dict[Name, str] = {}
-_unchanged: Watch | None = None
-"""A worker keeps its watch from task to task, as long as they have changed nothing."""
+_unchanged: tuple[Watch, set[str] | None] | None = None
+"""A worker keeps its watch from task to task, as long as they have nothing to send. One that leaves
+anything out serves only the calls that reach the same names."""
 
 
 class Caller:
@@ -137,9 +138,9 @@ class Caller:
     @_heap.without_collections()
     def _compare(self) -> Watch:
         global _unchanged
-        if _unchanged is not None and not self._is_slow and not _unchanged.has_changed():
-            self._own, self._is_partial = {}, False
-            return _unchanged
+        if _unchanged and _unchanged[1] in (None, self.reach.names) and not _unchanged[0].has_changed():
+            self._own, self._is_partial = {}, _unchanged[1] is not None
+            return _unchanged[0]
         _unchanged = None
         _patching.compare_with_sources()
         heap = Heap(_heap.loaded_roots().values())
@@ -153,9 +154,9 @@ class Caller:
         self._left, self._refused = _names_of(left), _names_of(Left(frozenset(objects), frozenset(places)))
         left = Left(left.objects | objects, left.places | places)
         self._is_partial = any(left)
-        watch = Watch(heap, left, [it.read() for it in logs])
-        if self._is_task and not self._own and not self._is_partial:
-            _unchanged = watch
+        watch = Watch(heap, left, [] if self._is_task else [it.read() for it in logs])
+        if self._is_task and not self._own:
+            _unchanged = watch, self.reach.names.copy() if self._is_partial else None
         if heap.modules:
             self._forget_soon()
         return watch
