@@ -349,6 +349,8 @@ def _state_of_array(value: Any, attributes: dict[str, Any]) -> State:
     array = sys.modules["numpy"].ndarray
     numbers, base = array.view(value, array), array.base.__get__(value)
     layout = repr((numbers.shape, numbers.strides, numbers.dtype))
+    if type(base).__name__ == "DummyArray":  # Of `as_strided`, whose views may be far larger than their base.
+        base = base.base
     if issubclass(type(base), array):
         return State(attributes, fixed=(type(value), layout, base))
     memory = base.obj if type(base) is memoryview else base

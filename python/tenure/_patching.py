@@ -105,7 +105,8 @@ def _note_found(name: str, outer: list[str]) -> None:
     is_wanted = has_news or (is_wanted and _weight_read < _FREE_WEIGHT + _FREE_LOOKS * weight)
     if is_wanted and not (_importing.has_looked or _loading or name in earlier):
         _importing.has_looked, _weight_read = True, _weight_read + weight
-        _last_found = _look(modules.values())
+        known = {it.key: it for it in _last_found.values() if it.data}  # Or each import would keep a copy.
+        _last_found = {key: known.get(it.key, it) for key, it in _look(modules.values()).items()}
     _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
 
