@@ -277,7 +277,8 @@ def contents_of(value: Any) -> tuple[Any] | None:
     """`None` unless a pickle would make an empty object, and then give it a state."""
     if _heap.form_of(value) is Form.ARRAY:
         array = sys.modules["numpy"].ndarray
-        return (array.view(value, array),)
+        is_writable = (flags := array.flags.__get__(value)).writeable or flags.owndata
+        return (array.view(value, array),) if is_writable else None
     with contextlib.suppress(Exception):
         make, arguments, state, *rest = value.__reduce_ex__(5)
         is_empty = make is vars(copyreg)["__newobj__"] and len(arguments) == 1 and not any(rest)

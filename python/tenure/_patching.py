@@ -180,8 +180,14 @@ def _catch_up() -> None:
     # A library's object may be a view of an array, and then needs no change.
     for patch in sorted((it for it in wanted if it.name in stale), key=_has_opaque_edits):
         steps, is_first = _suspended.get(patch.key, _loaded[patch.key][0]), patch.key not in _suspended
-        _applied[patch.key] = patch, _undoing(steps)
-        _apply_all(steps)
+        undo = _undoing(steps)
+        try:
+            _apply_all(steps)
+        except Exception as error:  # A failed import would be tried again, and then have no patches.
+            steps = _refusing(patch.name, f"{type(error).__name__}: {error}")
+            undo = _undoing(steps)
+            _apply_all(steps)
+        _applied[patch.key] = patch, undo
         if is_first and patch.key in keys_of(final):
             _settle(steps)
     if stale:

@@ -117,7 +117,9 @@ def test_a_worker_does_not_start_a_report_afresh_for_a_plugin_that_no_task_uses(
         registry.PLUGINS.append({plugin})
         """
     registry = "import os\nPLUGINS = []\ndef work(): return hasattr(os, 'HAS_EMPTIED_THE_REPORT')"
-    driver = start(site, "import registry, plugin\nreport(run(registry.work))", registry=registry, plugin=source)
+    driver = start(
+        site, "import registry, plugin\nreport(run(registry.work))", registry=registry, plugin=source
+    )
     assert driver.read(180) is False
 
 
@@ -145,16 +147,47 @@ def test_a_worker_gets_no_copy_of_a_table_that_no_task_reads(site, early):
     assert start(site, program, data="TABLE = None", step=PEAK).read(180) < 100
 
 
-@pytest.mark.parametrize("width", [250, 1], ids=["wide", "control"])
-def test_a_modules_sliding_window_is_not_copied_out(site, width):
+@pytest.mark.parametrize(
+    "view",
+    [
+        "numpy.lib.stride_tricks.sliding_window_view(PRICES, 250)",
+        "numpy.frombuffer(memoryview(PRICES).toreadonly())",
+        "PRICES[:250]",
+    ],
+    ids=["sliding_window", "buffer", "control"],
+)
+def test_a_modules_read_only_view_follows_its_base_and_takes_no_memory(site, view):
     case = f"""{PEAK}
 import numpy
 PRICES = numpy.zeros(200_000)
-WINDOWS = numpy.lib.stride_tricks.sliding_window_view(PRICES, {width})
+WINDOWS = {view}
 def read(): return [float(WINDOWS[0].sum()), peak_mb() < 300]
 """
     program = "import case\ncase.PRICES[0] = 5\nreport([run(case.read, timeout=80), case.read()])"
     assert start(site, program, case=case).read(180) == [[5, True]] * 2
+
+
+def test_a_patch_that_cannot_be_applied_raises_and_spoils_no_other(site):
+    case = """
+        import os, numpy
+        TABLE, RATE = numpy.zeros(2 if hasattr(os, "IS_DRIVER") else 3), 0
+        """
+    program = """
+        os.IS_DRIVER = run(int) == 0
+        import case
+        case.TABLE[0], case.RATE = 5, 1
+        report([run(lambda: case.RATE), run(lambda: case.TABLE[0])])
+        """
+    assert start(site, program, case=case).read(180) == [1, "error"]
+
+
+@pytest.mark.parametrize("name", ["f'run{it}'", "'last'"], ids=["new_names", "control"])
+def test_variables_that_no_task_reads_need_no_worker_each(site, name):
+    program = f"""
+        import case, results
+        report(len({{setattr(results, {name}, it) or run(case.work) for it in range(16)}}))
+        """
+    assert start(site, program, results="", case="import os\ndef work(): return os.getpid()").read(180) < 15
 
 
 @pytest.mark.parametrize("step", ["look_up(x)", AFTER_20_S, "pass"], ids=["cache", "after_20_s", "control"])
