@@ -76,3 +76,34 @@ Left:
 - A function that both the driver and tasks call keeps a memo in a default, counts in its own attribute, or takes ids from an `itertools.count`. Each call after the driver's starts a worker.
 - A task that the search does not follow raises on a variable that has been refused, though its own would do: a lazy table of over 64 MiB, or counts that an unpickled model updates, from the ninth value on.
   A module's own thread dies in the same way if it reads its own list of samples.
+
+## Review of costs
+
+A second tester read the changed tests, and tried large data and the limits. The tests are in `tests/bugs/test_patch_costs.py`. All the finds are regressions.
+
+| Changed test | Verdict |
+|---|---|
+| `does_not_pass_over_added_objects` | As strict: a socket cannot be sent. The original's three objects with locks now have a test that expects their values. |
+| `old_object_if_the_new_one_cannot_be_sent` | As strict, for the same reason. Its original is in that test too. |
+| "a word in prose" | Weaker. The original is `only_a_docstring_mentions`, and fails with 6 workers for 6 values. A limit below 8 would make more sound programs raise. |
+| "what the driver loaded for itself does no harm" | Weaker, and it pinned an answer, not only a cost. The original's last step is `collects_its_handles`, and fails with `[1, 1, 2]`. The stand-in is a change, so it needs new workers. |
+| The marks that were removed from `open.txt`, `test_remainders.py`, `test_risk_programs.py` and `test_sent_state.py` | Stricter: those cases must now pass. |
+
+Mended:
+
+- **A task read its worker's log in place of the driver's**, with no error, if an earlier task had only added to it. The caller now compares again when code comes to read a log.
+- **A patch that could not be applied lost its module's other patches**, with no error: the import failed, and the next had none. A read-only view of a changed array was enough.
+  Such a view now travels as a copy, and any other such patch becomes a stand-in.
+- **A driver kept a copy of a changed table for each later import**: 860 MB for 96 MB and 8 imports. Equal patches are now shared.
+- **A sliding window was copied out** at import and at each call: 800 MB for an array of 3 MB. It now counts as a view.
+- **Each task that filled a cache and made a call read all the modules' objects**: 3 s beside 30,000 lists, for 10 ms before. So did every task that made a call, once its worker had spent 20 s on watching.
+  The worker now keeps its watch. If it leaves a cache out, it serves only calls that reach the same names, so tasks that call several functions may still pay.
+
+Left, besides the two weaker tests:
+
+- After 20 s of watching, a table that has never changed is refused. Without that limit the answers would be right, and each call would pay for the watch for good.
+- A counter that the driver and a task both advance is refused from its ninth value, if the search does not find the task's function.
+- The limit of 8 values is for each variable and each process. New variables cost workers without end, and 80 parents that each set one variable had their children in 26 workers, for 5 before.
+- An import's earlier values are sent even if no task reads them, up to 256 MiB for each variable.
+- Time spent on reading everything after a change counts towards no limit, even if that change stays behind.
+- A plugin that has registered an instance is still imported.
