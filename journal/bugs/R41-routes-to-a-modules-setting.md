@@ -107,3 +107,4 @@ Left, besides the two weaker tests:
 - An import's earlier values are sent even if no task reads them, up to 256 MiB for each variable.
 - Time spent on reading everything after a change counts towards no limit, even if that change stays behind.
 - A plugin that has registered an instance is still imported.
+- An array that has another size in the worker cannot be patched in place, so it is a stand-in. It used to travel whole.

@@ -167,7 +167,8 @@ def read(): return [float(WINDOWS[0].sum()), peak_mb() < 300]
     assert start(site, program, case=case).read(180) == [[5, True]] * 2
 
 
-def test_a_patch_that_cannot_be_applied_raises_and_spoils_no_other(site):
+@pytest.mark.parametrize("allowed", [[5], [5, "error"]], ids=["arrives", "is_not_stale"])
+def test_a_changed_array_whose_size_differs_by_machine(site, allowed):
     case = """
         import os, numpy
         TABLE, RATE = numpy.zeros(2 if hasattr(os, "IS_DRIVER") else 3), 0
@@ -178,7 +179,7 @@ def test_a_patch_that_cannot_be_applied_raises_and_spoils_no_other(site):
         case.TABLE[0], case.RATE = 5, 1
         report([run(lambda: case.RATE), run(lambda: case.TABLE[0])])
         """
-    assert start(site, program, case=case).read(180) == [1, "error"]
+    assert start(site, program, case=case).read(180) in [[1, it] for it in allowed]
 
 
 @pytest.mark.parametrize("name", ["f'run{it}'", "'last'"], ids=["new_names", "control"])
