@@ -67,8 +67,9 @@ inherited: Changes | None = None
 _versions = Counter[Name]()
 _bytes = defaultdict[Name, float](float)
 _last_keys: dict[Name, str] = {}
-_unchanged: Watch | None = None
-"""A worker keeps its watch from task to task, as long as they have changed nothing."""
+_unchanged: tuple[Watch, set[str] | None] | None = None
+"""A worker keeps its watch from task to task, as long as they have nothing to send. One that leaves
+anything out serves only the calls that reach the same names."""
 
 
 class Caller:
@@ -86,6 +87,8 @@ class Caller:
         self._watch: Watch | None = None
         self._is_partial = False
         """Whether the watch leaves anything out, which the code of a later call may need."""
+        self._compared_for: dict[Variable, bool] = {}
+        """The variables that had been reached by then, and whether the code only added to each."""
         self._own: dict[Name, Patch] = {}
         self._left: set[Name] = set()
         self._refused: set[Name] = set()
@@ -108,11 +111,11 @@ class Caller:
                 is_stale = (watch := self._watch) is None or watch.has_changed()
             count, self._is_slow = self._explored, _edits.spent_s > _SLOW_S
             while is_stale or count != len(self.reach.names):  # Pickling a changed value may add names.
-                variables = self.reach.variables
                 self.reach.explore()
                 count = len(self.reach.names)
-                if is_stale or ((self._own or self._is_partial) and variables != self.reach.variables):
-                    watch, is_stale = self._compare(), False
+                reached = {it: self.reach.is_only_added_to(it) for it in self.reach.variables}
+                if is_stale or ((self._own or self._is_partial) and reached != self._compared_for):
+                    watch, is_stale, self._compared_for = self._compare(), False, reached
                 self._publish()
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
@@ -138,9 +141,9 @@ class Caller:
     @_heap.without_collections()
     def _compare(self) -> Watch:
         global _unchanged
-        if _unchanged is not None and not self._is_slow and not _unchanged.has_changed():
-            self._own, self._is_partial = {}, False
-            return _unchanged
+        if _unchanged and _unchanged[1] in (None, self.reach.names) and not _unchanged[0].has_changed():
+            self._own, self._is_partial = {}, _unchanged[1] is not None
+            return _unchanged[0]
         _unchanged = None
         _patching.compare_with_sources()
         heap = Heap(_heap.loaded_roots().values())
@@ -154,9 +157,9 @@ class Caller:
         self._left, self._refused = _names_of(left), _names_of(Left(frozenset(objects), frozenset(places)))
         left = Left(left.objects | objects, left.places | places)
         self._is_partial = any(left)
-        watch = Watch(heap, left, [it.read() for it in logs])
-        if self._is_task and not self._own and not self._is_partial:
-            _unchanged = watch
+        watch = Watch(heap, left, [] if self._is_task else [it.read() for it in logs])
+        if self._is_task and not self._own:
+            _unchanged = watch, self.reach.names.copy() if self._is_partial else None
         if heap.modules:
             self._forget_soon()
         return watch

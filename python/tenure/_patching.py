@@ -107,7 +107,8 @@ def _note_found(name: str, outer: list[str]) -> None:
     is_wanted = has_news or (is_wanted and _weight_read < _FREE_WEIGHT + _FREE_LOOKS * weight)
     if is_wanted and not (_importing.has_looked or _loading or name in earlier):
         _importing.has_looked, _weight_read = True, _weight_read + weight
-        _last_found = _look(modules.values())
+        known = {it.key: it for it in _last_found.values() if it.data}  # Or each import would keep a copy.
+        _last_found = {key: known.get(it.key, it) for key, it in _look(modules.values()).items()}
     _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
 
@@ -179,8 +180,14 @@ def _catch_up() -> None:
     # A library's object may be a view of an array, and then needs no change.
     for patch in sorted((it for it in wanted if it.name in stale), key=_has_opaque_edits):
         steps, is_first = _suspended.get(patch.key, _loaded[patch.key][0]), patch.key not in _suspended
-        _applied[patch.key] = patch, _undoing(steps)
-        _apply_all(steps)
+        undo = _undoing(steps)
+        try:
+            _apply_all(steps)
+        except Exception as error:  # A failed import would be tried again, and then have no patches.
+            steps = _refusing(patch.name, f"{type(error).__name__}: {error}")
+            undo = _undoing(steps)
+            _apply_all(steps)
+        _applied[patch.key] = patch, undo
         if is_first and patch.key in keys_of(final):
             _settle(steps)
     if stale:
