@@ -194,24 +194,6 @@ def test_a_variable_that_no_code_mentions_costs_few_workers_and_is_never_stale(s
     assert seen == [*"12345678", *["error"] * 22] and workers < 20, driver.output()
 
 
-def test_a_large_variable_that_no_code_mentions_is_refused_once_watching_it_has_taken_long(site):
-    program = """
-        import case, tenure._edits
-        first = [run(case.total), run(case.look_up, "PRICES")]
-        tenure._edits.spent_s = 1000
-        report([*first, run(case.total), run(case.look_up, "PRICES"), run(case.look_up, "SMALL")])
-        """
-    case = """
-        import operator
-        PRICES, SMALL = [1] * 100_000, [1]
-        TOTAL = sum(PRICES)
-        def total(): return TOTAL
-        def look_up(name): return len(operator.attrgetter(name)(__import__("case")))
-        """
-    driver = start(site, program, case=case)
-    assert driver.read(180) == [100_000, 100_000, 100_000, "error", 1], driver.output()
-
-
 @pytest.mark.parametrize("later", ["", "config.OPTIONS['rate'] = 2"])
 def test_a_worker_does_not_import_a_module_that_has_only_taken_a_changed_value(site, later):
     program = f"""

@@ -26,7 +26,7 @@ A change that cannot be pickled or loaded arrives as a stand-in, which raises wh
 - a wrapper with the name of the function that it replaces, if it cannot be pickled, or a cached set-up may install it again.
 
 The search through names is now only a hint. A variable that it does not find is sent for 8 values or 64 MiB, and not at all if it has handles.
-After that it is a stand-in too, so a driver's list of results costs no worker for each call. Once a driver has spent 20 s on watching, so are the large variables that the search does not find.
+After that it is a stand-in too, so a driver's list of results costs no worker for each call.
 
 ## Tests
 
@@ -101,7 +101,7 @@ Mended:
 
 Left, besides the two weaker tests:
 
-- After 20 s of watching, a table that has never changed is refused. Without that limit the answers would be right, and each call would pay for the watch for good.
+- After 20 s of watching, a table that had never changed was refused. That limit is deleted, with the test that pinned its error, and `has_never_changed` requires the value. So each call pays for the watch for good.
 - A counter that the driver and a task both advance is refused from its ninth value, if the search does not find the task's function.
 - The limit of 8 values is for each variable and each process. New variables cost workers without end, and 80 parents that each set one variable had their children in 26 workers, for 5 before.
 - An import's earlier values are sent even if no task reads them, up to 256 MiB for each variable.

@@ -20,7 +20,6 @@ from types import CellType
 from typing import NamedTuple
 
 from tenure import (
-    _edits,
     _first_use,
     _globals,
     _heap,
@@ -43,9 +42,6 @@ _MANY_VERSIONS = 100
 _UNMENTIONED_VERSIONS = 8
 _UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
-_SLOW_S = 20
-_HEAVY = 250
-"""Once watching has taken so long, such a variable of this weight is no longer watched."""
 _WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
 
@@ -82,8 +78,6 @@ class Caller:
         self._lock = threading.RLock()
         self._explored = -1
         """How many names had been reached when `changes` was worked out."""
-        self._is_slow = False
-        """Whether watching has taken so long that the large variables which no code mentions are refused."""
         self._watch: Watch | None = None
         self._is_partial = False
         """Whether the watch leaves anything out, which the code of a later call may need."""
@@ -103,13 +97,13 @@ class Caller:
         """Sets `changes`."""
         _modules.note_unwatched()
         watch = self._watch
-        is_stale = watch is None or watch.has_changed() or self._is_slow != (_edits.spent_s > _SLOW_S)
+        is_stale = watch is None or watch.has_changed()
         if not is_stale and self.is_explored() and watch is self._watch:
             return
         with self._lock:
             if watch is not self._watch:  # Another thread has been here.
                 is_stale = (watch := self._watch) is None or watch.has_changed()
-            count, self._is_slow = self._explored, _edits.spent_s > _SLOW_S
+            count = self._explored
             while is_stale or count != len(self.reach.names):  # Pickling a changed value may add names.
                 self.reach.explore()
                 count = len(self.reach.names)
@@ -182,8 +176,6 @@ class Caller:
             refused.update(dict.fromkeys(_to_refuse(heap, key, attributes), refusal))
             unmentioned.discard(name)
 
-        if self._is_slow and not self._is_task:
-            refused |= _heavy_variables(heap, {*mentioned(), *left.objects})
         while True:
             patches = _patches.patches_of(heap, left, refused, room_for, refuse, len(_patching.final))
             new = [it for it in patches.values() if _last_keys.get(it.name) != it.key]
@@ -261,17 +253,6 @@ def _count_version(patch: Patch) -> None:
             "Each new value needs new workers, which is slow. Pass it as an argument instead.",
             stacklevel=1,
         )
-
-
-def _heavy_variables(heap: Heap, skipped: set[int]) -> dict[int | Place, Refusal]:
-    found: dict[int | Place, Refusal] = {}
-    for module in heap.modules:
-        for name, value in heap.objects[id(module)][1].attributes.items():
-            if id(value) in heap.objects and id(value) not in skipped and not is_definition(value):
-                parts = heap.led_to([value], Left(frozenset(skipped))).keys() - skipped
-                if sum(heap.objects[it][1].weight() for it in parts if it in heap.objects) > _HEAVY:
-                    found[id(value)] = Refusal(f"{module.__name__}.{name}", _UNMENTIONED)
-    return found
 
 
 def _to_refuse(heap: Heap, key: int, attributes: list[str]) -> list[int | Place]:

@@ -26,9 +26,6 @@ from tenure._summaries import is_data_of
 Place = tuple[int, str]
 """The `id` of an object, and one of its attributes."""
 
-spent_s = 0.0
-"""On the slow looks of all watches."""
-
 
 class Edit(NamedTuple):
     """What to do to one object."""
@@ -338,13 +335,11 @@ class Watch:
         )
 
     def has_changed(self) -> bool:
-        global spent_s
         start_s = time.perf_counter()
         is_changed = self.has_other_parts() or any(
             _heap.marked(_heap.state_of(it))[2:] != known for it, known in self._digests
         )
         if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
-            spent_s += seconds
             _watch._note_cost(seconds)
         return is_changed
 

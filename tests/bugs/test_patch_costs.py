@@ -19,7 +19,7 @@ def readings():
     return found
 """
 # It stands for some hundreds of calls beside an array of 200 MB.
-AFTER_20_S = "vars(sys.modules.get('tenure._edits', sys))['spent_s'] = 21"
+AFTER_20_S = "vars(sys.modules.get('tenure._watch', sys))['_spent_s'] = 21"
 BY_NAME = "def call(module, name): return getattr(__import__('importlib').import_module(module), name)()\n"
 
 
