@@ -1,10 +1,12 @@
 """Every test gets a home, a temporary folder and a secret of its own, and leaves no process behind."""
 
 import contextlib
+import inspect
 import itertools
 import os
 import secrets
 import signal
+import sys
 from pathlib import Path
 from unittest import mock
 
@@ -117,3 +119,13 @@ def script(tmp_path):
     yield start
     for program in programs:
         print(f"--- script\n{program.output[-4000:]}")
+
+
+@pytest.fixture(autouse=True)
+def only_this_files_modules(request, monkeypatch):
+    """Each call reads all that the driver's own modules hold, so a test's driver has no other file's tests."""
+    values = vars(request.module).values()
+    homes = {it.__name__ if inspect.ismodule(it) else str(getattr(it, "__module__", "")) for it in values}
+    for name in [it for it in sys.modules if it.startswith("test_")]:
+        if name != request.module.__name__ and name not in homes:
+            monkeypatch.delitem(sys.modules, name)

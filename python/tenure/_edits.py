@@ -23,6 +23,9 @@ from tenure import _heap, _modules, _watch
 from tenure._heap import ABSENT, Form, Id, Objects, State
 from tenure._summaries import is_data_of
 
+_MOST_HOLDERS = 1000
+"""A library's object that has more is compared by its digest."""
+
 Place = tuple[int, str]
 """The `id` of an object, and one of its attributes."""
 
@@ -305,7 +308,9 @@ class Watch:
 
     def _add(self, value: Any, state: State, left: frozenset[Place]) -> None:
         form = _heap.form_of(value)
-        if state.digest is not None or form is Form.ARRAY:
+        if form is Form.OPAQUE and state.digest and (holders := _plain_holders_in(value, state)) is not None:
+            self._holders += holders
+        elif state.digest is not None or form is Form.ARRAY:
             self._digests.append((value, _heap.marked(state)[2:]))
         if form in (Form.OWN, Form.OPAQUE):
             return
@@ -342,6 +347,21 @@ class Watch:
         if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
             _watch._note_cost(seconds)
         return is_changed
+
+
+def _plain_holders_in(value: object, state: State) -> list[object] | None:
+    """The objects that a library's is made of, if it cannot change unless one of those gets another part."""
+    apart, found, waiting = set(map(id, state.items or ())), {}, [value]
+    while waiting:
+        if id(it := waiting.pop()) in found or id(it) in apart or _heap.form_of(it) is Form.CONSTANT:
+            continue
+        if not _heap.shows_all_its_parts(type(it)) or len(found) > _MOST_HOLDERS:
+            return None
+        found[id(it)] = it
+        _heap.namespace_of(it)  # Its attributes may have no dict of their own until it is asked for.
+        waiting += gc.get_referents(it)
+    # A reducer may read anything, and another thread may have changed it since it was read.
+    return [*found.values()] if _heap.state_of(value).digest == state.digest else None
 
 
 def _has_parts(value: object, state: State, left: Left) -> bool:

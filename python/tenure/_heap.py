@@ -8,6 +8,7 @@ alive. A new object may get the `id` of a freed one, so an original counts only 
 """
 
 import contextlib
+import copyreg
 import functools
 import gc
 import io
@@ -267,6 +268,19 @@ def _slots_of_class(kind: type) -> dict[str, Any]:
     if any("__slots__" in _attribute_of(it, "__dict__") for it in bases):
         slots |= _slots_in(kind)
     return slots
+
+
+def shows_all_its_parts(kind: type) -> bool:
+    """Whether its instances have nothing that the collector does not see, and no reducer of their own."""
+    bases = _attribute_of(kind, "__mro__")
+    written = [it for it in bases if not _attribute_of(it, "__flags__") & _IMMUTABLE_TYPE]
+    native = bases[len(written)]
+    has_reducer = kind in copyreg.dispatch_table or any(
+        name in _attribute_of(it, "__dict__")
+        for it in written
+        for name in ("__reduce__", "__reduce_ex__", "__getstate__")
+    )
+    return not has_reducer and (native in (object, tuple, list) or kind in (dict, set, frozenset))
 
 
 def slots_of(value: object) -> dict[str, Any]:
