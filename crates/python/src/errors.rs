@@ -153,7 +153,7 @@ fn freed(result: ResultId) -> PyErr {
 }
 
 pub fn store_full(what_failed: &str, full: &StoreFull) -> PyErr {
-    let StoreFull { size, capacity, largest, is_disk_at_fault } = full;
+    let StoreFull { size, capacity, largest, is_disk_at_fault, .. } = full;
     let (size, capacity) = (ByteSize(*size), ByteSize(*capacity));
     let holders = largest.iter().map(|&(OwnerId { node, process }, bytes)| match process {
         ProcessId::DRIVER => format!("{} of the driver of job {node}", ByteSize(bytes)),

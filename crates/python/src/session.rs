@@ -162,6 +162,7 @@ impl Session {
                         capacity: extent.len,
                         largest: Vec::new(),
                         is_disk_at_fault: true,
+                        awaits_owners: false,
                     };
                     return Err(errors::for_want_of_room(py, error, &full));
                 }

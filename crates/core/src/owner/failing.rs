@@ -105,12 +105,14 @@ fn count(
     {
         return None;
     }
-    if matches!(&outcome, Outcome::NoRoom(full) if full.is_disk_at_fault) {
+    if let Outcome::NoRoom(full) = &outcome
+        && (full.is_disk_at_fault || full.awaits_owners)
+    {
         let now = services.cx.now;
-        if books.tasks.run(seq).disk_fault_since.is_none() {
+        if full.is_disk_at_fault && books.tasks.run(seq).passing_shortage_since.is_none() {
             services.prints.warn(books.results.job, Warning::DiskAtFault { node: runner }, &mut services.cx);
         }
-        if now - *books.tasks.run(seq).disk_fault_since.get_or_insert(now) < DISK_OUTAGE_LIMIT {
+        if now - *books.tasks.run(seq).passing_shortage_since.get_or_insert(now) < DISK_OUTAGE_LIMIT {
             rest(books, seq, 1 + REST_DOUBLINGS, now);
             return None;
         }

@@ -111,8 +111,8 @@ pub(super) struct Run {
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
     pub times_no_room: u32,
-    /// When it first found no room because a disk was at fault.
-    pub disk_fault_since: Option<Time>,
+    /// When it first found no room for a cause that may pass: a disk at fault, or second copies that had yet to move.
+    pub passing_shortage_since: Option<Time>,
     pub times_files_changed: u32,
     pub times_too_late: u8,
     pub times_input_missing: u8,
@@ -473,7 +473,7 @@ impl Tasks {
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,
-            disk_fault_since: None,
+            passing_shortage_since: None,
             times_files_changed: 0,
             times_too_late: 0,
             times_input_missing: 0,

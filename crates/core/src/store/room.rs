@@ -134,7 +134,13 @@ impl Room {
                 if can_fit && self.spill_for(size, shelf, cx) {
                     return None;
                 }
-                Err(StoreFull { size, capacity: self.budget, largest: Vec::new(), is_disk_at_fault: false })
+                Err(StoreFull {
+                    size,
+                    capacity: self.budget,
+                    largest: Vec::new(),
+                    is_disk_at_fault: false,
+                    awaits_owners: false,
+                })
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, shelf, cx)) {
                 return None;
             } else if !shelf.is_disk_full(cx.now) {
@@ -292,6 +298,7 @@ impl Room {
             capacity: self.budget,
             largest,
             is_disk_at_fault: shelf.is_disk_at_fault && size <= self.budget,
+            awaits_owners: self.crowding.has_hope && size <= self.budget,
         }
     }
 }

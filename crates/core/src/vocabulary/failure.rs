@@ -90,6 +90,8 @@ pub struct StoreFull {
     pub largest: Vec<(OwnerId, u64)>,
     /// The disk is failing, read-only or full of other files. That may pass without anything being released.
     pub is_disk_at_fault: bool,
+    /// Second copies take some of the room. It comes back once their owners have acted.
+    pub awaits_owners: bool,
 }
 
 /// A job avoids a node, because its tasks fail there and succeed elsewhere.
