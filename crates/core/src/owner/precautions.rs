@@ -218,10 +218,15 @@ fn review(books: &mut Books, seq: Seq, services: &mut Services) {
     else {
         return;
     };
-    let (first, is_finished) =
-        (entry.stored().expect("it needs a precaution").copies[0], entry.is_finished());
+    let stored = entry.stored().expect("it needs a precaution");
+    let (first, copy, is_finished) =
+        (stored.copies[0], books.results.copy(seq, stored.checksum), entry.is_finished());
     if books.results.second(seq) == Some(first) {
         books.results.forget_second(seq);
+        // Its adoption will check it, and by then a passing error of the disk must be waited out.
+        if first == services.cx.me.node && services.store.has(copy) {
+            services.store.keep_in_place(copy);
+        }
     }
     let is_safe = first == services.cx.me.node || books.results.second(seq).is_some();
     if is_safe || books.precautions.efforts.contains_key(&seq) {
