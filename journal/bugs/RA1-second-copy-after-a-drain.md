@@ -20,3 +20,11 @@ checks for two copies after every adoption. See [the second copy](../doubted-res
 ## Tests
 
 `test_a_doubted_result_has_two_copies_again_after_one_of_their_nodes_has_left`, in `tests/bugs/test_core_under_faults.py`. In the simulator, `doubted::a_drain_leaves_two_copies`.
+
+## Review
+
+With 3,000 results, both nodes were drained at once, with one heir and with two. The second's node was drained alone, while the first's was paused, and beside a paused heir.
+Each result had two copies again, and a kill afterwards lost none. The build before lost some in five of the six cases.
+
+Behind 60 Mbit/s, the drain of a node with 120 MB of second copies ran to its limit of 30 s, and left 20 copies too many. Nothing was lost.
+A move is forgotten after 3 s and 0.1 s for each MB, and is then asked of another node too. That is left.

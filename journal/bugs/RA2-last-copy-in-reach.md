@@ -1,4 +1,4 @@
-# RA2: an owner drops the last copy in reach
+# RA2: an owner drops the last copy in reach (open)
 
 A loss. Found by a tester, in the review of fb957a63.
 
@@ -21,3 +21,17 @@ See [the second copy](../doubted-results.md#the-second-copy). A `put` on a full 
 ## Tests
 
 `test_an_owner_keeps_the_last_copy_in_reach_when_its_disk_fills`, in `tests/bugs/test_core_under_faults.py`. In the simulator, `doubted::a_full_disk_does_not_drop_the_last_copy_in_reach`.
+
+## Review
+
+Somebody who did not write the fix ran six random programs on five nodes with small stores and disks, under kills, pauses and drains, and 6,500 new seeds with `--doubts`.
+No value was wrong, nothing hung, and the stores emptied. One program lost results to a kill on a cluster that plain results kept filling, as
+[may happen](../doubted-results.md#what-is-left). The build before lost some in two of the three programs that it ran. The cases below are in `tests/bugs/test_crowded_stores.py`.
+
+| What happened | Cause | Outcome |
+|---|---|---|
+| A regression: one job's driver stalled for 10 s, and 1,100 small tasks of another job raised `ObjectStoreFullError`. | A small output cannot wait for owners, and its task had tries for 7 s. | Mended: the refusal says that second copies take the room, and the task rests as for a disk at fault. |
+| The driver's disk refused reads for 3 s as a runner died, and results were lost. Seed 7323189 showed it. | The adoption checked each copy before it was marked as kept, and two failed checks dropped it. | Mended: it is marked once it is the first. |
+| A regression: with no fault, a `put` of 50 MB behind 10 Mbit/s raises, as did one of 60 MB behind 50 Mbit/s. | It waits 15 s, though the copies are on their way. They share the link, so none has left by then. | Open. The store would have to hear of their progress. |
+
+Two failed checks still drop a second copy that is read before anything is known of its first, or that is on another node than its owner's.

@@ -20,3 +20,7 @@ every 10 s, for as long as the disk hangs and somebody waits.
 ## Tests
 
 `test_a_result_on_a_hung_disk_is_rebuilt_once_a_passing_error_has_gone`, in `tests/bugs/test_core_under_faults.py`.
+
+## Review
+
+The change was read, and ran in the programs and seeds of [RA2's review](RA2-last-copy-in-reach.md#review). It had no directed case. Nothing was found.

@@ -19,3 +19,7 @@ The recipe still goes if it retains other kept values, and all those would excee
 ## Tests
 
 `test_a_dropped_doubted_input_is_rebuilt_if_its_owners_disk_has_damaged_it`, in `tests/bugs/test_core_under_faults.py`.
+
+## Review
+
+Dropped `put`s, doubted inputs and a chain of 600 steps were put behind kept values. The driver kept at most 7 MB more than before, with a store of 80 MB. Nothing was found.

@@ -20,3 +20,7 @@ differs before anybody has seen the value is doubted as before.
 ## Tests
 
 `test_a_rebuild_of_plain_results_leaves_their_dropped_inputs_off_the_driver`, in `tests/bugs/test_core_under_faults.py`.
+
+## Review
+
+The change was read, and ran in the programs and seeds of [RA2's review](RA2-last-copy-in-reach.md#review). It had no directed case. Nothing was found.

@@ -20,3 +20,7 @@ See [the second copy](../doubted-results.md#the-second-copy). The owner still as
 ## Tests
 
 `test_an_idle_cluster_stops_writing_second_copies_for_which_it_has_no_room`, in `tests/bugs/test_core_under_faults.py`.
+
+## Review
+
+See [RA2](RA2-last-copy-in-reach.md#review). If every node declines, each doubted result waits its whole 3 s, though all have answered.
