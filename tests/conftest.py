@@ -123,7 +123,7 @@ def script(tmp_path):
 
 @pytest.fixture(autouse=True)
 def only_this_files_modules(request, monkeypatch):
-    """Each call reads all that the driver's own modules hold, so a test's driver has no other file's tests."""
+    """Each call reads all that the driver's own modules hold, so a test's has no other file's tests."""
     values = vars(request.module).values()
     homes = {it.__name__ if inspect.ismodule(it) else str(getattr(it, "__module__", "")) for it in values}
     for name in [it for it in sys.modules if it.startswith("test_")]:

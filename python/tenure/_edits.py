@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 
 from tenure import _heap, _modules, _watch
 from tenure._heap import ABSENT, Form, Id, Objects, State
+from tenure._native import Parts, hash_pieces
 from tenure._summaries import is_data_of
 
 _MOST_HOLDERS = 1000
@@ -294,14 +295,14 @@ class Watch:
     def __init__(self, heap: Heap, left: Left, logs: list[Any]) -> None:
         self._version, self._variables = _heap.version, _watch.Watch()
         self._digests: list[tuple[object, object]] = []
+        self._arrays: list[tuple[object, object]] = []
         self._holders: list[object] = []
         for log in logs:
             self._variables.add_length(log)
         objects, partly = heap.without(left), {key for key, _ in left.places}
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
-        self._dicts: list[Any] = [it for it in self._holders if type(it) is dict]
-        self._parts = self._parts_now()
+        self._parts = Parts(tuple(self._holders))
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
         self._is_spent = not is_alone and not all(_has_parts(*it, left) for it in objects.values())
@@ -310,6 +311,10 @@ class Watch:
         form = _heap.form_of(value)
         if form is Form.OPAQUE and state.digest and (holders := _plain_holders_in(value, state)) is not None:
             self._holders += holders
+        elif (
+            state.digest and (numbers := _numbers_of(value)) and _heap.state_of(value).digest == state.digest
+        ):
+            self._arrays.append((value, numbers))
         elif state.digest is not None or form is Form.ARRAY:
             self._digests.append((value, _heap.marked(state)[2:]))
         if form in (Form.OWN, Form.OPAQUE):
@@ -325,28 +330,33 @@ class Watch:
         elif namespace is not None:
             self._holders.append(namespace)
 
-    def _parts_now(self) -> list[object]:
-        return [*gc.get_referents(*self._holders), *chain.from_iterable(self._dicts)]
-
     def has_other_parts(self) -> bool:
         """It runs nobody's code, so any thread may ask."""
-        try:
-            parts = self._parts_now()
-        except RuntimeError:  # Another thread is changing a dict.
-            return True
-        is_same = len(parts) == len(self._parts) and all(map(operator.is_, parts, self._parts))
-        return (
-            not is_same or self._is_spent or self._version != _heap.version or self._variables.has_changed()
-        )
+        is_stale = self._is_spent or self._version != _heap.version
+        return is_stale or self._parts.have_changed() or self._variables.has_changed()
 
     def has_changed(self) -> bool:
         start_s = time.perf_counter()
-        is_changed = self.has_other_parts() or any(
-            _heap.marked(_heap.state_of(it))[2:] != known for it, known in self._digests
+        is_changed = (
+            self.has_other_parts()
+            or any(_numbers_of(it) != known for it, known in self._arrays)
+            or any(_heap.marked(_heap.state_of(it))[2:] != known for it, known in self._digests)
         )
         if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
             _watch._note_cost(seconds)
         return is_changed
+
+
+def _numbers_of(value: Any) -> object:
+    """All that there is to a plain array with its own numbers, or else `None`."""
+    if type(value) is not getattr(sys.modules.get("numpy"), "ndarray", None):
+        return None
+    is_plain = value.dtype.isbuiltin == 1 and value.dtype.kind in "biufc" and value.flags.c_contiguous
+    return (
+        (value.dtype, value.shape, value.strides, hash_pieces([value.ravel().view("u1")]))
+        if is_plain
+        else None
+    )
 
 
 def _plain_holders_in(value: object, state: State) -> list[object] | None:
@@ -360,7 +370,7 @@ def _plain_holders_in(value: object, state: State) -> list[object] | None:
         found[id(it)] = it
         _heap.namespace_of(it)  # Its attributes may have no dict of their own until it is asked for.
         waiting += gc.get_referents(it)
-    # A reducer may read anything, and another thread may have changed it since it was read.
+    # Another thread may have changed it since it was read.
     return [*found.values()] if _heap.state_of(value).digest == state.digest else None
 
 

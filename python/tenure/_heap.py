@@ -87,6 +87,8 @@ _NATIVE_SLOTS: dict[type, tuple[str, ...]] = {
     BaseException: ("args",),
 }
 _IMMUTABLE_TYPE = 1 << 8
+_REDUCERS = {"__getstate__", "__reduce__", "__reduce_ex__"}
+_SEEN_WHOLE = dict, set, frozenset, type(list[int]), type(functools._CacheInfo.hits)
 
 
 class Form(Enum):
@@ -271,16 +273,13 @@ def _slots_of_class(kind: type) -> dict[str, Any]:
 
 
 def shows_all_its_parts(kind: type) -> bool:
-    """Whether its instances have nothing that the collector does not see, and no reducer of their own."""
+    """Whether its instances have nothing that the collector does not see. A reducer may find more."""
     bases = _attribute_of(kind, "__mro__")
     written = [it for it in bases if not _attribute_of(it, "__flags__") & _IMMUTABLE_TYPE]
-    native = bases[len(written)]
-    has_reducer = kind in copyreg.dispatch_table or any(
-        name in _attribute_of(it, "__dict__")
-        for it in written
-        for name in ("__reduce__", "__reduce_ex__", "__getstate__")
-    )
-    return not has_reducer and (native in (object, tuple, list) or kind in (dict, set, frozenset))
+    of_libraries = (it for it in written if module_of(it).partition(".")[0] not in sys.stdlib_module_names)
+    has_reducer = any(not _REDUCERS.isdisjoint(_attribute_of(it, "__dict__")) for it in of_libraries)
+    is_plain = bases[len(written)] in (object, tuple, list) or kind in _SEEN_WHOLE
+    return is_plain and not has_reducer and kind not in copyreg.dispatch_table
 
 
 def slots_of(value: object) -> dict[str, Any]:

@@ -14,6 +14,7 @@ __all__ = [
     "FolderWatch",
     "Newborn",
     "ObjectRef",
+    "Parts",
     "Template",
     "Worker",
     "__version__",
@@ -75,6 +76,11 @@ class Buffer:
 class Code:
     def __new__(cls, function: object, name: str, identity: int, time: int) -> Self: ...
     def has_pickle_of(self, other: Code) -> bool: ...
+
+@final
+class Parts:
+    def __new__(cls, holders: tuple[object, ...]) -> Parts: ...
+    def have_changed(self) -> bool: ...
 
 @final
 class Template:

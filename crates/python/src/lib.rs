@@ -23,6 +23,7 @@ mod loading;
 mod notices;
 mod offers;
 mod output;
+mod parts;
 mod read_cache;
 mod reads;
 mod resources;
@@ -54,6 +55,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<template::Template>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_class::<parts::Parts>()?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::is_disrupted, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::note_disrupted_task, module)?)?;
