@@ -87,7 +87,7 @@ class Apart(NamedTuple):
 
 
 class ExitError(Exception):
-    """Carries a call's `SystemExit`."""
+    """Carries the code of a call's `SystemExit`, and that itself as `request` if it can be pickled."""
 
 
 # The caller's side
@@ -391,14 +391,18 @@ def carrying_exits() -> Iterator[None]:
     try:
         yield
     except SystemExit as request:
-        raise ExitError(request) from request
+        vars(error := ExitError(request.code))["request"] = request
+        raise error from request
 
 
 def as_raised(error: BaseException) -> BaseException:
     """What the caller of a standard pool would get."""
     if not isinstance(error, ExitError):
         return _task_errors.as_raised(error)
-    return next((it for it in error.args if isinstance(it, SystemExit)), SystemExit(*error.args))
+    plain = SystemExit(*error.args)
+    request: SystemExit = vars(error).get("request", plain)
+    request.code = plain.code  # Its pickle may have left that out.
+    return request
 
 
 class _ResultPickler(WritablePickler):
