@@ -1,4 +1,4 @@
-# R21: a module in a folder that tasks add was never frozen
+# R21: a module in a folder that tasks add was never frozen (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -27,10 +27,19 @@ A question to the driver for each such module in each worker. A module that a ta
 
 ## Review
 
-An edit in place, and a module that a task writes again or moves into place, were right. The reviewer's cases are in `tests/bugs/test_pinned_programs_and_classes.py`. Nobody has attacked these two mends:
+An edit in place, and a module that a task writes again or moves into place, were right. The reviewer's cases are in `tests/bugs/test_pinned_programs_and_classes.py`. There were two mends:
 
 - Only the text of a file was pinned, and not whether a worker finds one (`tasks_own_folder_had`). Now any search of a folder that the driver has not on its path causes doubt.
 - If the script, or a task's forked process, generates such a module again, later tasks have its first text, where they had the new one before (`generates_again`). That was silent, and is now reported.
   It cannot be told from `one_version_of_a_module`, in which the script also writes the file again and the first text is required. The promise of one version (D24) decides between them.
 
 A task that writes any `.py` file tells the driver first, and so waits while that is paused.
+
+## Review of the doubt for a search
+
+Ordinary jobs are not doubted: not for their own modules, nor for pandas, SciPy, scikit-learn, Dask, joblib or setuptools, nor for a module that adds its own folder, its package's root or a `lib` beside it.
+Two things are open, in `tests/bugs/test_small_mends.py`:
+
+- **A regression, in cost only** (`not_all_doubted`). A module adds `"."`, `".."`, `os.getcwd()` or the folder above the job's to `sys.path`, on a node that does not see the driver's folders. That is another folder
+  than the driver's, so the next import has all its worker's results copied to the driver, although nothing is found there.
+- **A folder that does not exist yet causes no doubt** (`made_after_the_first_run`). If it is made later, a rebuild imports from it and gives another value. `note_search` tests `isdir`, so a zip file is passed over too.

@@ -1,4 +1,4 @@
-# R23: an obsolete attempt submits a child that leaves a finished file short
+# R23: an obsolete attempt submits a child that leaves a finished file short (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -54,3 +54,9 @@ Nothing was found by random nested programs that rewrite a file, while nodes wer
 Submits from callbacks, threads, `asyncio` and a signal handler did not stall. One `cancel` ended a chain of 36,000 tasks that each submit the next, and let every `finally` finish.
 
 What is left: a node keeps about 80 bytes for each child of a running task, even a finished one, where it kept under 20. Those children are needed only for a second, forced `cancel`.
+
+## Review of submits with a file open
+
+**A log that was opened with `"w"` lets a late attempt submit again.** It counts as a file that is part-way written, for as long as the worker has it. The child then empties a finished file while the job runs,
+and a reader finds it short. The end of the job waited for that child, so the file was whole afterwards. With a log that appends, the attempt is stopped. It depends on a race, and the test is `with_a_log` in `tests/bugs/test_small_mends.py`.
+A runner could refuse to start the children of an attempt that it knows to be obsolete, or hold their writes.

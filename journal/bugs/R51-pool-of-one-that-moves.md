@@ -64,3 +64,8 @@ These are open:
 - **A move drops a link and raises nothing** (`link_that_a_pickle_does_not_show`), as it did before: `dict.keys()`, `numpy.frombuffer` or a weak reference to a changed variable, and a module's own
   name for `os.environ`.
 - With no test: a cached read-only array is writable after a move, and `cache_info()` counts afresh. A cache that grows is sent whole after each call, until it has 32 MiB.
+
+## Review of the bound
+
+**A regression, which is open: a move raises for a variable of over 32 MiB that shares nothing**, if it is a closure over an array or a strided view (`large_variable_that_shares_nothing` in `tests/bugs/test_small_mends.py`).
+The allowance for a changed variable is the size of its survey, which is less than what is sent for those. Arrays in either order, frames, bytes, lists and one array under two names moved.

@@ -20,3 +20,8 @@ None has been tried yet, for lack of time. The tester's notes propose one.
 
 The 2 cases of R97 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. The pool there has two workers, since an `Executor(1)` hides the bug: its cancelled call takes the worker
 with it and leaves no checkpoint, so the later calls are still submitted, but raise `BrokenProcessPool`. `pytest --runxfail tests/bugs -k "starts_no_more_calls"` runs those and their controls.
+
+## Review of the pool of two
+
+The case is as strict as it was. It still compares the exact count of steps with those that had begun before the cancel, and it fails for the bug. With one worker it passed only because the later calls raised.
+What is given up is that no case now shows a cancelled task's `Executor(1)`.

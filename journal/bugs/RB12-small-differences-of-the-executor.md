@@ -21,3 +21,8 @@ The `SystemExit` itself comes back, and `map` returns a generator that closes th
 ## Tests
 
 In `test_client_programs.py`. `pytest tests/bugs -k "exit_keeps_its_class or map_can_be_closed"` runs the cases, which failed before, and their controls.
+
+## Review
+
+A regression was mended: the exit's code was lost. It became a string if the exception had an attribute that cannot be pickled, and `None`, which means success, if `code` had been assigned.
+The code now travels by itself again, beside the exception. The test is `exit_keeps_its_code` in `tests/bugs/test_small_mends.py`.

@@ -32,3 +32,7 @@ Enums, protocols, dataclasses, attributes shared with a base and converting meta
   and then puts the attributes in the class's order, methods and data together (`in_one_order`).
 
 Left: a hash that needs data whose name sorts after the table's still fails in an Executor.
+
+## Review of the special names
+
+Names that begin and end with `_`, such as `_id_`, now come first and in the order of the alphabet. The others keep their order, and no error was found. That has no test.

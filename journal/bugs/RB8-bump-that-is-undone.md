@@ -1,4 +1,4 @@
-# RB8: An Executor's worker keeps a variable that the script has deleted or set back to its base's value
+# RB8: An Executor's worker keeps a variable that the script has deleted or set back to its base's value (open)
 
 Found by a tester, in the review of fb957a63.
 
@@ -22,3 +22,10 @@ A value that is set back to the base's is sent since [RB7](RB7-attribute-that-a-
 ## Tests
 
 In `test_client_programs.py`. `pytest tests/bugs -k "has_undone_a_bump"` runs the cases, which failed before, and their controls.
+
+## Review
+
+A loop that assigns a global, submits and deletes it was right with one worker and with three, and so was a global that only the initializer had brought.
+
+**A regression is open.** A call keeps a function in its worker, the script deletes a global that this reads, and a later call that uses the function raises `NameError`. The standard pool and the earlier build go on.
+The test is `script_then_deletes` in `tests/bugs/test_small_mends.py`. A worker could delete only the names that the call's own code mentions.

@@ -50,3 +50,8 @@ a task's receipt names its node if the worker has threads or finalizers (`graph_
 
 These were right: tasks that had run a graph, rebuilt after their node was killed; a persisted array, read after the same loss; and 30 graphs at once
 on one CPU, some with graphs inside, which left no worker. Only Dask reached the checksum that the fix removed. On a busy machine the slowest tests of Dask took 30 to 48 s, and one run was stopped unfinished at 65 s. Each of their scripts may take 90 s.
+
+## Review of the test that reports once
+
+`has_left_a_thread_is_rebuilt_on_another_node` is as strict as it was. Its first run still waits until its node is killed, and its comparison is unchanged.
+A second run that began before `go_on` used to report again, and that report was taken for the result. The test never counted runs.
