@@ -361,7 +361,7 @@ def _numbers_of(value: Any) -> object:
 
 def _plain_holders_in(value: object, state: State) -> list[object] | None:
     """The objects that a library's is made of, if it cannot change unless one of those gets another part."""
-    apart, found, waiting = set(map(id, state.items or ())), {}, [value]
+    apart, found, waiting = set(map(id, state.items or ())), dict[int, object](), [value]
     while waiting:
         if id(it := waiting.pop()) in found or id(it) in apart or _heap.form_of(it) is Form.CONSTANT:
             continue

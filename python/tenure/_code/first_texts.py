@@ -50,7 +50,10 @@ def watch_writes(client: Client) -> None:
 
 @functools.cache
 def note_search(client: Client, folder: str) -> None:
-    if os.path.isdir(folder) and not questions.ask(client, "is_on_path", os.path.realpath(folder)):
+    """One beside the node's copy of a module gains and loses nothing."""
+    path, copies = os.path.realpath(folder), os.environ.get("TENURE_CODE_FOLDER")
+    is_fixed = copies and path.startswith(os.path.join(os.path.realpath(copies), ""))
+    if not is_fixed and not questions.ask(client, "is_on_path", path):
         note_doubt("its worker has looked for a module in a folder that the driver has not on its path")
 
 
