@@ -42,4 +42,4 @@ Two things are open, in `tests/bugs/test_small_mends.py`:
 
 - **A regression, in cost only** (`not_all_doubted`). A module adds `"."`, `".."`, `os.getcwd()` or the folder above the job's to `sys.path`, on a node that does not see the driver's folders. That is another folder
   than the driver's, so the next import has all its worker's results copied to the driver, although nothing is found there.
-- **A folder that does not exist yet causes no doubt** (`made_after_the_first_run`). If it is made later, a rebuild imports from it and gives another value. `note_search` tests `isdir`, so a zip file is passed over too.
+- Mended since: a folder that did not exist yet caused no doubt (`made_after_the_first_run`). Now only those inside the node's copy of the code cause none, which also mends the case `parent`.
