@@ -303,7 +303,7 @@ def _detached_traceback(frames: dict[str, Any] | None) -> Iterator[types.Traceba
     yield Traceback.from_dict(frames).as_traceback()
 
 
-class _Unregistered(TaskError):
+class TaskErrorBase(TaskError):
     """As a first base, it keeps a class from the `__init_subclass__` of the others, which may register it."""
 
     def __init_subclass__(cls) -> None:
@@ -315,7 +315,7 @@ def _class_for(kind: type[BaseException]) -> type[TaskError]:
     if (both := _task_error_classes.get(kind)) is None:
         maker: Any = abc.ABCMeta if isinstance(kind, abc.ABCMeta) else type
         name, body = f"TaskError({kind.__name__})", {"__module__": TaskError.__module__}
-        both = _task_error_classes[kind] = maker.__new__(type(kind), name, (_Unregistered, kind), body)
+        both = _task_error_classes[kind] = maker.__new__(type(kind), name, (TaskErrorBase, kind), body)
     return both
 
 
