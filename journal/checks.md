@@ -621,3 +621,29 @@ Somebody who wrote none of the change ran these at f8587943, and again after the
 
 In 700183 (`NoStarvation`), a task that was suspected of crashing nodes waits beside a node with room. In the other two (`ErrorsHaveCause`), four nodes crash under
 one task, as in [L8](bugs/L8-innocent-tasks.md). The first two fail at e9aff426 too, and 703417 passes there.
+
+## The check, the audit, the fault scenarios and new seeds at 862436bb
+
+Each was run once, by somebody who wrote none of the changes. No judge was changed. They shared 15 cores of a machine with a load of 22 to 78. **No read gave a wrong value.** "Before" is 94359da6.
+
+| Run | Seed | Result |
+|---|---|---|
+| `check.py`: `owners_disks` | 39411, 39412 | B1, B5, U1, U3 and C16, from [K40](bugs/K40-put-on-a-damaged-disk.md). 124 and 130 reads raised `ObjectLostError`, each for a damaged driver's `put` or a task that took one. |
+| `absences`, `stalls`, `partitions`, `stalled_programs` | 39411 | C4 and C30, 5, 12, 5 and 1 times (1). |
+| `drains`, `disks`, `everything`, `nodes`, `sizes`, `owners`, `programs`, `takeovers`, `majority`, `head`, `flapping`, `singles`, `sick`, `heads_disk`, `etcd_outages` | 39411 | Clean. |
+| `audit.py` | 39413 | Failed, with 158 findings: 155 of (2) and 3 of (3). |
+| `audit.py --standbys` | 39414 | Failed, with 68 findings, all of (2). |
+| `faults/run.py --jobs 2` | 39415 | 38 of 40 passed. `poison_task` and `task_stalls_its_machine` had no outcome in 60 s, after five nodes each (4). |
+| `tenure-sim run --seeds 10000` | From 9410000 | 9415664 is [L8](bugs/L8-innocent-tasks.md), and fails before too. 9415076 (`NoNeedlessRebuild`) passes before. A node rebuilds for a killed worker's table as its driver returns from a pause of 90 s, and the cause was not found. |
+| `tenure-sim run --seeds 4000 --doubts` | From 9430000 | 9432206 loses a result (5), before too. 9431023 (`NoStarvation`) passes before. A returned result waits 29 s for other attempts, which looks like [S32](bugs/S32-result-waits-for-an-idle-attempt.md). |
+
+1. **A gap in the check's load.** The global `planned` in `load.py` now reaches workers. If their driver has planned a later read of a handle, they plan none, and the judge misses it. Every worker that
+   planned none had such a driver. `absences` was clean before, on that seed. So was one run of `stalls` with a copy of the load that has the process id in that key: C30 held in 235 cases.
+2. **A gap in the audit's judge, which any seed will show.** Since c365ef27 a task's error has the base `_Unregistered`, which `_error` takes for its class. The records were judged again without that name, and only (3) was left.
+3. **Probably a gap in that judge too.** A worker's value was read, right, 11 to 13 s after its fork server was killed, and was lost with its node. Its job had cancelled tasks just before. That the worker had been
+   retired and its table inherited ([R18](bugs/R18-interrupted-worker.md)) is inferred.
+4. **A regression.** Both failed again in a second run, beside one of the earlier build, which passed both of its runs with four nodes. The call now starts a new worker, which spends a second importing pandas and SciPy for modules
+   that it does not use. So its attempts are not `SUDDEN`, and it gets up to eight nodes, with holds between them. Both pass with `SCENARIO_MODULES=sick_machines`, which leaves those imports out.
+   That they come from a patch to the scenarios' registry (a296f873) is inferred. Why the node's idle worker is not used was not found.
+5. **A new loss.** A doubted result had copies on its owner's disk and on a paused node. That node got its verdict while the disk was failing for 10.7 s. The owner checked its copy, got two I/O errors in a millisecond, and dropped it:
+   `on_failed_check` waits out an outage only for a copy that `is_kept`. The rebuild differed, and the read raised `NondeterministicTaskError`.
