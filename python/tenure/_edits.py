@@ -26,6 +26,8 @@ from tenure._summaries import is_data_of
 
 _MOST_HOLDERS = 1000
 """A library's object that has more is compared by its digest."""
+_BOUNDARY = (object(),)
+"""Follows each holder, or a part that has moved to the next one would seem to be where it was."""
 
 Place = tuple[int, str]
 """The `id` of an object, and one of its attributes."""
@@ -302,7 +304,7 @@ class Watch:
         objects, partly = heap.without(left), {key for key, _ in left.places}
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
-        self._parts = Parts(tuple(self._holders))
+        self._parts = Parts(tuple(chain.from_iterable(zip(self._holders, repeat(_BOUNDARY)))))
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
         self._is_spent = not is_alone and not all(_has_parts(*it, left) for it in objects.values())
