@@ -299,6 +299,8 @@ class Watch:
         self._digests: list[tuple[object, object]] = []
         self._arrays: list[tuple[object, object]] = []
         self._holders: list[object] = []
+        self._taken_apart: list[tuple[object, object]] = []
+        """The libraries' objects that are watched by their parts, and their digests."""
         for log in logs:
             self._variables.add_length(log)
         objects, partly = heap.without(left), {key for key, _ in left.places}
@@ -307,12 +309,16 @@ class Watch:
         self._parts = Parts(tuple(chain.from_iterable(zip(self._holders, repeat(_BOUNDARY)))))
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
-        self._is_spent = not is_alone and not all(_has_parts(*it, left) for it in objects.values())
+        self._is_spent = not is_alone and not (
+            all(_has_parts(*it, left) for it in objects.values())
+            and all(_heap.state_of(it).digest == known for it, known in self._taken_apart)
+        )
 
     def _add(self, value: Any, state: State, left: frozenset[Place]) -> None:
         form = _heap.form_of(value)
         if form is Form.OPAQUE and state.digest and (holders := _plain_holders_in(value, state)) is not None:
             self._holders += holders
+            self._taken_apart.append((value, state.digest))
         elif (
             state.digest and (numbers := _numbers_of(value)) and _heap.state_of(value).digest == state.digest
         ):
