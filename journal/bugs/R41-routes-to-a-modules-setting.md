@@ -114,3 +114,25 @@ Left, besides the two weaker tests:
 - Time spent on reading everything after a change counts towards no limit, even if that change stays behind.
 - A plugin that has registered an instance is still imported.
 - An array that has another size in the worker cannot be patched in place, so it is a stand-in. It used to travel whole.
+
+## Review of the watch
+
+A third tester attacked the comparison by parts. The tests are in `tests/bugs/test_watched_parts.py`.
+Nearly 80 changes in place were tried on `Watch` alone: libraries' objects, slots, new and replaced `__dict__`s, the order of dicts, bytearrays, arrays and views.
+`parts.rs` went through a million live objects of Python 3.11 without a crash. For 3.12 and 3.13 it was only read.
+
+Mended, both regressions with no error:
+
+- **Tasks missed `DONE.append(TODO.pop(0))`**, and the same between two dicts or sets. All parts were compared as one row, so a move to the next holder left it the same.
+  A boundary now follows each holder. Comparing 100,000 small holders takes 2.6 ms, for 1.5 ms before. Marking the boundary in `parts.rs` would be cheaper.
+- **Later calls missed a thread's change to a library's object**, if it came while a call made its watch. Its digest is now checked after its parts are noted too.
+
+Left:
+
+- A value that moves to an unset neighbouring slot, since the collector skips unset slots. The build before R41's fix missed it too.
+- `Watch` does not look into a constant, such as a `dataclasses.Field`, inside a library's object, though the digest does. This was seen only on `Watch` alone.
+
+| Change to the tests | Verdict |
+|---|---|
+| `only_this_files_modules` | No assertion, workload or limit is weaker: each test runs as when its file is run alone. But the suite no longer happens to try a driver with 111 modules, which is what showed the cost of 30 ms, and the fixture comes with no test that bounds that cost. It leaves the modules of `tests/bugs`, whose names start with `bugs.`. It also has every `monkeypatch` undone after `tenure.shutdown()`, and no longer before. |
+| The deleted test of the 20 s limit | Not weaker. It pinned an error for a sound program, and `has_never_changed` requires the value. Nothing bounds the time spent on watching now. The two `after_20_s` cases set a counter that only leads to a warning, so they would not notice a new limit with a counter of its own. |
