@@ -26,6 +26,8 @@ from tenure._summaries import is_data_of
 
 _MOST_HOLDERS = 1000
 """A library's object that has more is compared by its digest."""
+_BOUNDARY = (object(),)
+"""Follows each holder, or a part that has moved to the next one would seem to be where it was."""
 
 Place = tuple[int, str]
 """The `id` of an object, and one of its attributes."""
@@ -297,20 +299,26 @@ class Watch:
         self._digests: list[tuple[object, object]] = []
         self._arrays: list[tuple[object, object]] = []
         self._holders: list[object] = []
+        self._taken_apart: list[tuple[object, object]] = []
+        """The libraries' objects that are watched by their parts, and their digests."""
         for log in logs:
             self._variables.add_length(log)
         objects, partly = heap.without(left), {key for key, _ in left.places}
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
-        self._parts = Parts(tuple(self._holders))
+        self._parts = Parts(tuple(chain.from_iterable(zip(self._holders, repeat(_BOUNDARY)))))
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
-        self._is_spent = not is_alone and not all(_has_parts(*it, left) for it in objects.values())
+        self._is_spent = not is_alone and not (
+            all(_has_parts(*it, left) for it in objects.values())
+            and all(_heap.state_of(it).digest == known for it, known in self._taken_apart)
+        )
 
     def _add(self, value: Any, state: State, left: frozenset[Place]) -> None:
         form = _heap.form_of(value)
         if form is Form.OPAQUE and state.digest and (holders := _plain_holders_in(value, state)) is not None:
             self._holders += holders
+            self._taken_apart.append((value, state.digest))
         elif (
             state.digest and (numbers := _numbers_of(value)) and _heap.state_of(value).digest == state.digest
         ):
