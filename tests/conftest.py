@@ -122,10 +122,11 @@ def script(tmp_path):
 
 
 @pytest.fixture(autouse=True)
-def only_this_files_modules(request, monkeypatch):
+def only_this_files_modules(request):
     """Each call reads all that the driver's own modules hold, so a test's has no other file's tests."""
     values = vars(request.module).values()
     homes = {it.__name__ if inspect.ismodule(it) else str(getattr(it, "__module__", "")) for it in values}
-    for name in [it for it in sys.modules if it.startswith("test_")]:
-        if name != request.module.__name__ and name not in homes:
-            monkeypatch.delitem(sys.modules, name)
+    others = {it for it in sys.modules if it.startswith("test_")} - {request.module.__name__, *homes}
+    hidden = {name: sys.modules.pop(name) for name in others}
+    yield
+    sys.modules.update(hidden)

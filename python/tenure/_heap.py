@@ -87,7 +87,9 @@ _NATIVE_SLOTS: dict[type, tuple[str, ...]] = {
     BaseException: ("args",),
 }
 _IMMUTABLE_TYPE = 1 << 8
-_REDUCERS = {"__getstate__", "__reduce__", "__reduce_ex__"}
+_REDUCERS = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
+_OF_PYTHONS_LIBRARY = sys.stdlib_module_names - {"builtins"}
+"""An extension's class may give that as its module."""
 _SEEN_WHOLE = dict, set, frozenset, type(list[int]), type(functools._CacheInfo.hits)
 
 
@@ -276,7 +278,7 @@ def shows_all_its_parts(kind: type) -> bool:
     """Whether its instances have nothing that the collector does not see. A reducer may find more."""
     bases = _attribute_of(kind, "__mro__")
     written = [it for it in bases if not _attribute_of(it, "__flags__") & _IMMUTABLE_TYPE]
-    of_libraries = (it for it in written if module_of(it).partition(".")[0] not in sys.stdlib_module_names)
+    of_libraries = (it for it in written if module_of(it).partition(".")[0] not in _OF_PYTHONS_LIBRARY)
     has_reducer = any(not _REDUCERS.isdisjoint(_attribute_of(it, "__dict__")) for it in of_libraries)
     is_plain = bases[len(written)] in (object, tuple, list) or kind in _SEEN_WHOLE
     return is_plain and not has_reducer and kind not in copyreg.dispatch_table
