@@ -647,3 +647,6 @@ Each was run once, by somebody who wrote none of the changes. No judge was chang
    That they come from a patch to the scenarios' registry (a296f873) is inferred. Why the node's idle worker is not used was not found.
 5. **A new loss.** A doubted result had copies on its owner's disk and on a paused node. That node got its verdict while the disk was failing for 10.7 s. The owner checked its copy, got two I/O errors in a millisecond, and dropped it:
    `on_failed_check` waits out an outage only for a copy that `is_kept`. The rebuild differed, and the read raised `NondeterministicTaskError`.
+
+Since then, the load has the process id in that key (1), and that base is called `TaskErrorBase`, so the judge is unchanged (2). Seed 9432206 passes, with the mend on [R120](bugs/R120-last-copy-in-reach.md)'s page (5).
+Neither the check nor the audit has been run again. (3) is untraced, and (4) is open under [R41](bugs/R41-routes-to-a-modules-setting.md).

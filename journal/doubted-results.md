@@ -33,7 +33,7 @@ Steps of a chain do not wait for this, and do not run again for it ([R22](bugs/R
 ## After the last hold
 
 - If only doubted tasks have read the value, it is freed. So a chain keeps its end, and its recipes.
-- If a plain result's recipe needs it, the owner keeps it like a dropped `put`, with [its own recipe as a last resort](bugs/RA5-damaged-input-that-had-a-recipe.md). Beyond a quarter of the
+- If a plain result's recipe needs it, the owner keeps it like a dropped `put`, with [its own recipe as a last resort](bugs/R123-damaged-input-that-had-a-recipe.md). Beyond a quarter of the
   store, that happens only once it is on disk.
 
 Such a value is never evicted. So a plain result is doubted in place of its doubted inputs, which are then freed, if it is at most half their size,

@@ -134,5 +134,5 @@ Left:
 
 | Change to the tests | Verdict |
 |---|---|
-| `only_this_files_modules` | No assertion, workload or limit is weaker: each test runs as when its file is run alone. But the suite no longer happens to try a driver with 111 modules, which is what showed the cost of 30 ms, and the fixture comes with no test that bounds that cost. It leaves the modules of `tests/bugs`, whose names start with `bugs.`. It also has every `monkeypatch` undone after `tenure.shutdown()`, and no longer before. |
+| `only_this_files_modules` | No assertion, workload or limit is weaker: each test runs as when its file is run alone. But the suite no longer happens to try a driver with 111 modules, which is what showed the cost of 30 ms, and the fixture comes with no test that bounds that cost. It leaves the modules of `tests/bugs`, whose names start with `bugs.`. It also changed when every `monkeypatch` is undone, which has been put back. |
 | The deleted test of the 20 s limit | Not weaker. It pinned an error for a sound program, and `has_never_changed` requires the value. Nothing bounds the time spent on watching now. The two `after_20_s` cases set a counter that only leads to a warning, so they would not notice a new limit with a counter of its own. |

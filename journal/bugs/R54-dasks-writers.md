@@ -43,4 +43,4 @@ The refused writers are refused on one machine too. Each result is pickled once 
 
 35 programs of joblib and Dask were compared with loky and with Dask's synchronous scheduler, and graphs over mapped files were rebuilt after their node was killed.
 Apart from the refusals, one answer differed: `store(..., return_stored=True)` returns the right array, but leaves a target in memory unfilled and raises nothing.
-Other views of a mapped file were still copied, which is [RB4](RB4-other-views-of-a-mapped-file.md).
+Other views of a mapped file were still copied, which is [R110](R110-other-views-of-a-mapped-file.md).

@@ -1,4 +1,4 @@
-"""What a review of the fixes to R14, R20, R21, R106, RB2 and RB9 found."""
+"""What a review of the fixes to R14, R20, R21, R106, R108 and R115 found."""
 
 import os
 import textwrap

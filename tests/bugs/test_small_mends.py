@@ -1,4 +1,4 @@
-"""What the mends of R21, R23, R51, RB8 and RB12 have broken or left. Controls leave the trigger out."""
+"""What the mends of R21, R23, R51, R114 and R118 have broken or left. Controls leave the trigger out."""
 
 import pytest
 

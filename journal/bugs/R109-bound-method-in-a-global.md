@@ -1,4 +1,4 @@
-# RB3: An Executor parts a bound built-in method from its object
+# R109: An Executor parts a bound built-in method from its object
 
 Found by a tester, in the review of fb957a63.
 

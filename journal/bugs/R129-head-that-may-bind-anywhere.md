@@ -1,4 +1,4 @@
-# RC2: on a head with `ip_nonlocal_bind`, a live driver has no grace period
+# R129: on a head with `ip_nonlocal_bind`, a live driver has no grace period
 
 Found by a tester, in the review of fb957a63.
 

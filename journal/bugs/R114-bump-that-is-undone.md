@@ -1,4 +1,4 @@
-# RB8: An Executor's worker keeps a variable that the script has deleted or set back to its base's value (open)
+# R114: An Executor's worker keeps a variable that the script has deleted or set back to its base's value (open)
 
 Found by a tester, in the review of fb957a63.
 
@@ -12,12 +12,12 @@ No fault is needed. `remote` sees the value that was set back. So does the Execu
 
 Files and lines are those of fb957a63.
 
-`Copy.update` in `_script_copy.py` only assigns the variables that a call brings, and never removes one. A value that is the base's own is not brought, as in [RB7](RB7-attribute-that-a-base-has-too.md).
+`Copy.update` in `_script_copy.py` only assigns the variables that a call brings, and never removes one. A value that is the base's own is not brought, as in [R113](R113-attribute-that-a-base-has-too.md).
 
 ## Fix
 
 A call lists the script's globals and classes' attributes that earlier calls had and that are gone (`State.deleted`). A worker deletes those that it has not assigned itself.
-A value that is set back to the base's is sent since [RB7](RB7-attribute-that-a-base-has-too.md).
+A value that is set back to the base's is sent since [R113](R113-attribute-that-a-base-has-too.md).
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# RB4: An Executor drops writes to a mapped file through a frame or another kind of view
+# R110: An Executor drops writes to a mapped file through a frame or another kind of view
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RA4: after one failed rebuild, a result on a hung disk is never rebuilt
+# R122: after one failed rebuild, a result on a hung disk is never rebuilt
 
 A hang. Found by a tester, in the review of fb957a63.
 
@@ -23,4 +23,4 @@ every 10 s, for as long as the disk hangs and somebody waits.
 
 ## Review
 
-The change was read, and ran in the programs and seeds of [RA2's review](RA2-last-copy-in-reach.md#review). It had no directed case. Nothing was found.
+The change was read, and ran in the programs and seeds of [R120's review](R120-last-copy-in-reach.md#review). It had no directed case. Nothing was found.

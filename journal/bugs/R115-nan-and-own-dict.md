@@ -1,4 +1,4 @@
-# RB9: `numpy.nan` in a global becomes another object, and a dict that is its own `__dict__` becomes two (open)
+# R115: `numpy.nan` in a global becomes another object, and a dict that is its own `__dict__` becomes two (open)
 
 Found by a tester, in the review of fb957a63.
 
@@ -22,7 +22,7 @@ None has been tried for `numpy.nan`. `pickle` asks no reducer about a float, so 
 
 ## Tests
 
-The cases of RB9 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "still_numpys_nan or own_dict_of_attributes"` runs those and their controls.
+The cases of R115 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "still_numpys_nan or own_dict_of_attributes"` runs those and their controls.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# RA2: an owner drops the last copy in reach (open)
+# R120: an owner drops the last copy in reach (open)
 
 A loss. Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RB11: A generator with `num_returns=0` never runs, and options given to `Parallel` are dropped
+# R117: A generator with `num_returns=0` never runs, and options given to `Parallel` are dropped
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RA1: a drain leaves a doubted result with one copy
+# R119: a drain leaves a doubted result with one copy
 
 A loss. Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RC9: `tenure down` does not find its cluster after a cleaner has emptied the temporary folder (open)
+# R136: `tenure down` does not find its cluster after a cleaner has emptied the temporary folder (open)
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RC1: jobs that end while there is no head keep the next head from giving verdicts (open)
+# R128: jobs that end while there is no head keep the next head from giving verdicts (open)
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RA6: results that wait for their owner's link fill their node (open)
+# R124: results that wait for their owner's link fill their node (open)
 
 An error in a sound program. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
 

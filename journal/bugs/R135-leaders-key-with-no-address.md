@@ -1,4 +1,4 @@
-# RC8: etcd's key does not say which head leads (open)
+# R135: etcd's key does not say which head leads (open)
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RB5: `Executor(1)` applies a call twice if it runs again in the same worker
+# R111: `Executor(1)` applies a call twice if it runs again in the same worker
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RC3: a hung disk stops a head (open)
+# R130: a hung disk stops a head (open)
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RA9: second copies push each other out for ever
+# R127: second copies push each other out for ever
 
 Endless work. Found by a tester, in the review of fb957a63.
 
@@ -23,4 +23,4 @@ See [the second copy](../doubted-results.md#the-second-copy). The owner still as
 
 ## Review
 
-See [RA2](RA2-last-copy-in-reach.md#review). If every node declines, each doubted result waits its whole 3 s, though all have answered.
+See [R120](R120-last-copy-in-reach.md#review). If every node declines, each doubted result waits its whole 3 s, though all have answered.

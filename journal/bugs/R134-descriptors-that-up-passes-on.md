@@ -1,4 +1,4 @@
-# RC7: the cluster of `up` keeps its caller's descriptors (open)
+# R134: the cluster of `up` keeps its caller's descriptors (open)
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RA3: a task never ends if its worker waits for a hung disk in the kernel (open)
+# R121: a task never ends if its worker waits for a hung disk in the kernel (open)
 
 A hang. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
 

@@ -1,4 +1,4 @@
-# RB2: A class of the script has its attributes in the order of the alphabet
+# R108: A class of the script has its attributes in the order of the alphabet
 
 Found by a tester, in the review of fb957a63.
 

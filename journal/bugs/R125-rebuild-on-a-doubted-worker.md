@@ -1,4 +1,4 @@
-# RA7: a rebuild on a doubted worker leaves its dropped inputs on the driver
+# R125: a rebuild on a doubted worker leaves its dropped inputs on the driver
 
 An error in a sound program. Found by a tester, in the review of fb957a63.
 
@@ -23,4 +23,4 @@ differs before anybody has seen the value is doubted as before.
 
 ## Review
 
-The change was read, and ran in the programs and seeds of [RA2's review](RA2-last-copy-in-reach.md#review). It had no directed case. Nothing was found.
+The change was read, and ran in the programs and seeds of [R120's review](R120-last-copy-in-reach.md#review). It had no directed case. Nothing was found.

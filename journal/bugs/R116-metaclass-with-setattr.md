@@ -1,4 +1,4 @@
-# RB10: A class of the script is filled through its metaclass's `__setattr__`
+# R116: A class of the script is filled through its metaclass's `__setattr__`
 
 Found by a tester, in the review of fb957a63.
 

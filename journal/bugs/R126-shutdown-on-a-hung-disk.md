@@ -1,4 +1,4 @@
-# RA8: `shutdown` and a drain never end on a disk that hangs (open)
+# R126: `shutdown` and a drain never end on a disk that hangs (open)
 
 A hang. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
 

@@ -1,4 +1,4 @@
-# RC4: a node with `--host 0.0.0.0` advertises an IPv6 address on which it does not listen
+# R131: a node with `--host 0.0.0.0` advertises an IPv6 address on which it does not listen
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RB1: A pool that a task starts misses the driver's changes to modules
+# R107: A pool that a task starts misses the driver's changes to modules
 
 Found by a tester, in the review of fb957a63.
 

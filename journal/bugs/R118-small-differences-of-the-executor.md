@@ -1,4 +1,4 @@
-# RB12: An Executor changes the class of a `SystemExit`, and its chunked `map` cannot be closed
+# R118: An Executor changes the class of a `SystemExit`, and its chunked `map` cannot be closed
 
 Found by a tester, in the review of fb957a63.
 

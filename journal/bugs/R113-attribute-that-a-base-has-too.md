@@ -1,4 +1,4 @@
-# RB7: A class of the script loses an attribute that is the same object as its base's
+# R113: A class of the script loses an attribute that is the same object as its base's
 
 Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RC6: `tenure drain HOST` succeeds, and leaves out a node that is stalled (open)
+# R133: `tenure drain HOST` succeeds, and leaves out a node that is stalled (open)
 
 Found by a tester, in the review of fb957a63.
 

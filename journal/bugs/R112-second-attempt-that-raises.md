@@ -1,4 +1,4 @@
-# RB6: A task fails for good if its second attempt raises because of the first (open)
+# R112: A task fails for good if its second attempt raises because of the first (open)
 
 Found by a tester, in the review of fb957a63.
 
@@ -20,4 +20,4 @@ Proposed, and not tried. If an attempt raises while another of its task is out, 
 
 ## Tests
 
-The cases of RB6 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "meets_the_firsts_lock"` runs those and their controls.
+The cases of R112 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "meets_the_firsts_lock"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RA5: a damaged copy of a dropped input loses a plain result, though both had recipes
+# R123: a damaged copy of a dropped input loses a plain result, though both had recipes
 
 A loss. Found by a tester, in the review of fb957a63.
 

@@ -1,4 +1,4 @@
-# RC5: a shutdown that also sends SIGHUP kills a node with no drain (open)
+# R132: a shutdown that also sends SIGHUP kills a node with no drain (open)
 
 Found by a tester, in the review of fb957a63.
 
