@@ -122,9 +122,14 @@ impl Reporter<'_> {
         }
         if !matches!(op, DiskOp::Trim(_)) {
             self.last_failure = outcome.err().map(io::Error::kind);
-            let is_write = matches!(op, DiskOp::Spill { .. } | DiskOp::Reserve(_));
+            let written = match op {
+                DiskOp::Spill { to: extent, .. } | DiskOp::Reserve(extent) => Some(extent.len),
+                _ => None,
+            };
             let outcome = outcome.map_err(|error| {
-                if is_write && self.arena.has_filled_disk(error, self.free_at_start_bytes) {
+                if written
+                    .is_some_and(|bytes| self.arena.has_filled_disk(error, bytes, self.free_at_start_bytes))
+                {
                     DiskError::Full
                 } else {
                     tenure_store::classify(error)

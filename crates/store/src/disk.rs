@@ -52,15 +52,17 @@ impl Arena {
     }
 
     /// Whether a write failed because the spill file itself has used up the disk. It has not if other files take most
-    /// of the disk, and have left it under half of the room that there was when the store was made.
-    pub fn has_filled_disk(&self, error: &io::Error, free_at_start_bytes: u64) -> bool {
+    /// of the disk, and have left it under half of the room that there was when the store was made, unless
+    /// the `bytes` would not fit even without them.
+    pub fn has_filled_disk(&self, error: &io::Error, bytes: u64, free_at_start_bytes: u64) -> bool {
         let file = self.spill_file();
         let (Ok(disk), Ok(metadata)) = (fstatvfs(file), file.metadata()) else { return false };
         let own = metadata.blocks() * 512;
         let others = (disk.f_blocks.saturating_sub(disk.f_bfree) * disk.f_frsize).saturating_sub(own);
         match error.kind() {
             io::ErrorKind::StorageFull => {
-                others < disk.f_blocks * disk.f_frsize / 2 || own > free_at_start_bytes / 2
+                let size = disk.f_blocks * disk.f_frsize;
+                others < size / 2 || own > free_at_start_bytes / 2 || bytes > size
             }
             // The disk's own figures say nothing of what has used up a limit.
             io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => true,
