@@ -26,8 +26,6 @@ from tenure._summaries import is_data_of
 
 _MOST_HOLDERS = 1000
 """A library's object that has more is compared by its digest."""
-_BOUNDARY = (object(),)
-"""Follows each holder, or a part that has moved to the next one would seem to be where it was."""
 
 Place = tuple[int, str]
 """The `id` of an object, and one of its attributes."""
@@ -306,7 +304,7 @@ class Watch:
         objects, partly = heap.without(left), {key for key, _ in left.places}
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
-        self._parts = Parts(tuple(chain.from_iterable(zip(self._holders, repeat(_BOUNDARY)))))
+        self._parts = Parts(tuple(self._holders))
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
         self._is_spent = not is_alone and not (
@@ -356,15 +354,22 @@ class Watch:
 
 
 def _numbers_of(value: Any) -> object:
-    """All that there is to a plain array with its own numbers, or else `None`."""
-    if type(value) is not getattr(sys.modules.get("numpy"), "ndarray", None):
+    """All that can change in a plain array or dtype, or else `None`."""
+    if (numpy := sys.modules.get("numpy")) is None:
         return None
-    is_plain = value.dtype.isbuiltin == 1 and value.dtype.kind in "biufc" and value.flags.c_contiguous
-    return (
-        (value.dtype, value.shape, value.strides, hash_pieces([value.ravel().view("u1")]))
-        if is_plain
-        else None
-    )
+    if issubclass(type(value), numpy.dtype):
+        fields = value.fields.values() if value.names else ()
+        is_flat = (
+            value.metadata is None and not value.subdtype and all(it[0].kind in "biufcSU" for it in fields)
+        )
+        return (value.names,) if is_flat and value.itemsize and not value.hasobject else None
+    if (
+        type(value) is not numpy.ndarray
+        or not value.flags.c_contiguous
+        or not (names := _numbers_of(value.dtype))
+    ):
+        return None
+    return value.dtype, names, value.shape, value.strides, hash_pieces([value.ravel().view("u1")])
 
 
 def _plain_holders_in(value: object, state: State) -> list[object] | None:
