@@ -57,7 +57,7 @@ That table is from before this mend. **The test suite's own driver has 111 modul
 Most of that was the pickling of 419 small objects of libraries. One that has only plain parts is now watched by those, all parts are compared in native code (`parts.rs`), and a plain array is only hashed.
 The price is that an object of the standard library counts as unchanged while its parts are, whatever its reducer reads.
 And a test's driver no longer has the other files' test modules (`only_this_files_modules` in `tests/conftest.py`), as when that file is run alone. No test's workload or limit has changed.
-With the 30 modules that remain, a call takes about 0.2 ms. **So every call still pays for all that the job's modules hold.**
+With the 30 modules that remain, that takes 60 µs of each call. Nobody else has read the last version of `parts.rs` and `_numbers_of`. **So every call still pays for all that the job's modules hold.**
 
 A worker imports the modules whose functions, classes or connections a patch refers to, except as the review says.
 A task that reads a stand-in by an unusual route raises, also where the old value would have done.
