@@ -124,3 +124,18 @@ This has the first fixes of the bugs from R1 on, without their last mends. The h
 
 The main job's median is the same. Empty tasks are 6% slower and a call takes 8% longer, and all the ranges overlap.
 These benchmarks return only trusted values, and cancel nothing. So they do not show what [a second copy](doubted-results.md#cost) or [a cancel](bugs/R18-interrupted-worker.md#cost) now costs.
+
+## At cd9a71c2, against e9aff426 (seed 10)
+
+This adds the patches for modules, and the other fixes up to R137. The host kept the machine waiting for under 1 CPU second in each run.
+
+| | e9aff426 | cd9a71c2 |
+|---|---|---|
+| `nightly`: million tasks an hour | 36.7, 37.1, 38.9 | 34.6, 38.6, 36.2 |
+| the same, as a share of the limit | 0.91, 0.90, 0.90 | 0.81, 0.87, 0.79 |
+| `tasks`: thousand a second | 77, 65, 90 | 41, 51, 45 |
+| `latency` p50, ms | 0.33, 0.32, 0.33 | 0.37, 0.37, 0.36 |
+| `latency` p99, ms | 0.57, 0.54, 0.57 | 0.71, 0.64, 0.67 |
+
+**Empty tasks run at 58% of their rate**, and a call takes 14% longer. The main job's median is 2% lower, within its range, but its share of the limit is lower in every run.
+The benchmarks' modules are small. [Each call pays for all that a job's modules hold](bugs/R41-routes-to-a-modules-setting.md#cost).
