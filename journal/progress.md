@@ -35,7 +35,7 @@ New versions of a package's data ([W331](bugs/W331-data-that-the-script-rewrites
 ## What was checked
 
 Each mechanism was attacked by somebody who had not written it, and every reviewer found regressions. Their pages have what was mended. A further reviewer attacked some of those mends, and found six more bugs.
-**These have not been attacked**: the mends that the reviewers of R41 and R120 made, the last ones to R21 and R118, the undoing of the data's versions with its mends to R34, R137, and the last version of the watch on modules.
+**These have not been attacked**: the mends that the reviewers of R41 and R120 made, the last ones to R21 and R118, the undoing of the data's versions with its mends to R34, R137, and the last versions of R106 and of the watch on modules.
 The mends to R59, and the fixes to R129 and R131, were only read.
 
 The replaced tests have verdicts in [the audit](audit.md) and on their bugs' pages. Those that were found weaker were restored, two of them as expected failures of R41.

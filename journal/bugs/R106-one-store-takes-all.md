@@ -15,8 +15,12 @@ took that call from 15 to 52 µs, and one node then kept up. Any job of few, qui
 
 ## Fix
 
-A runner says when half of its store is taken by copies that it could only spill (`Load::is_filling`). Among nodes with a free CPU, those come last.
-A job that is submitting, and whose nodes are all filling, borrows an idle one that is not. The test is unchanged, and 6 runs of 6 spilled nothing.
+A runner says by how much the copies that it could only spill exceed half of its store (`Load::crowding`). Among nodes with a free CPU, the most crowded come last.
+A job that is submitting borrows idle nodes, until it has two with room for each crowded one. The test is unchanged.
+
+The first version only said whether a store was half full, and borrowed one node when all the job's were. The test then failed again, with 1.3 MiB, since a crowded node is used whenever the others are busy.
+With a driver slowed by 110 to 220 µs a call, on cores that other clusters shared, that version spilled in 4 runs of 10. This one spilled in none of 16, though one store reached 18 of its 20 MiB.
+Why roomy nodes are still passed over at times was not traced. Nobody else has attacked this version.
 
 ## Tests
 

@@ -159,16 +159,15 @@ impl Fleet {
         }
     }
 
-    /// A job that needs few CPUs has few nodes, and would spill there while other stores are empty.
+    /// A job that needs few CPUs has few nodes, and would spill there while other stores are empty. A crowded node is
+    /// given tasks whenever the others are busy, so each is matched by two that have room.
     pub fn borrow_room(&mut self, claim: &ClaimId) {
-        let mut in_scope = self.ranked(claim).map(|(_, seat)| seat).peekable();
-        let is_short_of_room = in_scope.peek().is_some() && in_scope.all(|seat| seat.load.is_filling);
-        drop(in_scope);
-        if is_short_of_room {
-            let mut candidates = self.candidates(claim, &Resources::cpus(1)).into_iter();
-            if let Some(node) = candidates.find(|node| !self.nodes[node].load.is_filling) {
-                self.borrow(claim, node);
-            }
+        let crowded = self.ranked(claim).filter(|(_, seat)| seat.load.crowding > 0).count();
+        let lacking = (2 * crowded).saturating_sub(self.ranked(claim).count() - crowded);
+        if lacking > 0 {
+            let mut roomy = self.candidates(claim, &Resources::cpus(1));
+            roomy.retain(|node| self.nodes[node].load.crowding == 0);
+            roomy.into_iter().take(lacking).for_each(|node| self.borrow(claim, node));
         }
     }
 

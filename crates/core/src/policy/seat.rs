@@ -55,8 +55,8 @@ pub(super) struct Seat {
 pub(super) struct Standing {
     /// Zero if a CPU is free, and otherwise more than zero and growing with this node's share of its queue.
     pub fill: u64,
-    /// See [`Load::is_filling`].
-    is_filling: bool,
+    /// See [`Load::crowding`].
+    crowding: u8,
     is_cold: bool,
     preference: u64,
     pub node: NodeId,
@@ -241,7 +241,7 @@ impl Seat {
         let is_ranked = !self.claims.is_empty() && self.cpus() > 0 && self.is_usable();
         is_ranked.then(|| Standing {
             fill: self.fill(),
-            is_filling: self.load.is_filling,
+            crowding: self.load.crowding,
             is_cold: !self.is_warm,
             preference: self.preference,
             node,

@@ -42,7 +42,7 @@ pub(super) struct Demand {
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
     backfill: u64,
-    is_filling: bool,
+    crowding: u8,
     closed: Option<Closed>,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
@@ -70,7 +70,7 @@ impl Demand {
             submitters,
             active: 0,
             backfill: 0,
-            is_filling: false,
+            crowding: 0,
             closed: None,
             changed,
             warned,
@@ -100,9 +100,9 @@ impl Demand {
         }
     }
 
-    /// See [`Load::is_filling`].
-    pub fn set_filling(&mut self, is_filling: bool) {
-        if std::mem::replace(&mut self.is_filling, is_filling) != is_filling {
+    /// See [`Load::crowding`].
+    pub fn set_crowding(&mut self, crowding: u8) {
+        if std::mem::replace(&mut self.crowding, crowding) != crowding {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -175,7 +175,7 @@ impl Demand {
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
                 backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
-                is_filling: self.is_filling,
+                crowding: self.crowding,
             };
             // A dead submitter gets no message, so if it rejoins it must not count as told.
             let load = if cx.roster.is_dead(node) { Load::default() } else { load };

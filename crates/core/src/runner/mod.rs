@@ -293,7 +293,7 @@ impl Runner {
         self.slots.queue.prune(now);
         self.slots.report_withheld(&mut services.cx);
         self.slots.report_unanswered(services.cx.now);
-        self.slots.demand.set_filling(services.store.is_filling());
+        self.slots.demand.set_crowding(services.store.crowding());
         self.slots.demand.refresh();
         self.slots.recent.age();
         let is_waiting = |job| self.slots.queue.head_of(job).is_some();

@@ -689,9 +689,10 @@ impl Store {
         self.room.budget
     }
 
-    /// See [`Load::is_filling`](crate::Load::is_filling).
-    pub fn is_filling(&self) -> bool {
-        self.shelf.copies.primary_bytes_in_memory() > self.room.budget / 2
+    /// See [`Load::crowding`](crate::Load::crowding).
+    pub fn crowding(&self) -> u8 {
+        let excess = self.shelf.copies.primary_bytes_in_memory().saturating_sub(self.room.budget / 2);
+        excess.div_ceil((self.room.budget / 8).max(1)).min(4) as u8
     }
 
     pub fn copies(&self) -> usize {

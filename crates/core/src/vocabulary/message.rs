@@ -275,8 +275,8 @@ pub struct Load {
     pub lacks_named: bool,
     /// How much is free only because the attempts that are queued need more than that.
     pub backfill: u64,
-    /// Half of its store is taken by copies that it could only spill.
-    pub is_filling: bool,
+    /// By how many eighths of its store, rounded up, the copies that it could only spill exceed one half.
+    pub crowding: u8,
 }
 
 /// Why an owner's node will not list a holder or locate a result.
