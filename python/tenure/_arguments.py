@@ -7,7 +7,6 @@ apart from objects that equal the task's own, and that the task may change.
 """
 
 import builtins
-import dis
 import enum
 import functools
 import gc
@@ -23,7 +22,8 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals, _put_globals, _put_members, _quoted
-from tenure._reach import _start_of, has_identity, uses_in
+from tenure._bytecode import defined_in, steps_of
+from tenure._reach import has_identity, uses_in
 
 _MOST_PARTS = 10_000
 
@@ -136,10 +136,10 @@ class Script:
     def _attributes_in(self, code: CodeType) -> set[str]:
         """Not those of modules, since `statistics.mean` calls no result's `mean`."""
         names = set[str]().union(*(self._attributes_in(it) for it in code.co_consts if type(it) is CodeType))
-        for last, step in itertools.pairwise(dis.get_instructions(code)):
+        for last, step in itertools.pairwise(steps_of(code)):
             is_global = last.opname == "LOAD_GLOBAL" and not step.is_jump_target
             is_module = is_global and type(self.namespace.get(last.argval)) is ModuleType
-            if step.opname in ("LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR", "STORE_ATTR") and not is_module:
+            if step.opname in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR") and not is_module:
                 names.add(step.argval)
         return names
 
@@ -196,9 +196,9 @@ current: Script | None = None
 @functools.lru_cache(maxsize=4096)
 def globals_changed_by(code: CodeType) -> frozenset[str]:
     """By an assignment to one, to its attribute or to its item, or by a method such as `append`."""
-    uses, steps = uses_in(code), list(dis.get_instructions(code))
-    stores = {_start_of(it) for it in steps if it.opname == "STORE_ATTR"}
-    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _start_of(it) in stores)
+    uses, steps = uses_in(code), steps_of(code)
+    stores = {it.start for it in steps if it.opname == "STORE_ATTR"}
+    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and it.start in stores)
     inner = (globals_changed_by(it) for it in code.co_consts if type(it) is CodeType)
     return frozenset(uses.assigned).union(uses.filled, holders, *inner)
 
@@ -206,9 +206,9 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
 @functools.lru_cache(maxsize=4096)
 def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
     """`None` unless the code uses that global only as in `MARKET["rate"]` or `MARKET.rate`."""
-    if any(type(it) is CodeType and name in _names_in(it) for it in code.co_consts):
+    if any(name in _names_in(it) for it in defined_in(code)):
         return None
-    steps, keys = list(dis.get_instructions(code)), []
+    steps, keys = steps_of(code), []
     for step, key, last in zip(steps, steps[1:], [*steps[2:], steps[-1]], strict=False):
         if (step.opname, step.argval) == ("LOAD_GLOBAL", name):
             if key.opname != "LOAD_ATTR" and (key.opname, last.opname) != ("LOAD_CONST", "BINARY_SUBSCR"):

@@ -323,6 +323,7 @@ _FORMS: dict[str, Form] = {
     "builtins.frozenset": _set,
     "builtins.set": _set,
     "_weakrefset.WeakSet": frozenset,
+    "pathlib.PurePath": str,  # From Python 3.13 on, its pickle shows how it was joined.
     "numpy.MaskedArray": _masked_array,
     "numpy.clongdouble": _numpy_array,
     "numpy.longdouble": _numpy_array,

@@ -10,7 +10,6 @@ the equal one that the module has in the worker, if the job's tasks can reach th
 
 import builtins
 import contextlib
-import dis
 import importlib
 import inspect
 import os
@@ -23,6 +22,7 @@ from typing import Any, NamedTuple
 from cloudpickle import cloudpickle
 
 from tenure import _classes
+from tenure._bytecode import steps_of
 from tenure._code import local
 from tenure._reach import Variable, has_identity
 
@@ -92,7 +92,7 @@ def _has_loaded_table(function: FunctionType) -> bool:
         step.opname == "STORE_GLOBAL" and step.argval in flags
         for each in (namespace.values() if tables and flags else ())
         if type(each) is FunctionType and not tables.isdisjoint(each.__code__.co_names)
-        for step in dis.get_instructions(each)
+        for step in steps_of(each.__code__)
     )
 
 

@@ -7,7 +7,6 @@ did to a library does not travel. Such a hook runs again, and its changes to the
 
 import abc
 import contextlib
-import dis
 import itertools
 import operator
 import re
@@ -17,6 +16,8 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
+
+from tenure._bytecode import steps_of
 
 _REGISTERING = re.compile("register|^add_|^copyreg$")
 _FIRST_ENTRIES = 100
@@ -168,8 +169,8 @@ def _registers(function: FunctionType, holder: type, origins: Origins, seen: lis
     value: Any = None
     found = set[str]()
     is_foreign = is_named = has_import = has_foreign_locals = False
-    last = ["", ""]
-    for step in dis.get_instructions(function):
+    last, first = ["", ""], function.__code__.co_varnames[: min(function.__code__.co_argcount, 1)]
+    for step in steps_of(function.__code__):
         is_attribute = step.opname in ("LOAD_ATTR", "LOAD_METHOD")
         if step.opname == "LOAD_GLOBAL":
             is_foreign = origins.is_library_code(value := function.__globals__.get(step.argval))
@@ -184,9 +185,7 @@ def _registers(function: FunctionType, holder: type, origins: Origins, seen: lis
             is_named = has_import = has_import or step.opname == "IMPORT_NAME"
             has_foreign_locals |= has_import
             has_foreign_locals |= step.opname == "STORE_FAST" and origins.is_registry(value)
-            is_local = step.opname.startswith("LOAD_FAST") and (
-                step.arg != 0 or not function.__code__.co_argcount
-            )
+            is_local = step.opname == "LOAD_FAST" and step.argval not in first
             value, is_foreign = None, has_foreign_locals and is_local
         has_foreign_locals |= any(map(origins.is_registry, _entries_of(value)))
         last = [last[1], "foreign" if is_foreign and is_attribute else step.opname]

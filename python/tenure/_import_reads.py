@@ -2,7 +2,6 @@
 
 import ast
 import contextlib
-import dis
 import functools
 import inspect
 from collections.abc import Iterator
@@ -10,6 +9,7 @@ from itertools import pairwise
 from types import CodeType, FunctionType
 
 from tenure import _modules, _reach
+from tenure._bytecode import steps_of
 
 _MOST_DECORATORS = 8
 _CHECKING = {"abs", "all", "any", "isinstance", "len", "max", "min", "sum"}
@@ -104,7 +104,7 @@ def _links_of(module: str, code: CodeType) -> list[dict[str, set[str]]]:
     own: dict[str, set[str]] = {}
     for name, inner in _definitions_in(code):
         own.setdefault(name, set()).update(_names_in(inner))
-    for step, after in pairwise(dis.get_instructions(code)):
+    for step, after in pairwise(steps_of(code)):
         if (step.opname, after.opname) == ("IMPORT_FROM", "STORE_NAME"):
             own.setdefault(after.argval, set()).add(step.argval)
     used = [(it, _modules.records[it]) for it in _modules._all_used_by(module)]
@@ -122,7 +122,7 @@ def _follow(start: set[str], links: list[dict[str, set[str]]]) -> set[str]:
 def _definitions_in(code: CodeType) -> Iterator[tuple[str, CodeType]]:
     """Naming a class may run its `__init__`."""
     for inner in (it for it in code.co_consts if type(it) is CodeType):
-        if inner.co_flags & inspect.CO_OPTIMIZED:
+        if inner.co_flags & inspect.CO_OPTIMIZED and not inner.co_name.startswith("<generic "):
             yield code.co_name if inner.co_name[:2] == "__" else inner.co_name, inner
         else:
             yield from _definitions_in(inner)

@@ -11,6 +11,7 @@ import contextlib
 import errno
 import fcntl
 import functools
+import glob
 import io
 import json
 import os
@@ -22,6 +23,7 @@ import tempfile
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from types import FunctionType
 from typing import IO, Any, NamedTuple
 
 from tenure import _command_line, _databases
@@ -55,6 +57,7 @@ _NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
 _MAY_REMOVE = re.compile(rb"\b(os\.(remove|replace)|unlink|rename|rmtree|shutil\.move)\(")
 _QUOTED = re.compile(rb"""["']([\w./-]+)""")
+_OPEN_FOR_OTHERS = (__name__, "pathlib", "pathlib._abc", "pathlib._local")
 written_by_imports: set[str] = set()
 _changed: dict[str, bool] = {}
 """What this process's Python code has written, made or removed since it first imported a local module.
@@ -233,6 +236,7 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
     if _client is not None:
         methods |= {(os, name): opened.remove for name in ("remove", "rmdir", "unlink")}
         methods |= {(os, "mkdir"): opened.make_folder, (os, "open"): opened.open_descriptor}
+        methods[os, "lstat"] = opened.look  # Python 3.13's `rmtree` fails if this is replaced while it runs.
     stand_ins = opened.stand_ins
     opened.stand_in_for(methods)
     try:
@@ -243,6 +247,14 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
             while type(it := vars(module)[name]) is _StandIn and (it is stand_in or it._opened.has_ended):
                 vars(module)[name] = it.__wrapped__
         opened.finish()
+
+
+def _keep_glob_up_to_date() -> None:
+    """Python 3.13's `Path.glob` has the functions that `os` had when `glob` was imported."""
+    if (globber := getattr(glob, "_StringGlobber", None)) is not None:
+        globber.lstat = staticmethod(lambda path: os.lstat(path))
+        if type(globber.scandir) is not FunctionType:  # Later versions look it up at each call.
+            globber.scandir = staticmethod(lambda path: os.scandir(path))
 
 
 def _move_to(path: str, scratch: int, is_readable: bool, is_still_open: bool) -> None:
@@ -314,7 +326,7 @@ def _is_a_database(path: str) -> bool:
 def _is_for_a_map() -> bool:
     """Whether the code that is opening a file maps files. A map cannot be moved to the real file later."""
     frame: Any = sys._getframe(1)
-    while frame.f_back is not None and frame.f_globals.get("__name__") in (__name__, "pathlib"):
+    while frame.f_back is not None and frame.f_globals.get("__name__") in _OPEN_FOR_OTHERS:
         frame = frame.f_back
     return "mmap" in frame.f_code.co_names
 
@@ -395,9 +407,9 @@ class _Opened:
             elif status := _status_of(real_path):
                 self._gone[real_path] = status.st_mtime_ns
             self._removed.add(real_path)
-            self.stand_in_for({(os, "stat"): self.look, (os, "lstat"): self.look})
+            _keep_glob_up_to_date()
             self.stand_in_for({(os, "listdir"): self.list_names, (os, "scandir"): self.list_entries})
-            self.stand_in_for({(os, "utime"): self.set_times})
+            self.stand_in_for({(os, "stat"): self.look, (os, "utime"): self.set_times})
         self._begin_scratch_file(real_path)
 
     def make_folder(self, real: Any, path: Any, *args: Any, **options: Any) -> None:
@@ -408,7 +420,8 @@ class _Opened:
             self._own_folders.add(f"{real_path}/")
 
     def look(self, real: Any, path: Any, **options: Any) -> Any:
-        self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
+        if self._gone:
+            self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
         return real(path, **options)
 
     def list_names(self, real: Any, path: Any = None) -> Any:

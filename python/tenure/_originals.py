@@ -1,12 +1,13 @@
 """Two ways in which an ordinary pickle of a script's object would differ from the original."""
 
 import copyreg
-import dis
 import functools
 import sys
 from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType
 from typing import Any
+
+from tenure._bytecode import steps_of
 
 _PICKLING = {
     "__getnewargs__",
@@ -32,7 +33,7 @@ def reduce_without_new(obj: Any) -> Any:
 @functools.lru_cache(maxsize=1024)
 def _always_makes_one(code: CodeType) -> bool:
     """A singleton's must run, which makes the copies in a task's pickles one object. So must a registry's."""
-    steps = list(dis.get_instructions(code))
+    steps = steps_of(code)
     has_choice = code.co_exceptiontable or any(it.is_jump_target for it in steps)
     effects = sum(it.opname in ("CALL", "CALL_FUNCTION_EX", "STORE_SUBSCR") for it in steps)
     return "__new__" in code.co_names and not has_choice and effects == 1 + ("super" in code.co_names)

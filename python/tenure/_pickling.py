@@ -53,6 +53,7 @@ _CODE = (FunctionType, type, ModuleType, _wrappers.Cached)
 _WRAPPERS = {
     FunctionType,
     _wrappers.Cached,
+    *_wrappers.TYPING_FORMS,
     functools.cached_property,
     functools.singledispatchmethod,
     NewType,

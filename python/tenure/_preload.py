@@ -44,7 +44,8 @@ _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 _HARMLESS_CALLERS = {"multiprocessing.process", "scipy.stats._distribution_infrastructure", "tempfile"}
 # The runtime notes the directory and the arguments around each import of a module that is not installed.
 _HARMLESS_CALLERS |= {"tenure._code.folders", "tenure._command_line"}
-_PASS_CALLS_ON = {__name__, "pathlib", "posixpath", "random", "secrets", "uuid"}
+_PASS_CALLS_ON = {__name__, "posixpath", "random", "secrets", "uuid"}
+_PASS_CALLS_ON |= {"pathlib", "pathlib._abc", "pathlib._local"}
 _UNREPEATABLE_EVENTS = {
     "os.system": "runs a program",
     "socket.connect": "connects to a server",

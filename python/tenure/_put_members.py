@@ -4,7 +4,6 @@ The changed variable comes with the task's function, so its entries are other co
 would be false. If the value's code makes such a test, the task's variable gets the value's own objects.
 """
 
-import dis
 import functools
 import gc
 from collections.abc import Iterable
@@ -12,6 +11,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from tenure import _classes, _globals
+from tenure._bytecode import steps_of
 from tenure._summaries import serial_of
 
 Members = dict[str, dict[int, object]]
@@ -58,7 +58,7 @@ def of_a_function(variables: _globals.Namespace, names: Iterable[str]) -> Member
 
 @functools.lru_cache(maxsize=4096)
 def _compares(code: CodeType) -> bool:
-    for step in dis.get_instructions(code):
+    for step in steps_of(code):
         if step.opname in ("CONTAINS_OP", "IS_OP") or step.argval in ("==", "!=", "count", "index", "remove"):
             return True
     return any(_compares(it) for it in code.co_consts if type(it) is CodeType)

@@ -4,7 +4,6 @@ They are `LIMIT` in `frame.query("loss > @LIMIT")`, `eval("2 * LIMIT")` and `glo
 in a formula such as `"y ~ np.log(x)"`. One that cannot be pickled is left out, as it may be named by chance.
 """
 
-import dis
 import io
 import itertools
 import re
@@ -15,6 +14,7 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
+from tenure._bytecode import steps_of
 from tenure._globals import is_code
 
 _VARIABLE = re.compile(r"""(?<![\w@'"])@([^\W\d]\w*)""")
@@ -22,7 +22,7 @@ _SQL = re.compile(r"(?i)\b(select|where|values|declare|exec|set)\s+[\w@*(]")
 _FORMULA = re.compile(r" ~ |\w~\w")
 _CALL = re.compile(r"(?<![\w.])([^\W\d]\w*)[\w.]*\(")
 _WORD = re.compile(r"(?<![\w.])[^\W\d]\w*")
-_OF_A_CALL = {"CALL", "EXTENDED_ARG", "LOAD_ATTR", "LOAD_METHOD", "PRECALL", "PUSH_NULL"}
+_OF_A_CALL = {"CALL", "LOAD_ATTR", "LOAD_METHOD"}
 _LOOKUPS = {"eval", "exec", "globals"}
 
 _mentioned = WeakKeyDictionary[CodeType, dict[str, None]]()
@@ -59,7 +59,7 @@ def _can_travel(value: object) -> bool:
 def _looked_up(code: CodeType, function: FunctionType) -> Iterator[str]:
     """A string that ends in `_` may be the start of a name, as in `globals()[f"price_{kind}"]`."""
     namespace, own = function.__globals__, {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-    steps = (it for it in dis.get_instructions(code) if it.opname not in _OF_A_CALL)
+    steps = (it for it in steps_of(code) if it.opname not in _OF_A_CALL)
     # The function's other strings, such as the keys of its result, would name globals by chance.
     for last, step in itertools.pairwise(steps):
         is_given = last.opname == "LOAD_GLOBAL" and last.argval in _LOOKUPS and step.opname == "LOAD_CONST"

@@ -3,7 +3,6 @@
 It errs towards more. Every pickle notes its code here, and the search goes on through the modules' own.
 """
 
-import dis
 import enum
 import functools
 import gc
@@ -21,12 +20,12 @@ from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from tenure import _caches, _classes, _modules, _unimported
+from tenure._bytecode import Step, has_import, may_add_in_place, steps_of
 from tenure._summaries import _attribute_of
 from tenure._wrappers import Cached
 
 _MOST_PARTS = 1000
 """How far into one value the search for code goes."""
-_ADD_IN_PLACE = bytes((dis.opmap["BINARY_OP"], 13))
 _EVALUATORS = {"eval", "query"}
 _IMPORTERS = {"__import__", "importlib", "lazy_loader", "modules", "pkgutil", "pydoc", "runpy"}
 _LOOKUPS = {"__dict__", "getattr", "globals", "vars"}
@@ -306,9 +305,9 @@ def _only_reads(function: Any) -> bool:
 
 @functools.lru_cache(maxsize=4096)
 def _may_write(code: CodeType) -> bool:
-    stores = {dis.opmap["STORE_ATTR"], dis.opmap["STORE_SUBSCR"]}.intersection(code.co_code[::2])
+    stores = any(it.opname in ("STORE_ATTR", "STORE_SUBSCR") for it in steps_of(code))
     inner = (_may_write(it) for it in code.co_consts if type(it) is CodeType)
-    return bool(stores) or any(it in code.co_names for it in _MUTATORS) or any(inner)
+    return stores or any(it in code.co_names for it in _MUTATORS) or any(inner)
 
 
 def _keeps_nothing(module: str) -> bool:
@@ -336,7 +335,7 @@ def variables_read_by_import(source: bytes, namespace: dict[str, Any]) -> set[Va
 
 def _names_loaded_at_once(code: CodeType) -> set[str]:
     """By a module's statements, with its classes' bodies, its comprehensions and its lambdas."""
-    loads = (it for it in dis.get_instructions(code) if it.opcode in dis.hasname and "LOAD" in it.opname)
+    loads = (it for it in steps_of(code) if it.has_name and "LOAD" in it.opname)
     inner = (it for it in code.co_consts if type(it) is CodeType)
     at_once = (it for it in inner if it.co_name[0] == "<" or not it.co_flags & inspect.CO_OPTIMIZED)
     return {it.argval for it in loads if it.argval[:2] != "__"}.union(*map(_names_loaded_at_once, at_once))
@@ -394,7 +393,7 @@ def _is_prose(text: str) -> bool:
 def _imports_in(code: CodeType, package: str) -> frozenset[str]:
     """What its import statements may name, if they are relative or not. Some are no modules."""
     found, module = set[str](), ""
-    for step in dis.get_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else ():
+    for step in steps_of(code) if has_import(code) else ():
         if step.opname == "IMPORT_NAME":
             found.add(module := step.argval)
         elif step.opname == "IMPORT_FROM":
@@ -406,16 +405,16 @@ def _imports_in(code: CodeType, package: str) -> frozenset[str]:
 
 def _logs_of(code: CodeType) -> set[str]:
     """The globals that it mentions only as in `LOG.append(x)`, `TOTAL += x` or `COUNTS[key] += x`."""
-    if "append" not in code.co_names and _ADD_IN_PLACE not in code.co_code:
+    if "append" not in code.co_names and not may_add_in_place(code):
         return set()
-    steps = list(dis.get_instructions(code))
-    starts = {_start_of(step) for step in steps if step.argrepr == "+=" or step.argval == "append"} - {None}
+    steps = steps_of(code)
+    starts = {step.start for step in steps if step.is_sign("+=") or step.argval == "append"} - {None}
     added, others = set[str](), set[str]()
     for step, following in pairwise(steps):
         if step.opname == "LOAD_GLOBAL":
             is_attribute = following.opname in ("LOAD_ATTR", "LOAD_METHOD") and following.argval != "append"
-            (added if _start_of(step) in starts and not is_attribute else others).add(step.argval)
-        elif step.opcode in dis.hasname and step.opname != "STORE_GLOBAL":
+            (added if step.start in starts and not is_attribute else others).add(step.argval)
+        elif step.has_name and step.opname != "STORE_GLOBAL":
             others.add(step.argval)
     return added - others
 
@@ -438,25 +437,23 @@ class Uses(NamedTuple):
 
 @functools.lru_cache(maxsize=4096)
 def uses_in(code: CodeType) -> Uses:
-    steps = list(dis.get_instructions(code))
+    steps = steps_of(code)
     reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
     instance = code.co_varnames[:1] if code.co_argcount and "." in code.co_qualname else ()
-    roots = {_start_of(step) for step in steps if step.opname == "LOAD_GLOBAL" or step.argrepr in instance}
-    # Python 3.13 makes one instruction of two loads, and gives it the position of the first.
-    fused = (it for it in pairwise(steps) if it[0].opname == "LOAD_FAST_LOAD_FAST")
-    roots.update(_start_of(after) for step, after in fused if step.argval[1:] == instance)
-    fills = {_start_of(step) for step in steps if step.opname == "STORE_SUBSCR" or step.argval in _MUTATORS}
+    own = (step for step in steps if step.opname in ("LOAD_DEREF", "LOAD_FAST") and step.argval in instance)
+    roots = {step.start for step in (*reads, *own)}
+    fills = {step.start for step in steps if step.opname == "STORE_SUBSCR" or step.argval in _MUTATORS}
     places = {"STORE_ATTR": roots, "LOAD_ATTR": roots & fills}
     return Uses(
         {step.argval for step in reads},
         {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
-        {step.argval for step in reads if _start_of(step) in fills},
-        {step.argval for step in steps if _start_of(step) in places.get(step.opname, ())},
+        {step.argval for step in reads if step.start in fills},
+        {step.argval for step in steps if step.start in places.get(step.opname, ())},
         {step.argval for step in steps if step.opname == "LOAD_ATTR"},
         {
             step.argval
             for amount, sign, step in zip(steps, steps[1:], steps[2:], strict=False)
-            if (amount.argrepr, sign.argrepr, step.opname) == ("1", "+=", "STORE_GLOBAL")
+            if sign.is_sign("+=") and step.opname == "STORE_GLOBAL" and _is_one(amount)
         },
         {
             it.argval
@@ -466,5 +463,5 @@ def uses_in(code: CodeType) -> Uses:
     )
 
 
-def _start_of(step: dis.Instruction) -> object:
-    return step.positions and (step.positions.lineno, step.positions.col_offset)
+def _is_one(step: Step) -> bool:
+    return step.opname == "LOAD_CONST" and type(step.argval) is int and step.argval == 1

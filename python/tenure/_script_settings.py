@@ -5,7 +5,6 @@ is harmless for a cache or a count. But the two must not disagree on a *setting*
 reads by its name and does not keep up itself, such as `SETTINGS["paths"]` or `MODEL.rate`.
 """
 
-import dis
 import functools
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
@@ -13,6 +12,7 @@ from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _import_reads, _inheritance, _reach
+from tenure._bytecode import Step, defined_in, steps_of
 
 _MISSING: Any = object()
 _MOST_ENTRIES = 1000
@@ -71,18 +71,18 @@ def names_in(codes: Iterable[CodeType]) -> Names:
 
 @functools.lru_cache(maxsize=4096)
 def _names_in(code: CodeType) -> Names:
-    steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
-    counts = {_reach._start_of(it) for it in steps if it.argrepr == "+=" or _is_method(it, _ADDING)}
+    steps = steps_of(code)
+    counts = {it.start for it in steps if it.is_sign("+=") or _is_method(it, _ADDING)}
     fills = (it for it in steps if it.opname == "STORE_SUBSCR" or _is_method(it, _reach._MUTATORS))
-    writes = {_reach._start_of(it) for it in (*fills, *(it for it in steps if it.opname == "STORE_ATTR"))}
+    writes = {it.start for it in (*fills, *(it for it in steps if it.opname == "STORE_ATTR"))}
     gets = {id(after) for step, after in pairwise(steps) if _is_method(step, ("get",))}
     read, written, counted = set[object](), set[object](), set[object]()
     for step, after in pairwise(steps):
-        is_subscript = after.opname in ("BINARY_SUBSCR", "STORE_SUBSCR", "COPY") or after.argrepr == "[]"
+        is_subscript = after.opname in ("BINARY_SUBSCR", "STORE_SUBSCR") or after[:2] == ("COPY", 2)
         if step.opname in ("LOAD_ATTR", "STORE_ATTR"):
-            start = _reach._start_of(step)
+            start = step.start
         elif step.opname == "LOAD_CONST" and type(step.argval) is str and (is_subscript or id(step) in gets):
-            start = _reach._start_of(after) if is_subscript else ()
+            start = after.start if is_subscript else ()
         else:
             continue
         (counted if start in counts else written if start in writes else read).add(step.argval)
@@ -90,11 +90,11 @@ def _names_in(code: CodeType) -> Names:
     written = set() if code.co_name == "__init__" else written
     filled = written | ({code.co_name} if "." in code.co_qualname else set())
     own = Names(read, read & written, filled, counted, unpacked)
-    inner = names_in(it for it in code.co_consts if type(it) is CodeType)
+    inner = names_in(defined_in(code))
     return Names(*(one | other for one, other in zip(own, inner, strict=True)))  # type: ignore[operator]
 
 
-def _is_method(step: dis.Instruction, names: tuple[str, ...]) -> bool:
+def _is_method(step: Step, names: tuple[str, ...]) -> bool:
     return step.opname in ("LOAD_ATTR", "LOAD_METHOD") and step.argval in names
 
 

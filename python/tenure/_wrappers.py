@@ -14,7 +14,15 @@ Cached = functools._lru_cache_wrapper
 _DISPATCHER: Any = functools.singledispatch(abs)
 _MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs)), "cache_clear"}
 
+TYPING_FORMS = {
+    getattr(typing, it)
+    for it in ("ParamSpec", "ParamSpecArgs", "ParamSpecKwargs", "TypeAliasType", "TypeVarTuple")
+    if hasattr(typing, it)
+}
+
 _new_types: dict[str, Any] = {}
+_aliases: dict[tuple[str, str], dict[str, Any]] = {}
+"""By name and definition, the namespace in which each was made. It looks its value up there on first use."""
 
 
 def is_wrapper(obj: object) -> bool:
@@ -52,7 +60,45 @@ def reduce(obj: Any) -> Any:
         return object.__new__, (type(obj),), vars(obj) | {"_method_cache": None}
     if type(obj) is typing.NewType and obj.__module__ == "__main__":  # Its own pickle is only its name.
         return _new_type, (obj.__name__, obj.__supertype__)
+    if type(obj) in TYPING_FORMS:
+        return _reduce_typing_form(obj)
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
+
+
+def _reduce_typing_form(obj: Any) -> Any:
+    """An annotation has these, and their own pickles are only names, which a worker cannot look up."""
+    if type(obj) in (typing.ParamSpecArgs, typing.ParamSpecKwargs):
+        return type(obj), (obj.__origin__,)
+    if getattr(sys.modules.get(obj.__module__), obj.__name__, None) is obj and obj.__module__ != "__main__":
+        return None
+    if type(obj) in (typing.ParamSpec, typing.TypeVarTuple):
+        return type(obj), (obj.__name__,)
+    if obj.__type_params__:
+        return _generic_alias, (obj.__name__, obj.__value__, obj.__type_params__)
+    try:
+        value = (obj.__value__,)
+    except NameError:  # It names what is imported only for a type checker.
+        return _alias, (obj.__name__, "")
+    # The value is loaded last, since it may contain the alias.
+    return _alias, (obj.__name__, repr(*value)), value, None, None, _define_alias
+
+
+def _generic_alias(name: str, value: object, parameters: tuple[object, ...]) -> object:
+    return vars(typing)["TypeAliasType"](name, value, type_params=parameters)
+
+
+def _alias(name: str, definition: str) -> object:
+    """As with `_new_type`, a process has one of each."""
+    if (name, definition) not in _aliases:
+        exec(f"type {name} = _value", namespace := {"__name__": "__main__"})
+        _aliases[name, definition] = namespace
+    return _aliases[name, definition][name]
+
+
+def _define_alias(alias: Any, value: tuple[object]) -> None:
+    for namespace in list(_aliases.values()):
+        if namespace.get(alias.__name__) is alias:
+            namespace.setdefault("_value", *value)
 
 
 def _new_type(name: str, supertype: object) -> object:

@@ -377,6 +377,8 @@ def _lock(folder: int) -> None:
 
 def _is_called_by_the_job(frame: FrameType | None) -> bool:
     """Libraries look through `sys.path`, and a pattern's search lists more than what matches it."""
+    if frame is not None and _is_lister(frame) and frame.f_code.co_name == "_scandir":
+        frame = frame.f_back  # Python 3.12's `Path.walk` lists through this.
     if frame is not None and _is_lister(frame):
         if frame.f_code.co_name not in ("glob", "iglob", "iterdir", "rglob", "walk"):
             return False
