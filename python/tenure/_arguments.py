@@ -15,7 +15,7 @@ import math
 import sys
 import weakref
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -23,6 +23,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals, _put_globals, _put_members, _quoted
 from tenure._bytecode import defined_in, steps_of
+from tenure._main_module import script_globals
 from tenure._reach import has_identity, uses_in
 
 _MOST_PARTS = 10_000
@@ -41,7 +42,6 @@ class Script:
         self._before_changes: dict[str, object] = {}
         """Likewise, of the globals that the function's code changes."""
         self._has_run = False
-        self._time = 0
         self._covered: _globals.Namespace = {}
         """The function's own values, while an argument has newer ones."""
         self._times: dict[str, float] = {}
@@ -62,9 +62,9 @@ class Script:
         names = {name for name in mentioned if name in namespace or name not in vars(builtins)}
         return None if all(_globals.is_code(namespace.get(name)) for name in names) else cls(namespace, names)
 
-    def enter(self, time: int) -> None:
+    def enter(self) -> None:
         global current
-        current, self._time, self.is_loading_arguments = self, time, True
+        current, self.is_loading_arguments = self, True
         self._times.clear()
 
     def start(self) -> None:
@@ -107,6 +107,15 @@ class Script:
                         "in a module with the class."
                     )
 
+    def prefer_own_methods(self, bodies: Iterable[tuple[type, _classes.Attributes]]) -> None:
+        """A class came with a `put` and with a newer result. The methods of the `put` have these globals."""
+        for cls, body in bodies:
+            present = dict(_methods_in(vars(cls)))
+            for name, method in _methods_in(body):
+                is_same = name in present and present[name].__code__ == method.__code__
+                if is_same and method.__globals__ is self.namespace is not present[name].__globals__:
+                    _classes.assign(cls, name, body[name])
+
     def share(self, classes: Iterable[type], own_code: set[CodeType]) -> None:
         """Gives results' methods the objects that the task may change, in place of their equal copies."""
         methods, callers = self._methods_and_callers(classes, own_code)
@@ -127,7 +136,7 @@ class Script:
         methods = [
             (name, it)
             for cls in classes
-            for name, it in _methods_of(cls)
+            for name, it in _methods_in(vars(cls))
             if it.__globals__ is not self.namespace and _globals.is_of_the_script(it)
         ]
         # The task's function may have been sent with the same methods.
@@ -152,8 +161,9 @@ class Script:
                 self._add(name, value, math.inf if self.is_loading_arguments else time)
             elif name not in self.namespace:  # Only the function's code defines it.
                 self.namespace[name] = value
-            elif time > self._time and name not in self._covered and self._differs(name, value):
-                self._replace(name, value)
+            # An input's value is older than the call, at which the function's was checked.
+            elif self.is_loading_arguments and name not in self._covered and self._differs(name, value):
+                self._covered[name], self.namespace[name] = self.namespace[name], value
 
     def _add(self, name: str, value: object, time: float) -> None:
         """As with a class's attributes, the newest counts, and nothing changes once the task has started."""
@@ -171,14 +181,6 @@ class Script:
             is_used = self._has_run or _classes.running is None or _classes.running.has_started
             self._as_sent[name] = fingerprint if is_used else _globals.fingerprint_of(self.namespace[name])
         return fingerprint != self._as_sent[name]
-
-    def _replace(self, name: str, value: object) -> None:
-        if not self.is_loading_arguments:
-            raise RuntimeError(
-                f"This task's function and a value that was given to put() were sent with different values "
-                f"of the script's {name!r}. Pass that as an argument, or call remote() on the function again."
-            )
-        self._covered[name], self.namespace[name] = self.namespace[name], value
 
     @staticmethod
     def _release(reference: "weakref.ref[Script]", names: Iterable[str]) -> None:
@@ -250,8 +252,8 @@ def _parts(value: object, keys: tuple[object, ...] | None) -> object:
     )
 
 
-def _methods_of(cls: type) -> Iterator[tuple[str, FunctionType]]:
-    for name, value in vars(cls).copy().items():
+def _methods_in(attributes: Mapping[str, Any]) -> Iterator[tuple[str, FunctionType]]:
+    for name, value in dict(attributes).items():
         function = getattr(value, "__func__", None) if type(value) in (classmethod, staticmethod) else value
         if type(function := value.fget if type(value) is property else function) is FunctionType:
             yield name, function
@@ -279,7 +281,7 @@ def _with_helpers(methods: list[tuple[str, FunctionType]], names: set[str]) -> l
 
 def is_callers(function: FunctionType) -> bool:
     """Whether it has the caller's own script, and not a copy that came with a result."""
-    own = getattr(sys.modules.get("__main__"), "__dict__", None) if current is None else current.namespace
+    own = script_globals() if current is None else current.namespace
     return function.__globals__ is own
 
 

@@ -1,9 +1,10 @@
 """The classes that are pickled by value: those of a script or a notebook, and those that a function makes.
 
 A process has one copy of each, which cloudpickle finds by an id, and every pickle brings the class's
-attributes along. A task starts with those that were sent with its own arguments, or else the newest of those
-in its function and its inputs. A class that is in use keeps its attributes, whatever is read. So reading
-changes no class, and a task sees nothing that another left in one.
+attributes along. A task starts with those that were sent with its own arguments, or else with its function,
+or else the newest of its inputs'. Only a result of that same function is newer than the function. A class
+that is in use keeps its attributes, whatever is read. So reading changes no class, and a task sees nothing
+that another left in one.
 """
 
 import contextlib
@@ -78,6 +79,10 @@ class Task:
         """How many classes it has made, by their digest."""
         self.settled: dict[type, float] = {}
         """Those that have this task's attributes, each with the time from which a pickle may replace them."""
+        self.of_the_function: dict[type, int] = {}
+        """Those that its function has, each with the time of that function's pickle."""
+        self.bodies: list[tuple[type, Attributes]] = []
+        """All that it has loaded before its start, whether or not their classes were given them."""
         self.functions = weakref.WeakValueDictionary[str, FunctionType]()
         """Those of the script's that came with its arguments and inputs."""
         self.has_started = False
@@ -92,7 +97,8 @@ class Task:
 running: Task | None = None
 
 # A task's time stays between that of what it was sent and that of the next thing that its driver sends.
-_times = itertools.count(1 << 24, 1 << 24)
+_PER_SENDING = 1 << 24
+_times = itertools.count(_PER_SENDING, _PER_SENDING)
 
 
 def now() -> int:
@@ -410,6 +416,8 @@ def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attr
 def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any]]) -> None:
     first_names, body, extras = state
     task, time = running, extras.get("time", 0)
+    if task is not None and not task.has_started and cls not in _of_modules and cls not in _kept:
+        task.bodies.append((cls, body))
     if cls not in _empty:
         if task is None or not _may_replace(task, cls, time):
             return
@@ -484,6 +492,8 @@ def is_of_a_module(cls: type) -> bool:
 def _may_replace(task: Task, cls: type, time: int) -> bool:
     if cls in _of_modules or cls in _kept:
         return False
+    if task.of_the_function.get(cls, time) // _PER_SENDING != time // _PER_SENDING:
+        return False  # The function was checked at the call, which came after all that its caller sent.
     return cls not in task.settled or (not task.has_started and time > task.settled[cls])
 
 

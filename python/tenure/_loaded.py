@@ -56,6 +56,7 @@ class Loaded:
         assert _classes.running is not None
         _globals.note_imports()
         _classes.running.settled.clear()
+        _classes.running.bodies.clear()
         _classes.running.time = self._time = time
         _entered, self._in_use = self, []
         _globals.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
@@ -64,13 +65,14 @@ class Loaded:
         for overlay in self._overlays:
             overlay.apply()
         if self._script is not None:
-            self._script.enter(time)
+            self._script.enter()
 
     def before_inputs(self) -> None:
         if self._script is not None:
             self._script.is_loading_arguments = False
         if self._classes and (task := _classes.running) is not None:
             task.settled = dict.fromkeys(self._classes, self._time) | task.settled
+            task.of_the_function = dict.fromkeys(self._classes, self._time)
 
     def start(self) -> Callable[..., object]:
         task = _classes.running
@@ -78,7 +80,9 @@ class Loaded:
         task.has_started = True
         if self._script is not None and self._script.members:
             self._script.start()
+        bodies, task.bodies = task.bodies, []
         if self._script is not None and task.settled:
+            self._script.prefer_own_methods(bodies)
             self._script.share((it for it in task.settled if task.settled[it] != self._time), self._code)
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]

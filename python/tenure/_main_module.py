@@ -1,11 +1,28 @@
-"""Lets `pickle` and `multiprocessing` find the running task's copy of the script as `__main__`.
+"""Where the script is: in a driver, and in a worker for `pickle` and `multiprocessing`.
 
-Each function has its own copy, so no module can be it. The worker's `__main__` looks names up instead.
+In a worker each function has its own copy, so no module can be it. Its `__main__` looks names up instead.
 """
 
 import sys
+import traceback
 from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
+from typing import Any
+
+_run_by_a_tool: dict[str, Any] | None = None
+
+
+def note_start_of_driver() -> None:
+    """Under `python -m cProfile`, that tool is `__main__`, and the script's globals belong to no module."""
+    global _run_by_a_tool
+    tool = getattr(getattr(sys.modules.get("__main__"), "__spec__", None), "name", None)
+    if tool in sys.stdlib_module_names:
+        namespaces = (frame.f_globals for frame, _ in traceback.walk_stack(None))
+        _run_by_a_tool = next((it for it in namespaces if it.get("__name__") == "__main__"), None)
+
+
+def script_globals() -> dict[str, Any]:
+    return _run_by_a_tool or getattr(sys.modules.get("__main__"), "__dict__", {})
 
 
 def install(definitions: Callable[[], Iterable[type | FunctionType]]) -> None:

@@ -6,21 +6,25 @@ The others still come with the value, since they may share objects with it, such
 So does a changed one if a copy of it would be of no use (`_put_trial`).
 """
 
+import builtins
 import contextvars
 import gc
 import itertools
-import sys
 from collections.abc import Callable, Iterable
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple
+
+from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals, _put_members
 from tenure._code import sender
+from tenure._main_module import script_globals
 from tenure._native import ObjectRef
 from tenure._watch import Watch, let_go_soon
 
 _FIRST_ENTRIES = 100
 _DEEPEST = 3
+_GIVEN = "__tenure_given__"
 _TABLES = {dict, list, set, tuple}
 _CONSTANTS = {bool, float, int, str}
 
@@ -34,6 +38,8 @@ class Mention(NamedTuple):
 Mentions = frozenset[Mention]
 Names = frozenset[tuple[str, bool]]
 """Each with whether the code may expect handles in it."""
+
+_NO_NAMES = Names()
 
 by_handle: dict[int, Mentions] = {}
 """By the handle's hash, so that the value can be freed."""
@@ -64,10 +70,11 @@ def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     """One of the script's functions is being pickled with these globals."""
     if (found := _mentioned.get()) is None or _classes.running is not None:
         return {}
-    for name, value in values.items():
+    later = cloudpickle._extract_code_globals(code).keys() - values.keys() - vars(builtins).keys()
+    for name, value in (values | dict.fromkeys(later)).items():
         if not _globals.is_code(value) and (key := (name, _is_for_handles(value))) not in found:
             version = _watch(name)  # Before the value is pickled, since another thread may change it.
-            found[key] = version if vars(sys.modules["__main__"]).get(name) is value else next(_versions)
+            found[key] = version if script_globals().get(name) is value else next(_versions)
     return _put_members.of_a_put(code, values, _value.get())
 
 
@@ -87,7 +94,7 @@ def _watch(name: str) -> int:
 
     if (version := _version_of(name)) is None:
         watch = PickleWatch(follows_code=False)
-        watch.add_variables(vars(sys.modules["__main__"]), [name])
+        watch.add_variables(script_globals(), [name])
         watch.begin()
         let_go_soon(watch, lambda: sender.current is not None)
         _watches[name] = (version := next(_versions)), watch
@@ -105,11 +112,8 @@ def among(values: Iterable[object]) -> Mentions:
     return Mentions().union(*(by_handle.get(hash(it), ()) for it in values if type(it) is ObjectRef))
 
 
-def inside(values: Iterable[object]) -> Mentions:
-    """Of the handles in lists, tuples and dicts, if their values mention only constants.
-
-    A table could share objects with the value. And a flag that says it is loaded must not travel without it.
-    """
+def inside(values: Iterable[object]) -> list[Mentions]:
+    """Of the handles in lists, tuples and dicts. Those of values that mention the same names are joined."""
     found = set[Mentions]()
     for _ in range(_DEEPEST):
         tables = [it for it in values if type(it) in _TABLES]
@@ -117,15 +121,10 @@ def inside(values: Iterable[object]) -> Mentions:
             break
         if ObjectRef in kinds:
             found.update(by_handle.get(hash(it), Mentions()) for it in values if type(it) is ObjectRef)
-    script = vars(sys.modules["__main__"])
-    return Mentions().union(
-        *(each for each in found if all(_is_constant(script.get(it.name)) for it in each))
-    )
-
-
-def _is_constant(value: object) -> bool:
-    is_known = str(type(value).__module__).partition(".")[0] in ("datetime", "decimal", "fractions", "numpy")
-    return type(value) in _CONSTANTS or (is_known and type(value).__hash__ not in (None, object.__hash__))
+    by_names: dict[frozenset[str], set[Mention]] = {}
+    for each in found:
+        by_names.setdefault(frozenset(it.name for it in each), set()).update(each)
+    return list(map(Mentions, by_names.values()))
 
 
 def changed(mentions: Mentions, known: Names) -> Names:
@@ -137,4 +136,18 @@ def changed(mentions: Mentions, known: Names) -> Names:
 
 def function_that_mentions(names: Names) -> Any:
     wanted = {name for name, _ in names if name.isidentifier()}
-    return eval(f"lambda: [{', '.join(sorted(wanted))}]", vars(sys.modules["__main__"]))
+    return eval(f"lambda: [{', '.join(sorted(wanted))}]", callers_globals())
+
+
+def callers_globals() -> _globals.Namespace:
+    return script_globals() if _classes.running is None else _globals.of_the_running_task
+
+
+def note_given(mention: FunctionType, names: list[tuple[str, bool]], members: _put_members.Members) -> None:
+    """A worker is loading a function that was sent with these variables."""
+    mention.__globals__.update({_GIVEN: Names(names), _put_members.OF_THE_FUNCTION: members})
+
+
+def given_to_the_running_task() -> Names:
+    """It passes them all on to its children, since only the driver knows which handle needs which."""
+    return _globals.of_the_running_task.get(_GIVEN, _NO_NAMES)  # type: ignore[no-any-return]

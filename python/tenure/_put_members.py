@@ -7,7 +7,7 @@ would be false. If the value's code makes such a test, the task's variable gets 
 import functools
 import gc
 from collections.abc import Iterable
-from types import CodeType, FunctionType
+from types import CodeType
 from typing import Any
 
 from tenure import _classes, _globals
@@ -21,7 +21,7 @@ _MOST_PARTS = 10_000
 OF_THE_FUNCTION = "__tenure_members__"
 _ATOMS = {bool, bytes, float, int, str, type(None)}
 
-_compared: set[str] = set()
+compared: set[str] = set()
 """The variables that have had such an object."""
 
 
@@ -46,13 +46,13 @@ def of_a_put(code: CodeType, variables: _globals.Namespace, value: object) -> Me
     members = {
         name: _by_serial(it for it in _entries_of(table) if id(it) in parts) for name, table in tables.items()
     }
-    _compared.update(members := {name: it for name, it in members.items() if it})
+    compared.update(members := {name: it for name, it in members.items() if it})
     return members
 
 
 def of_a_function(variables: _globals.Namespace, names: Iterable[str]) -> Members:
     return {
-        name: _by_serial(_entries_of(variables.get(name))) for name in sorted(_compared.intersection(names))
+        name: _by_serial(_entries_of(variables.get(name))) for name in sorted(compared.intersection(names))
     }
 
 
@@ -78,10 +78,6 @@ def _by_serial(entries: Iterable[object]) -> dict[int, object]:
 
 
 # In the worker
-
-
-def note(function: FunctionType, members: Members) -> None:
-    function.__globals__[OF_THE_FUNCTION] = members
 
 
 def united(namespace: _globals.Namespace, name: str, of_values: dict[int, object]) -> Any:

@@ -4,19 +4,33 @@ The others stay as they were at the `put`. The task may well not call the method
 """
 
 import io
-import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Any
 
-from tenure import _classes, _globals, _put_globals
+from tenure import _classes, _globals, _put_globals, _put_members
+from tenure._main_module import script_globals
 from tenure._native import ObjectRef
 from tenure._pickling import FunctionPickler, despite_threads
 
 _ATOMS = {bool, float, int, str}
 
 
+def changed_inside(values: Iterable[object], known: _put_globals.Names) -> _put_globals.Names:
+    """For the handles in lists, tuples and dicts. A task reads those itself, after it has started.
+
+    That is too late to unite a value with its variables (`_put_members`). And a flag that says a connection
+    is open must not travel without it. So a value's changed variables travel all together, or not at all.
+    """
+    found = _put_globals.Names()
+    for mentions in _put_globals.inside(values):
+        names = _put_globals.changed(mentions, known | found)
+        if _put_members.compared.isdisjoint(name for name, _ in names) and that_can_travel(names) == names:
+            found |= names
+    return found
+
+
 def that_can_travel(names: _put_globals.Names) -> _put_globals.Names:
-    script = vars(sys.modules["__main__"]) if names else {}
+    script = _put_globals.callers_globals()
     return _put_globals.Names(it for it in names if _can_travel(script.get(it[0]), is_for_handles=it[1]))
 
 
@@ -50,8 +64,8 @@ class _TrialPickler(FunctionPickler):
 
 def _is_named(sentinel: object) -> bool:
     """A library's object may have one of its own, which the script never compares."""
-    modules = sys.modules["__main__"], *_classes.modules_of_the_job()
-    return any(it is sentinel for module in modules for it in vars(module).copy().values())
+    namespaces = script_globals(), *map(vars, _classes.modules_of_the_job())
+    return any(it is sentinel for each in namespaces for it in each.copy().values())
 
 
 def _has_identity_keys(keys: Collection[Any]) -> bool:

@@ -4,6 +4,7 @@ They are `LIMIT` in `frame.query("loss > @LIMIT")`, `eval("2 * LIMIT")` and `glo
 in a formula such as `"y ~ np.log(x)"`. One that cannot be pickled is left out, as it may be named by chance.
 """
 
+import inspect
 import io
 import itertools
 import re
@@ -70,7 +71,19 @@ def _looked_up(code: CodeType, function: FunctionType) -> Iterator[str]:
                 yield from (it for it in namespace.copy() if it.startswith(text))
 
 
+def _read_by_a_class(body: CodeType) -> Iterator[str]:
+    """Cloudpickle overlooks the globals in the body of a class that a function defines."""
+    own = set[str]()
+    for step in steps_of(body):
+        if step.opname == "STORE_NAME":
+            own.add(step.argval)
+        elif step.opname == "LOAD_NAME" and step.argval not in own and step.argval[:2] != "__":
+            yield step.argval
+
+
 def _names_in(code: CodeType, function: FunctionType) -> Iterator[str]:
+    if not code.co_flags & inspect.CO_OPTIMIZED:
+        yield from (it for it in _read_by_a_class(code) if it in function.__globals__)
     if not _LOOKUPS.isdisjoint(code.co_names) and _LOOKUPS & cloudpickle._extract_code_globals(code).keys():
         yield from _looked_up(code, function)
     has_query = "query" in code.co_names or "eval" in code.co_names

@@ -20,7 +20,7 @@ from tenure._code import sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
 from tenure._options import GroupedOptions, Options, TaskOptions
-from tenure._put_trial import that_can_travel
+from tenure._put_trial import changed_inside, that_can_travel
 from tenure._sending import Sending
 from tenure._watch import Watch
 
@@ -49,6 +49,7 @@ class _Function:
             function.__globals__[_globals.HOME] = home
         self.given = _put_globals.Names()
         """The variables that the script has changed since it `put` a value that mentions them."""
+        self._inherited = self.given
         self.accepted_shapes: set[object] = set()
         self._pickled_in: object = None
         self._pickled: _Pickled | None = None
@@ -99,12 +100,14 @@ class _Function:
 
     def note_arguments(self, values: tuple[object, ...]) -> None:
         own = _put_globals.Mentions() if (sending := self.sending) is None else sending.mentions
-        if (mentions := own | _put_globals.among(values) | _put_globals.inside(values)) and (
-            names := that_can_travel(_put_globals.changed(mentions, self.given))
-        ):
+        names = that_can_travel(_put_globals.changed(own | _put_globals.among(values), self.given))
+        if names := names | changed_inside(values, self.given | names):
             self.given, self.sending = self.given | names, None
 
     def look_for_changes(self) -> None:
+        if _classes.running is not None and self._inherited != _put_globals.given_to_the_running_task():
+            self.given = self._inherited = _put_globals.given_to_the_running_task()
+            self.sending = None
         if _changes.caller is None and _classes.running is not None and _modules.records:
             _changes.set_caller(_changes.Caller(is_task=True))
             _loaded.at_end.append(functools.partial(_changes.set_caller, None))
@@ -124,7 +127,7 @@ class _Function:
 
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
-            self.given = that_can_travel(self.given)
+            self.given = that_can_travel(self.given | self._inherited)
             sending = Sending(self.function, self.given)
             code = Code(sending, self.name, self._identity, _classes.now())
             if sending.may_be_reset:
@@ -137,7 +140,7 @@ class _Function:
                 known = _Pickled(code, sending, {})
             self._pickled, self.sending = known, sending
             self.expires = _classes.running is not None and (
-                sending.may_be_reset or _has_state(self.function, set())
+                sending.may_be_reset or bool(self.given) or _has_state(self.function, set())
             )
             if self.expires:
                 _loaded.at_end.append(self._expire)

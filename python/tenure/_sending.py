@@ -199,7 +199,8 @@ def _dump(sending: Sending, is_watched: bool) -> Pickled:
     if sending.given and sending.has_changes:
         mention = _put_globals.function_that_mentions(sending.given)
         members = _put_members.of_a_function(mention.__globals__, (name for name, _ in sending.given))
-        function = _Loads(operator.getitem, (_Loads(_put_members.note, mention, members), function), 1)
+        given = _Loads(_put_globals.note_given, mention, sorted(sending.given), members)
+        function = _Loads(operator.getitem, (given, function), 1)
     if sending.has_changes and (options := sending.surroundings.options):
         function = _Loads(operator.getitem, (function, _Loads(_library_options.apply, options)), 0)
     if is_watched:

@@ -7,7 +7,7 @@ import sys
 import threading
 from collections.abc import Mapping
 
-from tenure import _changes, _companions, _environment, _lacking, _output, _surroundings
+from tenure import _changes, _companions, _environment, _lacking, _main_module, _output, _surroundings
 from tenure._code import imports, packages, sender
 from tenure._native import Client
 from tenure._options import check_amount, check_resources
@@ -91,6 +91,7 @@ def init(
         if configure_logging:
             logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
             setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
+        _main_module.note_start_of_driver()
         _surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)
         _environment.note_start_of_job(env.env_vars)
         driver = Client.start_driver(
