@@ -1962,15 +1962,19 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
     assert [driver.read(), driver.read()] == [["error"] * 3, [80, 3, 100, 100, 14, 80]], driver.output()
 
 
-NOT_SENT_WITH_A_CALL = {
-    "W164-inside": """
+def test_a_put_value_inside_a_list_has_a_changed_table(site):
+    program = """
         MARKET = {"rate": 0}
         class Bond:
             def price(self): return MARKET["rate"]
         book = put(Bond())
         MARKET["rate"] = 1
         see(call(lambda books: get(books[0]).price(), [book]))
-    """,
+    """
+    compare(site, program)
+
+
+NOT_SENT_WITH_A_CALL = {
     "W164-beside-a-list": """
         RATE, DESKS = 0, []
         class Desk:

@@ -15,8 +15,26 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- **A bump that was restored.** A function is checked at each call, so it is newer than anything that its caller sent before. An input no longer replaces its globals or its classes' attributes,
+  and the error for "different values" is deleted. Only a result of that same pickle is newer, so a chain of one function still carries what its tasks did to a class.
+- **Children.** A task passes the variables that it was given for a `put` value on to all its children, as it has them at that call.
+- **Lists.** The list of constants is deleted. A value's changed variables travel all together, unless one cannot be sent or has the value's own objects ([W164](W164-variables-of-an-earlier-put.md#still-open)).
+- **An earlier result of the same class.** Where the code is the same, the class keeps the methods of the `put`, which have the task's globals.
+- **The profiler.** Under a tool of the standard library, the script's globals are those of the frame that called `init`.
+- **A global that is defined later** is watched from the `put` on.
+
+## Cost
+
+A call with a list of handles now reads the tables that their methods mention, as one with the handle itself does. A parent that was given such variables pickles its children's functions for each of its tasks.
+If a task changes a class's attribute, a task of *another* function that mentions the class no longer sees that in the result. It used to, if that function had been called first.
+
+## Still open
+
+After `%run book.py`, a notebook has two namespaces, and a task has one. Taking the file's functions for the notebook's would mend this case, and break one that is right today:
+a cell's `RATE = 5` does not reach the file's methods in one process. It needs a copy of each namespace in the worker, which has not been built.
+A parent's own bump and restore, and its own `put`, are as they were.
 
 ## Tests
 
-The 12 cases of R44 in `tests/bugs/open.txt`, from `test_client.py`. `pytest --runxfail tests/bugs -k "test_put_value_ or under_the_profiler or script_has_set_back or bump_a_global"` runs those and their controls.
+`test_put_value_`, `under_the_profiler`, `script_has_set_back` and `bump_a_global` in `tests/bugs/test_client.py`, of which `definitions_from_a_file` is still expected to fail, and `tests/bugs/test_put_values.py`.
+`W164-inside` now passes, as `inside_a_list_has_a_changed_table`.

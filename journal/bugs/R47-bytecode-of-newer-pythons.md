@@ -1,4 +1,4 @@
-# R47: on Python 3.12 and 3.13, bytecode is misread (open)
+# R47: on Python 3.12 and 3.13, bytecode is misread
 
 Found by a tester, in the review of e9aff426.
 
@@ -19,8 +19,17 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have mended the scenarios that are drawn on first use, and `uses_in` now reads the fused loads of 3.13. For the rest, none has been tried yet. The tester's notes propose one.
+`_bytecode.py` is now the only reader of instructions, and gives them one form. It splits the fused ones of 3.13, and gives slices, methods, `super()` and keywords their older forms.
+It puts a comprehension's steps into its function on 3.11 too, so the tests on 3.11 try the same reading as the others have.
+
+No assumption is safe for every rule, so an unknown Python is checked instead: a sample must come out in the known form, or the call raises `RuntimeError`.
+The forms of 3.14 that we know of are mapped, but no 3.14 was at hand to try.
+
+A script's `type` aliases, `ParamSpec`s and `TypeVarTuple`s now travel with a function, and an import's generic functions are found under their own names.
+
+Over 10,666 functions of the standard library, pytest, joblib and Dask, the three versions agree on what each reads, assigns and fills.
+Rules that look only at a function's `co_names` still miss a comprehension's names on 3.11. A task that *returns* a script's alias raises `TypeError`, as it does for a `NewType`.
 
 ## Tests
 
-The cases of R47 in `tests/bugs/open.txt`, from `test_python_versions.py`. `pytest --runxfail tests/bugs -k "assigns_to_a_slice or through_a_slice or from_a_singleton or each_trade_once or own_connection_although or own_scratch_path or new_that_only_counts or singleton_is_one_object_in_a_task or drawn_on_first_use or or_the_task_raises or calls_a_generic_function or alias_of_the_scripts"` runs those and their controls.
+The cases from `assigns_to_a_slice` to `alias_of_the_scripts` in `tests/bugs/test_python_versions.py`, which were expected failures, and `tests/bugs/test_bytecode.py`, which compares the versions over a corpus.

@@ -1,4 +1,4 @@
-# R48: on Python 3.12 and 3.13, `pathlib` and `shutil` get past the stand-ins for files (open)
+# R48: on Python 3.12 and 3.13, `pathlib` and `shutil` get past the stand-ins for files
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,13 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- The check of a listing looks past 3.12's `Path._scandir`.
+- The stand-in for `os.lstat` is there from the start of a worker's import, since 3.13's `rmtree` fails if it is replaced in mid-walk.
+- 3.13's `Path.glob` is made to look `os.scandir` and `os.lstat` up at each call, once an import has removed a file of the driver's.
+- Two more places knew `pathlib`'s frames only by the name that it has until 3.12: the check for a mapped file, and that of a preloaded module.
+
+By reading, on 3.13 another thread's `rmtree` can still fail with `AssertionError` if a worker's import begins or ends in the middle of it.
 
 ## Tests
 
-The 3 cases of R48 in `tests/bugs/open.txt`, from `test_python_versions.py`. `pytest --runxfail tests/bugs -k "walks_a_folder or removes_a_tree or files_that_it_has_removed"` runs those and their controls.
+`walks_a_folder`, `removes_a_tree` and `files_that_it_has_removed` in `tests/bugs/test_python_versions.py`, which were expected failures.

@@ -15,7 +15,8 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have mended the settings with `__getattr__`, which are no longer copied. For the rest, none has been tried yet. The tester's notes propose one.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have mended the settings with `__getattr__`, which are no longer copied. The globals that a class's body reads now travel with the script's function that defines it (`_quoted.py`).
+For a spawned driver, none has been tried yet. The tester's notes propose one.
 
 ## Tests
 

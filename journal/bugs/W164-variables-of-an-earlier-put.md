@@ -16,7 +16,7 @@ among its own variables, is from then on pickled and watched as if it mentioned 
 
 ## Still open
 
-- For a handle up to three levels inside lists, tuples and dicts, variables are sent only if all that its methods read are constants, such as numbers and dates. Sending a table too would part it from the value in more programs
+- For a handle up to three levels inside lists, tuples and dicts, no variable is sent if one of those that have changed cannot be, or has the value's own objects. Sending that would part it from the value
   ([W175](W175-variables-parted-from-a-put.md)). A handle inside any other argument is not seen.
 - A variable stays as it was at the `put`, with no error, while it cannot be pickled, or has the job's sentinels or keys that equal only themselves. So it does if it has
   been given handles, unless it had some, or was `None` or an empty dict.
