@@ -1,0 +1,23 @@
+# RB11: An Executor's call cannot pickle an argument of the script's class (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+A call does `pickle.dumps(trade)`, and raises `PicklingError: attribute lookup Trade on __main__ failed`, unless its code also names `Trade`. So does a `multiprocessing.Pool` in a call that is given the script's function as an argument, under joblib too. The standard pool and tasks are right, and W172 says that an Executor's calls can.
+
+No fault is needed. It breaks D30.
+
+## Cause
+
+Files and lines are those of 2abdb65e. The cause was read in the code.
+
+A pool's `__main__` (`_script_copy.py:456`) has only the variables that code mentions. It replaces the module of `_main_module.py`, which looks definitions up by name.
+
+## Proposed fix
+
+Give that module a `__getattr__` that searches the worker's holders.
+
+## Tests
+
+The cases of RB11 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "pickle_its_argument"` runs those and their controls.

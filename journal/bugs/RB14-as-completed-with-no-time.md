@@ -1,0 +1,23 @@
+# RB14: `as_completed` times out on results that are ready (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+`as_completed(handles, timeout=0)` now and then raises `GetTimeoutError` for thousands of results that `get` has already returned. `wait` and `get` with `timeout=0` never do.
+
+No fault is needed. It breaks D32.
+
+## Cause
+
+Files and lines are those of 2abdb65e. The cause was read in the code.
+
+Each handle's watch is posted to the node, and past the deadline `take` (`_completion.py:66`, `completions.rs`) waits a microsecond for answers that are still on their way.
+
+## Proposed fix
+
+Before raising, make one round trip to the node, as a `wait` with `timeout=0` does.
+
+## Tests
+
+The cases of RB14 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "no_time_to_wait"` runs those and their controls.

@@ -1,0 +1,25 @@
+# RB6: A module's object inside one of the script's values is a copy (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+The script has `def work(rate=pricing.MISSING)`, or a dict with that value. In an Executor's call the module does not recognise its own sentinel. The standard pool and tasks are right.
+
+The script has `HAIRCUTS = {Kind.SWAP: 5}`, where `Kind.SWAP` is an instance that a module keeps in its class. In a call and in a task, `HAIRCUTS.get(Kind.SWAP, 0)` gives 0. W171 is about keys in arguments.
+
+No fault is needed. It breaks D30, M5.
+
+## Cause
+
+Files and lines are those of 2abdb65e. The cause was read in the code.
+
+A piece looks for its home in a module only for its whole value (`_script.py:83`). Both `_homes_of` (`_script.py:518`) and `_globals.objects_of_modules` search only the modules' own variables, and not their classes.
+
+## Proposed fix
+
+Look for the homes of all of a piece's objects, as [W22](W22-objects-that-a-script-imports.md) does for tasks, and search the attributes of the modules' classes too.
+
+## Tests
+
+The cases of RB6 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "modules_sentinel_is_itself or constant_of_a_modules_class"` runs those and their controls.

@@ -1,0 +1,25 @@
+# RB7: A global of a built-in kind is converted twice, or loses its attributes (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+A global `Percent(50)`, whose class derives from `float` and divides by 100, is 0.005 in a task and in an Executor's call. A list or a deque whose `append` converts, and a set, string or tuple whose constructor does, are converted twice too. A subclass of `Decimal`, `date` or `Counter` loses its attributes, so euros become the class's default of dollars. A global `RATES.keys()` no longer follows its dict.
+
+The standard pool is right. W171 mended this for dicts alone.
+
+No fault is needed. It breaks M1, M2, D30.
+
+## Cause
+
+Files and lines are those of 2abdb65e. The cause was read in the code.
+
+These are left to `pickle`, which calls the class and its `append` or `extend` again. `_originals.reduce_without_new`, `_script._is_made_of_its_attributes` (`_script.py:487`) and `_mappings.is_converting` exclude such bases. Cloudpickle's reducers for views (`_builtin_values.py:62`) make a new dict.
+
+## Proposed fix
+
+For the job's subclasses of built-in types, make the instance with the base's `__new__`, fill it with the base's methods, and send its attributes. Pickle a view as a call of its dict's method.
+
+## Tests
+
+The cases of RB7 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "built_in_kind"` runs those and their controls.

@@ -1,0 +1,25 @@
+# RB9: `Executor.shutdown` returns before its workers have ended (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+An initializer sets `sys.stdout` to a file for each worker. After the `with` block those files are empty, and if the script then ends they stay so: 0 lines of 20, with status 0.
+
+A lock or an exclusive database that an initializer has opened is still held after `shutdown`, in 10 runs of 10, so the script's next step fails with `database is locked`. The standard pool joins its workers.
+
+No fault is needed. It breaks D30, N1.
+
+## Cause
+
+Files and lines are those of 2abdb65e. The cause was read in the code.
+
+`_wait_for_workers` (`_executor.py:202`) waits only for nodes where `node_if_unfinished` (`:390`) has seen threads, finalizers or calls. Other workers end later, and are killed if the job ends first, before `_worker.py:99` flushes their streams.
+
+## Proposed fix
+
+Have every call report its node, so that `shutdown(wait=True)` waits for all the pool's workers.
+
+## Tests
+
+The cases of RB9 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "print_to_their_own_files or database_is_free"` runs those and their controls.
