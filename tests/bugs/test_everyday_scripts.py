@@ -342,6 +342,46 @@ def test_a_global_of_a_built_in_kind_is_like_the_original(printed, way, kind):
     assert printed(textwrap.dedent(KINDS[kind]) + "print(call(work))", way) == "True"
 
 
+# A pool of one worker
+
+
+@pytest.mark.parametrize("child", [pytest.param("raises", id="control"), "crashes", "overruns"])
+def test_a_new_worker_has_what_a_call_changed_before_its_child_failed(printed, child):
+    source = """
+        import psutil, signal
+
+        COUNT = 0
+
+        def raises():
+            raise ValueError
+
+        def crashes():
+            os._exit(1)
+
+        def overruns():
+            time.sleep(60)
+
+        def count(child=None):
+            global COUNT
+            COUNT += 1
+            if child is not None:
+                limit = 0.2 if CASE == "overruns" else None
+                tenure.get(tenure.remote(max_retries=0, timeout=limit)(child).remote())
+            return COUNT
+
+        with Pool(1) as pool:
+            worker = pool.submit(os.getpid).result()
+            pool.submit(count).result()
+            assert pool.submit(count, globals()[CASE]).exception() is not None
+            os.kill(worker, signal.SIGKILL)
+            while psutil.pid_exists(worker):
+                time.sleep(0.02)
+            last = pool.submit(count)
+        print(type(last.exception()).__name__ if last.exception() else last.result())
+    """
+    assert printed(source, "executor", child) in ("3", "BrokenProcessPool")
+
+
 # The end of a pool
 
 
