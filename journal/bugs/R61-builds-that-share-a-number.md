@@ -1,4 +1,4 @@
-# R61: builds that misread each other can share a protocol number (open)
+# R61: builds that misread each other can share a protocol number
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,9 +14,22 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-The protocol's number has been raised, so this build refuses those two. It is still kept by hand, and does not cover what Python sends. No fix for that has been tried.
-The test is skipped unless `OTHER_BUILD` names the Python of another build.
+The handshake compares a checksum of the pinned messages and of the text of every module in the Python package
+(crates/python/src/versions.rs). A test keeps the pins true, and the modules are read as the package is imported, so no number that is kept by hand matters to either.
+
+The nodes died because that driver could not read them, and so asked the head to fence them. The head now ignores a driver's request. To
+that driver the node stays silent, as behind a cut.
+
+A message that is well formed but false, such as a verdict in a `Hello`, is still believed: that is how a new head catches up. A change in what the Rust code
+means by a message, with the same encoding and the same Python, still needs the number raised by hand.
+
+## Cost
+
+Builds that differ in a comment are refused too. Each import of the package reads its modules once more.
 
 ## Tests
 
-`pytest --runxfail tests/bugs -k "driver_of_another_build"` runs its cases.
+`test_a_driver_is_refused_if_any_module_of_its_build_differs` in `tests/bugs/test_heads_and_builds.py`,
+`the_handshake_shows_a_checksum_of_the_pins` in `crates/link/tests/protocol.rs`, and
+`a_driver_that_cannot_read_the_nodes_gets_none_declared_dead` in `crates/sim/tests/heads/violations.rs`.
+The tester's `driver_of_another_build` needs `OTHER_BUILD`.

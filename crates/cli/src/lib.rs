@@ -18,7 +18,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Parser;
 use tenure_core::Platform;
-use tenure_link::{Credentials, PythonVersion, Secret};
+use tenure_link::{Credentials, Secret, Versions};
 use tenure_node::QueuedStderr;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -27,7 +27,7 @@ use crate::arguments::{Arguments, Command};
 pub use crate::local::decode_processes;
 
 /// Runs the command, and returns its exit code. `interpreter` is the Python that this process runs in.
-pub fn run(argv: Vec<OsString>, interpreter: PathBuf, python: PythonVersion, platform: Platform) -> i32 {
+pub fn run(argv: Vec<OsString>, interpreter: PathBuf, versions: Versions, platform: Platform) -> i32 {
     let arguments = match Arguments::try_parse_from(argv) {
         Ok(arguments) => arguments,
         Err(error) => {
@@ -42,7 +42,7 @@ pub fn run(argv: Vec<OsString>, interpreter: PathBuf, python: PythonVersion, pla
             return 1;
         }
     };
-    let code = match dispatch(arguments, interpreter, python, platform) {
+    let code = match dispatch(arguments, interpreter, versions, platform) {
         Ok(()) => 0,
         // Whoever reads the output, such as `head`, has had enough.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => 0,
@@ -58,13 +58,13 @@ pub fn run(argv: Vec<OsString>, interpreter: PathBuf, python: PythonVersion, pla
 fn dispatch(
     arguments: Arguments,
     interpreter: PathBuf,
-    python: PythonVersion,
+    versions: Versions,
     platform: Platform,
 ) -> Result<()> {
     if arguments.new_session {
         rustix::process::setsid()?;
     }
-    let credentials = || Secret::load().map(|secret| Credentials::new(&secret, python));
+    let credentials = || Secret::load().map(|secret| Credentials::new(&secret, versions));
     match arguments.command {
         Command::Head(options) => serve::head(options, credentials()?),
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),

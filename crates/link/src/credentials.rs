@@ -21,6 +21,7 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Secret;
 
@@ -34,6 +35,9 @@ pub const PROTOCOL: u32 = match u32::from_str_radix(include_str!("../PROTOCOL").
     Err(_) => panic!("crates/link/PROTOCOL must hold one number"),
 };
 
+/// The encoding of every message, as `tests/protocol.rs` has pinned it.
+const PINS: &[u8] = include_bytes!("../tests/protocol.txt");
+
 /// Pickled functions run only on the minor version of Python that made them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PythonVersion {
@@ -44,10 +48,26 @@ pub struct PythonVersion {
 /// Both ends must have the same. Its encoding is the one thing that no release may change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
-    /// The release and the [`PROTOCOL`]. They share one string so that 0.1.0, which had no protocol number,
-    /// also sees the difference and can print it.
+    /// The release, the [`PROTOCOL`] and a checksum of the build. They share one string so that 0.1.0, which had only
+    /// the first, also sees the difference and can print it.
     pub tenure: String,
     pub python: PythonVersion,
+}
+
+impl Versions {
+    /// `package` is a checksum of the Python package, whose pickles the pins do not describe.
+    pub fn new(python: PythonVersion, package: u64) -> Self {
+        let build = xxh3_64_with_seed(PINS, package);
+        let tenure = format!("{} (protocol {PROTOCOL}, build {build:016x})", env!("CARGO_PKG_VERSION"));
+        Self { tenure, python }
+    }
+}
+
+/// For a process that runs no Python package.
+impl From<PythonVersion> for Versions {
+    fn from(python: PythonVersion) -> Self {
+        Self::new(python, 0)
+    }
 }
 
 impl fmt::Display for Versions {
@@ -86,7 +106,7 @@ impl ViewingKey {
 }
 
 impl Credentials {
-    pub fn new(secret: &Secret, python: PythonVersion) -> Self {
+    pub fn new(secret: &Secret, versions: impl Into<Versions>) -> Self {
         #[expect(
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
@@ -118,12 +138,10 @@ impl Credentials {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
 
-        let tenure = format!("{} (protocol {PROTOCOL})", env!("CARGO_PKG_VERSION"));
-        let versions = Versions { tenure, python };
         Self {
             client: client.into(),
             server: server.into(),
-            versions: versions.into(),
+            versions: Arc::new(versions.into()),
             viewing_key: ViewingKey::new(secret),
             secret: secret.clone(),
         }

@@ -11,7 +11,7 @@ use std::{env, fs};
 use serde::{Deserialize, Serialize};
 use tenure_codec::{Arguments, Header, Program};
 use tenure_core::{FromHead, Inquiry, Message, Report, RosterRecord, ToHead};
-use tenure_link::{PROTOCOL, Versions, bulk, control, greeting};
+use tenure_link::{PROTOCOL, PythonVersion, Versions, bulk, control, greeting};
 use tenure_schema::Schema;
 
 fn pins() -> String {
@@ -59,6 +59,14 @@ impl Pins {
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Two branches may raise the number to the same, for different messages.
+#[test]
+fn the_handshake_shows_a_checksum_of_the_pins() {
+    let checksum = xxhash_rust::xxh3::xxh3_64(include_bytes!("protocol.txt"));
+    let shown = Versions::from(PythonVersion { major: 3, minor: 11 }).tenure;
+    assert!(shown.contains(&format!("{checksum:016x}")), "{shown}");
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Client {
             Role::Driver(embedded) => embedded.cluster.clone(),
             Role::Worker(Pass { heads, secret }) => Cluster {
                 heads: heads.clone(),
-                credentials: Credentials::new(secret, driver::python_version(py)?),
+                credentials: Credentials::new(secret, crate::versions::versions(py)?),
             },
         })
     }

@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use tenure_core::{Job, JobId, OwnerId, Platform, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
-use tenure_link::{Credentials, Heads, PythonVersion, Secret};
+use tenure_link::{Credentials, Heads, Secret};
 use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
 use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
@@ -162,13 +162,8 @@ pub fn platform(py: Python<'_>) -> PyResult<Platform> {
     py.import("tenure._platform")?.call_method0("describe")?.extract().map(Platform)
 }
 
-pub fn python_version(py: Python<'_>) -> PyResult<PythonVersion> {
-    let version = py.import("sys")?.getattr("version_info")?;
-    Ok(PythonVersion { major: version.get_item(0)?.extract()?, minor: version.get_item(1)?.extract()? })
-}
-
 fn credentials(py: Python<'_>) -> PyResult<Credentials> {
-    Ok(Credentials::new(&Secret::load().map_err(could_not_start)?, python_version(py)?))
+    Ok(Credentials::new(&Secret::load().map_err(could_not_start)?, crate::versions::versions(py)?))
 }
 
 fn parse_heads(address: &str) -> PyResult<Heads> {

@@ -34,6 +34,7 @@ mod template;
 mod text;
 mod unread;
 mod value;
+mod versions;
 mod worker;
 mod writing;
 
@@ -44,6 +45,7 @@ use pyo3::prelude::*;
 #[pymodule(gil_used = true)]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     fork::count_generations()?;
+    versions::note_package(module.py())?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add("NONE_HASH", worker::NONE_HASH)?;
     module.add_class::<value::Buffer>()?;
@@ -83,7 +85,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
 #[pyfunction]
 fn run_command(py: Python<'_>, argv: Vec<OsString>) -> PyResult<i32> {
     tenure_store::reserve_standard_streams();
-    let (interpreter, version) = (driver::interpreter(py)?, driver::python_version(py)?);
+    let (interpreter, versions) = (driver::interpreter(py)?, versions::versions(py)?);
     let platform = driver::platform(py)?;
-    Ok(py.detach(|| tenure_cli::run(argv, interpreter, version, platform)))
+    Ok(py.detach(|| tenure_cli::run(argv, interpreter, versions, platform)))
 }
