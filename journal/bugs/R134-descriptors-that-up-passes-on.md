@@ -1,4 +1,4 @@
-# R134: the cluster of `up` keeps its caller's descriptors (open)
+# R134: the cluster of `up` keeps its caller's descriptors
 
 Found by a tester, in the review of fb957a63.
 
@@ -17,7 +17,7 @@ Files and lines are those of fb957a63.
 
 ## Fix
 
-None has been tried yet. Mark every other descriptor close-on-exec before starting the processes.
+`tenure up` marks every descriptor but the standard streams close-on-exec, before it starts anything.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R136: `tenure down` does not find its cluster after a cleaner has emptied the temporary folder (open)
+# R136: `tenure down` does not find its cluster after a cleaner has emptied the temporary folder
 
 Found by a tester, in the review of fb957a63.
 
@@ -17,7 +17,7 @@ has the same result from another trigger.
 
 ## Fix
 
-None has been tried yet. Also look among this user's processes for those whose `--dir` is in that folder.
+`up` and `down` also look among this user's processes, with the same mounts, for those that have the arguments of `up` and a `--dir` in its folder.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R63: a head's old folder stops nodes, and `down` in a container deletes a live cluster's folders (open)
+# R63: a head's old folder stops nodes, and `down` in a container deletes a live cluster's folders
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,11 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A saved node has [no profile until it has called](R62-copied-head-folder.md#fix), so it is no runner, and no node on loopback leaves because of it.
+
+`up` and `down` remove nothing while a head or a node holds the lock on its folder. They fail, and say where to run `down`. On a network file system
+whose locks are local to each machine, another machine's cluster is still not seen.
 
 ## Tests
 
-The 2 cases of R63 in `tests/bugs/open.txt`, from `test_machines.py`. `pytest --runxfail tests/bugs -k "old_folder_does_not_stop or down_in_a_container"` runs those and their controls.
+`old_folder_does_not_stop` and `down_in_a_container` in `tests/bugs/test_machines.py`.

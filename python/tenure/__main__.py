@@ -1,5 +1,6 @@
 """The `tenure` command, which is written in Rust."""
 
+import contextlib
 import os
 import signal
 import sys
@@ -10,6 +11,8 @@ from tenure import _native, _signals
 
 def main() -> None:
     _signals.reset_inherited()
+    if sys.argv[1:2] == ["up"]:
+        _keep_descriptors_from_children()
     if os.getpid() == 1 and sys.argv[1:2] == ["node"]:
         if node := os.fork():
             _reap_orphans(node)
@@ -17,6 +20,14 @@ def main() -> None:
     # Python's own handler would put off Ctrl-C until the command had returned.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     sys.exit(_native.run_command(["tenure", *sys.argv[1:]]))
+
+
+def _keep_descriptors_from_children() -> None:
+    """The cluster outlives the command, and would hold its caller's locks and pipes open."""
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        if descriptor > 2:
+            with contextlib.suppress(OSError):  # That of the listing is closed by now.
+                os.set_inheritable(descriptor, False)
 
 
 def _reap_orphans(node: int) -> NoReturn:

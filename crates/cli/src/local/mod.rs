@@ -124,13 +124,12 @@ impl Launch<'_> {
         let folder = self.record.folder().join(&name);
         let log = self.record.by_descriptor().join(&name).with_extension("log");
         let log_file = File::create(&log)?;
-        let (subcommand, stdout) = match role {
-            Role::Head => ("head", Stdio::piped()),
-            Role::Node => ("node", log_file.try_clone()?.into()),
+        let stdout = match role {
+            Role::Head => Stdio::piped(),
+            Role::Node => log_file.try_clone()?.into(),
         };
-        // Without -P, a folder named tenure where the user stands would be imported instead.
         let child = Command::new(self.interpreter)
-            .args(["-P", "-m", "tenure", subcommand, "--new-session", "--dir"])
+            .args(role.arguments())
             .arg(folder)
             .args(flags)
             .stdin(Stdio::null())

@@ -1,5 +1,9 @@
 //! Naming a process so that a later one with the same pid is never taken for it, and ending it.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -21,6 +25,25 @@ pub struct Process {
 impl Process {
     pub(super) fn identify(pid: u32) -> io::Result<Self> {
         Ok(Self::look_up(pid)?.0)
+    }
+
+    /// This user's processes whose arguments begin with these, and then a path directly in `folder`. One with other mounts
+    /// may mean another folder by that path, and is left out.
+    pub(super) fn find(arguments: &[&str], folder: &Path) -> Vec<Self> {
+        let mounts = |process: &Path| fs::read_link(process.join("ns/mnt")).ok();
+        let (our_mounts, user) = (mounts("/proc/self".as_ref()), rustix::process::geteuid().as_raw());
+        let examine = |entry: fs::DirEntry| {
+            let found = Self::identify(entry.file_name().to_str()?.parse().ok()?).ok()?;
+            if entry.metadata().ok()?.uid() != user || mounts(&entry.path()) != our_mounts {
+                return None;
+            }
+            let command = fs::read(entry.path().join("cmdline")).ok()?;
+            let mut words = command.split(|&byte| byte == 0).skip(1).map(OsStr::from_bytes);
+            let is_match = arguments.iter().all(|&it| words.next() == Some(it.as_ref()))
+                && Path::new(words.next()?).parent() == Some(folder);
+            is_match.then_some(found)
+        };
+        fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(examine).collect()
     }
 
     pub(super) fn is_running(&self) -> bool {
