@@ -1,4 +1,4 @@
-# R104: a standby with another secret leads, and never gives way (open)
+# R104: a standby with another secret leads, and never gives way
 
 Found by the second reviewer of [R80](R80-head-with-the-wrong-secret.md). e9aff426 has it too.
 
@@ -12,8 +12,13 @@ It reads the roster as empty, so that one node is everybody, and it hears most o
 
 ## Fix
 
-None has been tried yet, for lack of time. A leader that found records which it could not read could yield to a challenge.
+A challenge in etcd has the challenger's fingerprint, and how many calls to it are open. A leader with another fingerprint and fewer calls does not dismiss it
+(crates/head/src/etcd/support.rs). So the lead goes to the secret and build that more members have, and stays there.
 
-## Test
+## Cost
+
+Two clusters that share a prefix by mistake now have the head of the larger, where they had that of the earlier.
+
+## Tests
 
 `test_a_head_that_most_members_cannot_talk_to_gives_way` in `tests/bugs/test_stopping.py`.

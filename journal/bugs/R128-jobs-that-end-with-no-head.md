@@ -1,4 +1,4 @@
-# R128: jobs that end while there is no head keep the next head from giving verdicts (open)
+# R128: jobs that end while there is no head keep the next head from giving verdicts
 
 Found by a tester, in the review of fb957a63.
 
@@ -21,8 +21,12 @@ minority no grace period begins, so it never leaves the census. Unlike in K12 an
 
 ## Fix
 
-None has been tried yet. Have a member that leaves also tell its peers, who end its job at once and bring that verdict to the next head in their
-`Hello`.
+A driver that ends also tells up to three nodes, first those that it has heard from. Each repeats that to the head with every heartbeat, until the verdict comes.
+So a head still gives every verdict, and the job is cleared away once there is one.
+
+## Cost
+
+Up to three more messages as a job ends. A driver that crashes while there is no head says nothing, as before.
 
 ## Tests
 

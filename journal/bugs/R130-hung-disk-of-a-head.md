@@ -1,4 +1,4 @@
-# R130: a hung disk stops a head (open)
+# R130: a hung disk stops a head
 
 Found by a tester, in the review of fb957a63.
 
@@ -19,7 +19,12 @@ The head's only loop saves each line before it tells anybody (crates/head/src/sh
 
 ## Fix
 
-None has been tried yet. Write on another thread. If that takes over a second, warn and carry on, as after an error.
+The roster is written by a thread of its own (crates/head/src/scribe.rs). The head waits for a write for up to 1 s. It then warns and carries on, as after an error,
+and waits for no other until the disk has caught up.
+
+## Cost
+
+While its disk is behind, a head announces lines that it has not saved. If it then dies, the next has an old folder, and catches up from the nodes.
 
 ## Tests
 

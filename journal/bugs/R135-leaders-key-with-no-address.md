@@ -1,4 +1,4 @@
-# R135: etcd's key does not say which head leads (open)
+# R135: etcd's key does not say which head leads
 
 Found by a tester, in the review of fb957a63.
 
@@ -17,7 +17,7 @@ Files and lines are those of fb957a63.
 
 ## Fix
 
-None has been tried yet. For an unspecified address, write the hostname, or the address of the interface that reaches etcd.
+A head that listens on every interface writes its machine's hostname and its port.
 
 ## Tests
 

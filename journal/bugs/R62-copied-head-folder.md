@@ -1,4 +1,4 @@
-# R62: a head with a copy of a running cluster's folder takes its nodes (open)
+# R62: a head with a copy of a running cluster's folder takes its nodes
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,21 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A saved line is only a hint.
+
+- The head sends a node's line without its profile until that node has called it, so nobody gives it work. Members already ask for a missing profile with each heartbeat.
+- The head's probe names its term, and a node that has heard a head of another term in the last 2 s says so. That restarts its clock, takes it out of the allocation,
+  and keeps the head's own members from probing it. The head warns once a minute.
+- While any member has another head, this one condemns no node that it does not know, and raises no horizon.
+
+The same rules cover a replaced head without etcd that wakes and keeps one member. It used to declare the rest dead after 5 minutes.
+
+## Cost
+
+A job that starts after a change of head cannot use a node that has yet to reach the new head. Nodes that have another head still count against the quorum,
+so a head with a copied folder may put off its verdicts for 5 minutes. A node that is paused for 6 s cannot say that it has another head, and gets a verdict from both.
 
 ## Tests
 
-The case of R62 in `tests/bugs/open.txt`, from `test_machines.py`. `pytest --runxfail tests/bugs -k "copy_of_a_running_clusters_folder"` runs those and their controls.
+`copy_of_a_running_clusters_folder` in `tests/bugs/test_machines.py`, `no_verdict_on_a_node_that_has_another_head` in
+`tests/bugs/test_heads_and_builds.py`, and `crates/sim/tests/heads/rivals.rs`.

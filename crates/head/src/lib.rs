@@ -10,6 +10,7 @@ mod folder;
 mod lobby;
 mod office;
 mod records;
+mod scribe;
 mod shell;
 mod term;
 
@@ -26,6 +27,7 @@ use tenure_link::{BindError, Credentials, Listener, serve_as_head};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
+use crate::etcd::Support;
 use crate::lobby::Lobby;
 use crate::office::Office;
 
@@ -80,8 +82,9 @@ impl HeadServer {
             Listener::bind(host, port)?
         };
         let address = listener.address();
-        let office = Office::open(keeping, port, address, credentials.fingerprint())?;
         let lobby = Arc::new(Lobby::new(callers.handle().clone()));
+        let support = Support { fingerprint: credentials.fingerprint(), calls: lobby.calls.clone() };
+        let office = Office::open(keeping, port, address, support)?;
         let (calls, tunnels) = (lobby.clone(), lobby.clone());
         let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });
         let visits = lobby.clone();

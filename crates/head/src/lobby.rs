@@ -29,6 +29,8 @@ pub(crate) struct Lobby {
     post: watch::Sender<Option<Post>>,
     /// How many have waited too long for it to be chance.
     stranded: watch::Sender<usize>,
+    /// Those that wait, and those that have been taken.
+    pub(crate) calls: watch::Sender<usize>,
     connections_made: AtomicU64,
     /// The addresses of the live members, as of the latest term. Tunnels go to no other.
     members: watch::Sender<FxHashSet<SocketAddr>>,
@@ -36,8 +38,8 @@ pub(crate) struct Lobby {
 
 impl Lobby {
     pub(crate) fn new(callers: Handle) -> Self {
-        let (post, stranded, connections_made, members) = Default::default();
-        Self { callers, post, stranded, connections_made, members }
+        let (post, stranded, calls, connections_made, members) = Default::default();
+        Self { callers, post, stranded, calls, connections_made, members }
     }
 
     /// Lets every call through, for as long as `post` is open.
@@ -63,6 +65,7 @@ impl Lobby {
     }
 
     pub(crate) async fn serve(self: Arc<Self>, mut call: NodeCall) {
+        let _counted = Counted::among(&self.calls);
         let post = tokio::select! {
             biased;
             post = timeout(LONGEST_WAIT, self.wait_to_lead()) => post,
@@ -80,16 +83,25 @@ impl Lobby {
     }
 
     async fn count_as_stranded(&self) {
-        struct Counted<'a>(&'a watch::Sender<usize>);
-        impl Drop for Counted<'_> {
-            fn drop(&mut self) {
-                self.0.send_modify(|count| *count -= 1);
-            }
-        }
         sleep(STRANDED_AFTER).await;
-        self.stranded.send_modify(|count| *count += 1);
-        let _counted = Counted(&self.stranded);
+        let _counted = Counted::among(&self.stranded);
         std::future::pending().await
+    }
+}
+
+/// Adds one to a count, for as long as it lives.
+struct Counted<'a>(&'a watch::Sender<usize>);
+
+impl<'a> Counted<'a> {
+    fn among(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
     }
 }
 

@@ -9,9 +9,10 @@ use tenure_core::election::Deposed;
 use tenure_link::Credentials;
 use tracing::warn;
 
-use crate::etcd::Contender;
+use crate::etcd::{Contender, Support};
 use crate::folder::RosterFile;
 use crate::lobby::Lobby;
+use crate::scribe::Scribe;
 use crate::shell::Shell;
 use crate::term::{Term, Unsaved};
 use crate::{Keeping, StartError};
@@ -27,15 +28,15 @@ impl Office {
         keeping: Keeping,
         port: u16,
         address: SocketAddr,
-        fingerprint: u64,
+        support: Support,
     ) -> Result<Self, StartError> {
         let (term, saved): (Box<dyn Term>, _) = match keeping {
             Keeping::Etcd(options) => {
-                return Ok(Self::Shared(Box::new(Contender::connect(&options, address, fingerprint)?)));
+                return Ok(Self::Shared(Box::new(Contender::connect(&options, address, support)?)));
             }
             Keeping::Nowhere => (Box::new(Unsaved), Vec::new()),
-            Keeping::Folder(path) => match RosterFile::open(&path, fingerprint) {
-                Ok((file, saved)) => (Box::new(file), saved),
+            Keeping::Folder(path) => match RosterFile::open(&path, support.fingerprint) {
+                Ok((file, saved)) => (Box::new(Scribe::start(file)?), saved),
                 Err(error) => return Err(StartError::Folder { path, error }),
             },
         };

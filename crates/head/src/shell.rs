@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::election::Deposed;
-use tenure_core::timing::{LONGEST_CUT, REMEMBRANCE};
+use tenure_core::timing::{HEAD_SILENCE, LONGEST_CUT, REMEMBRANCE};
 use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
     RosterRecord, TermId, Time, Verdict,
@@ -28,6 +28,8 @@ const INBOX_EVENTS: usize = 4096;
 
 /// A head that has lost touch with a whole fleet must not dial all of it at once.
 const PROBES_AT_ONCE: usize = 128;
+
+const RIVAL_WARNINGS_EVERY: Duration = Duration::from_secs(60);
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are events, so a box would save nothing")]
 pub(crate) enum Inbound {
@@ -48,6 +50,9 @@ pub(crate) struct Shell {
     core: Head,
     started: Instant,
     term: Box<dyn Term>,
+    term_id: TermId,
+    /// Not at once, since after any takeover the members have another head for a moment.
+    warns_of_rival_from: Instant,
     credentials: Credentials,
     connections: FxHashMap<ConnectionId, mpsc::Sender<FromHead>>,
     /// A paused node takes seconds not to answer, and one dial at a time is enough.
@@ -62,6 +67,8 @@ impl Shell {
         let (post, inbox) = mpsc::channel(INBOX_EVENTS);
         let config = HeadConfig { origin, term: TermId(fastrand::u32(1..)), host, remembrance: REMEMBRANCE };
         Self {
+            term_id: config.term,
+            warns_of_rival_from: Instant::now() + HEAD_SILENCE * 2,
             core: Head::new(config, Time::default()),
             started: Instant::now(),
             term,
@@ -127,9 +134,22 @@ impl Shell {
                 match absence {
                     Some(Absence::Refused) => self.core.handle(self.now(), HeadEvent::Refused(node)),
                     Some(Absence::Certain) => self.core.handle(self.now(), HeadEvent::Gone(node)),
+                    Some(Absence::HasAnotherHead) => self.on_rival(node),
                     None => {}
                 }
             }
+        }
+    }
+
+    fn on_rival(&mut self, member: Incarnation) {
+        self.core.handle(self.now(), HeadEvent::HasAnotherHead(member));
+        if Instant::now() >= self.warns_of_rival_from {
+            self.warns_of_rival_from = Instant::now() + RIVAL_WARNINGS_EVERY;
+            warn!(
+                node = %member.node,
+                "a node in this head's roster has another head, so it gets no verdict here; stop one of the two \
+                 heads, or if this is a second cluster, start its head with an empty folder"
+            );
         }
     }
 
@@ -158,10 +178,10 @@ impl Shell {
     fn probe(&mut self, peer: Peer, runtime: &Handle) {
         if self.probing.insert(peer.incarnation) {
             let (post, credentials) = (self.post.clone(), self.credentials.clone());
-            let permits = self.probe_permits.clone();
+            let (permits, term) = (self.probe_permits.clone(), self.term_id);
             runtime.spawn(async move {
                 let _permit = permits.acquire().await;
-                let absence = tenure_link::probe(peer, &credentials).await;
+                let absence = tenure_link::probe(peer, term, &credentials).await;
                 let _ = post.send(Inbound::Probed { node: peer.incarnation, absence }).await;
             });
         }

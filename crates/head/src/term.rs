@@ -4,7 +4,7 @@ use tenure_core::RosterRecord;
 use tenure_core::election::Deposed;
 
 pub(crate) trait Term: Send {
-    /// Returns once these are durable.
+    /// Returns once these are durable, or a head on its own has given up waiting for its disk.
     fn append(&mut self, records: &[RosterRecord]) -> Result<(), Deposed>;
 
     /// The same, and drops all that was saved before.

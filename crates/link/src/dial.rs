@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use socket2::SockRef;
-use tenure_core::Peer;
+use tenure_core::{Peer, TermId};
 use tenure_store::ForkGuard;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -158,20 +158,23 @@ where
     }
 }
 
-/// How a probe has found a node's process to be missing.
+/// Why a node that a head has probed does not call it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Absence {
     /// Its port refuses on another machine, where a firewall could be the cause.
     Refused,
     /// Its port refuses on this machine, or has passed to another process.
     Certain,
+    /// It runs, and is in touch with another head.
+    HasAnotherHead,
 }
 
 /// `None` if the node answers or is only silent.
-pub async fn probe(peer: Peer, credentials: &Credentials) -> Option<Absence> {
+pub async fn probe(peer: Peer, term: TermId, credentials: &Credentials) -> Option<Absence> {
     for _ in 0..PROBE_TRIES {
-        match direct(peer.address, Purpose::Probe(peer.incarnation.node), credentials).await {
+        match direct(peer.address, Purpose::Probe(peer.incarnation.node, term), credentials).await {
             Ok(_) => return None,
+            Err(DialError::Rebuffed(Rebuff::HasAnotherHead)) => return Some(Absence::HasAnotherHead),
             // A dying process resets the calls that it had not yet taken, and refuses the next.
             Err(DialError::Broke(_)) => sleep(PROBE_PAUSE).await,
             Err(DialError::Refused) if !is_this_machine(peer.address.ip()) => return Some(Absence::Refused),

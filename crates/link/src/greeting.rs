@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tenure_core::{Incarnation, NodeId, Peer};
+use tenure_core::{Incarnation, NodeId, Peer, TermId};
 
 use crate::Versions;
 use crate::frame::{self, Violation};
@@ -26,8 +26,8 @@ pub enum Purpose {
     Bulk(NodeId),
     /// Join this connection to a new one to that address, and pass bytes unread.
     Tunnel(SocketAddr),
-    /// Only to hear that the node is there.
-    Probe(NodeId),
+    /// Only for the head of this term to hear that the node is there, and whether it has another head.
+    Probe(NodeId, TermId),
     Inquiry(NodeId),
     /// Make a `LargeProbe` of the caller, which is this node at this address, and accept only if that gets through.
     /// The caller may then send one large frame in the same way.
@@ -52,6 +52,8 @@ pub enum Rebuff {
     NotAMember,
     #[error("small packets reach the caller, and large ones do not")]
     LargePacketsLost,
+    #[error("it is in touch with another head")]
+    HasAnotherHead,
 }
 
 pub type Answer = Result<(), Rebuff>;

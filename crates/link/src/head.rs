@@ -26,6 +26,7 @@ use crate::heartbeats::{self, ThreadState};
 use crate::inbox::{Inbound, Post};
 use crate::listener::Call;
 use crate::policy::Backoff;
+use crate::present_head::PresentHead;
 use crate::search::Search;
 use crate::throttle::Throttle;
 use crate::wire::{Gauge, Turn, Wire, was_closed_by_kernel};
@@ -53,6 +54,7 @@ pub(crate) struct Caller {
     pub(crate) heads: Heads,
     pub(crate) post: Post,
     pub(crate) node_loop: ThreadState,
+    pub(crate) present: PresentHead,
 }
 
 /// Makes a connection whenever the node has none, until the sender of `stop` is dropped.
@@ -70,6 +72,7 @@ pub(crate) async fn stay_connected(
     // Whether a refusal shows that the head has died, and not that a firewall has come between.
     let mut trusts_refusals = false;
     loop {
+        caller.present.forget();
         let wire = match successor.take() {
             Some(wire) => wire,
             None => tokio::select! {
@@ -118,6 +121,7 @@ async fn talk_to_head(
     let deliver = |word| {
         has_spoken.store(true, Ordering::Relaxed);
         on_word();
+        caller.present.hear(&word);
         caller.post.event(Event::FromHead(word))
     };
     let forwarding = async {

@@ -30,6 +30,7 @@ mod inquiry;
 mod listener;
 mod network;
 pub mod policy;
+mod present_head;
 mod read_ahead;
 mod roster;
 mod route;

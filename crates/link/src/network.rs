@@ -30,6 +30,7 @@ use crate::greeting::{Purpose, Rebuff};
 use crate::heartbeats::ThreadState;
 use crate::inbox::{self, Inbound, Inbox, Post};
 use crate::listener::{Call, PortGuard};
+use crate::present_head::PresentHead;
 use crate::route::Router;
 use crate::{
     BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, callback, delivery, head, inquiry,
@@ -124,11 +125,14 @@ impl Network {
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
         let budget = Budget::for_node();
         let (shared, us) = (budget.clone(), credentials.clone());
-        let answer =
-            move |call| answer(call, id, uploader.clone(), calls.clone(), shared.clone(), us.clone());
+        let present = PresentHead::default();
+        let head = present.clone();
+        let answer = move |call| {
+            answer(call, id, head.clone(), uploader.clone(), calls.clone(), shared.clone(), us.clone())
+        };
         background.handle().spawn(listener.serve(credentials.clone(), budget, answer, |_| async {}));
 
-        let head = HeadLine::open(credentials.clone(), heads.clone())?;
+        let head = HeadLine::open(credentials.clone(), heads.clone(), present)?;
         let router = Arc::new(Router::new(advertised, credentials, heads, post));
         background.handle().spawn(router.clone().keep_time());
         Ok(Self {
@@ -316,10 +320,11 @@ impl Network {
 }
 
 impl HeadLine {
-    fn open(credentials: Credentials, heads: Heads) -> Result<Self, BindError> {
+    fn open(credentials: Credentials, heads: Heads, present: PresentHead) -> Result<Self, BindError> {
         let (thread, (post, inbox)) = (Background::start("tenure-pulse", 1)?, inbox::channel());
         let ((_stop, stopped), is_late) = (oneshot::channel(), watch::Sender::default());
-        let caller = head::Caller { credentials, heads, post, node_loop: ThreadState::of_this_thread() };
+        let caller =
+            head::Caller { credentials, heads, post, present, node_loop: ThreadState::of_this_thread() };
         let task = thread.handle().spawn(head::stay_connected(caller, is_late.clone(), stopped));
         Ok(Self {
             inbox,
@@ -362,6 +367,7 @@ impl HeadLine {
 async fn answer(
     call: Call,
     us: NodeId,
+    head: PresentHead,
     uploader: Uploader,
     post: Post,
     budget: Arc<Budget>,
@@ -372,7 +378,10 @@ async fn answer(
             post.send(Inbound::ControlCall { call: Box::new(call), from, to, generation }).await;
         }
         Purpose::Bulk(node) if node == us => uploader.serve(call.accept()).await,
-        Purpose::Probe(node) if node == us => call.accept().close().await,
+        Purpose::Probe(node, term) if node == us && head.is_other_than(term) => {
+            call.rebuff(Rebuff::HasAnotherHead).await
+        }
+        Purpose::Probe(node, _) if node == us => call.accept().close().await,
         Purpose::LargeProbe(node) if node == us => callback::receive_large(call.accept()).await,
         Purpose::Inquiry(node) if node == us => drop(inquiry::serve(call.accept(), post).await),
         Purpose::Tunnel(to) => {
@@ -384,7 +393,7 @@ async fn answer(
         Purpose::Head => call.rebuff(Rebuff::NotAHead).await,
         Purpose::Control { .. }
         | Purpose::Bulk(_)
-        | Purpose::Probe(_)
+        | Purpose::Probe(..)
         | Purpose::LargeProbe(_)
         | Purpose::Inquiry(_) => call.rebuff(Rebuff::SomebodyElse).await,
     }

@@ -7,6 +7,8 @@
 //! probe), and gives no verdict while it is in a minority (`quorum.rs`) or the fleet is overloaded (`overload.rs`).
 //! When a verdict is due, it checks that most members would hear it (`quorum_check.rs`).
 //!
+//! A member that says it has another head is not silent. While any does, this head may not know of every member either.
+//!
 //! A driver's verdict would cost its whole job, so it first has a grace period, in which it is only reported as silent.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -67,6 +69,8 @@ pub(super) struct Attendance {
     restarted: Duration,
     /// On that clock, when it last woke from a pause that was longer than a late answer counts for.
     woke: Option<Duration>,
+    /// On that clock, when a member last said that it has another head.
+    rivalled: Duration,
     started: Time,
     ticked: Time,
     heard_anybody: Time,
@@ -91,6 +95,8 @@ struct Life {
     heard: Duration,
     /// Its silence before this does not count: a peer has reached it, or the head was in a minority.
     cleared: Option<Duration>,
+    /// When it last said that it has another head, unless it has called since.
+    elsewhere: Option<Duration>,
     contact: Contact,
     grace: Grace,
     probed: Option<Time>,
@@ -142,6 +148,7 @@ impl Attendance {
             lapsed: Duration::ZERO,
             restarted: Duration::ZERO,
             woke: None,
+            rivalled: Duration::ZERO,
             started: now,
             ticked: now,
             heard_anybody: now,
@@ -162,6 +169,7 @@ impl Attendance {
             peer,
             heard,
             cleared: None,
+            elsewhere: None,
             contact,
             grace,
             probed: None,
@@ -268,6 +276,29 @@ impl Attendance {
             life.cleared = life.cleared.max(Some(stamp.0));
             life.end_grace_period();
         }
+    }
+
+    /// Returns false if that is out of date, since the member is connected to this head.
+    pub fn hear_of_another_head(&mut self, member: Incarnation) -> bool {
+        let listened = self.listened;
+        let Some(life) = self.life(member).filter(|life| !matches!(life.contact, Contact::Connected(_)))
+        else {
+            return false;
+        };
+        (life.cleared, life.elsewhere) = (Some(listened), Some(listened));
+        life.end_grace_period();
+        self.rivalled = listened;
+        true
+    }
+
+    /// A member has called. Returns whether it had another head until now.
+    pub fn take_back(&mut self, member: Incarnation) -> bool {
+        self.life(member).is_some_and(|life| life.elsewhere.take().is_some())
+    }
+
+    /// Whether it is alive as far as this head knows, but has never called it.
+    pub fn is_awaited(&self, node: NodeId) -> bool {
+        self.lives.get(&node).is_some_and(|life| matches!(life.contact, Contact::Awaited(_)))
     }
 
     pub fn hear_in_touch(&mut self, sender: Incarnation, stamp: ProbeStamp) {
@@ -418,12 +449,12 @@ impl Attendance {
 
     /// Whether any node that is running has had the time that it is allowed, to make itself known.
     pub fn knows_every_member(&self) -> bool {
-        self.listened - self.lapsed >= VERDICT_AFTER
+        self.listened - self.lapsed.max(self.rivalled) >= VERDICT_AFTER
     }
 
     /// The same for any driver, which is allowed longer.
     pub fn knows_every_driver(&self) -> bool {
-        self.listened - self.lapsed >= DRIVER_GRACE_PERIOD
+        self.listened - self.lapsed.max(self.rivalled) >= DRIVER_GRACE_PERIOD
     }
 
     /// A new head that the members are still finding does not count.
@@ -556,12 +587,14 @@ impl Life {
     }
 
     /// A member with no head learns of no joins or deaths, which can hold up its tasks. So its peers' word keeps it
-    /// alive only for as long as a cut may last.
+    /// alive only for as long as a cut may last. One that has another head is left alone, since it would bring the prober
+    /// to that head as a member.
     fn needs_indirect_probe(&self, listened: Duration, restarted: Duration) -> bool {
         let witnessed = self.hearsay().map_or(Duration::ZERO, |hearsay| hearsay.witnessed);
         self.silence(listened) + witnessed >= PROBE_INDIRECTLY_AFTER
             && self.stamps.last().is_none_or(|last| listened - last.0 >= PROBE_INTERVAL)
-            && listened - self.heard.max(restarted) < LONGEST_CUT
+            && self.elsewhere.is_none_or(|said| listened - said >= UNHEARD_AFTER)
+            && listened - self.heard.max(restarted).max(self.elsewhere.unwrap_or_default()) < LONGEST_CUT
     }
 
     fn end_grace_period(&mut self) {

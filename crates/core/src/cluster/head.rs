@@ -2,6 +2,9 @@
 //!
 //! It saves a line of the roster before it tells anyone. What it finds saved may be old or empty, so
 //! unless it founds the cluster it first only listens, and catches up from the nodes.
+//!
+//! What it finds may even be a copy from a cluster that is still running. So it offers nobody a node that has not called
+//! it, and gives no verdict on one that has another head.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -61,6 +64,8 @@ pub enum HeadEvent {
     Refused(Incarnation),
     /// A `Probe` was refused on the head's own machine, or answered by some other process.
     Gone(Incarnation),
+    /// A `Probe` was answered by a member that is in touch with another head.
+    HasAnotherHead(Incarnation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -163,6 +168,11 @@ impl Head {
             HeadEvent::Refused(incarnation) if self.may_be_firewalled(incarnation.node) => {}
             HeadEvent::Refused(incarnation) | HeadEvent::Gone(incarnation) => {
                 self.condemn(incarnation, Verdict::Gone)
+            }
+            HeadEvent::HasAnotherHead(incarnation) => {
+                if self.attendance.hear_of_another_head(incarnation) {
+                    self.allocator.remove_runner(incarnation.node);
+                }
             }
         }
     }
@@ -283,9 +293,15 @@ impl Head {
             (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
             (ToHead::InTouch(stamp), Some(sender)) => self.attendance.hear_in_touch(sender, stamp),
             (ToHead::Fence(peer), Some(sender)) => {
-                // One that is dead without knowing it has no say.
-                if self.roster.peer(sender.node).is_some_and(|live| live.incarnation == sender) {
+                // One that is dead without knowing it has no say. Nor has a driver: the fault may be its own, and a
+                // verdict would cost other jobs their results. To that driver the peer stays silent, as behind a cut.
+                if self.roster.is_alive(sender) && self.has_driver(sender.node) == Some(false) {
                     self.condemn(peer, Verdict::Silent);
+                }
+            }
+            (ToHead::Left(driver), Some(_)) => {
+                if self.has_driver(driver.node) == Some(true) {
+                    self.condemn(driver, Verdict::Gone);
                 }
             }
             (ToHead::Demand(demand), Some(sender)) => {
@@ -295,6 +311,11 @@ impl Head {
             }
             (_, None) => {}
         }
+    }
+
+    /// `None` if its profile is not known.
+    fn has_driver(&self, node: NodeId) -> Option<bool> {
+        Some(self.roster.get(node)?.profile.as_ref()?.has_driver)
     }
 
     /// Whether the member has since spoken on a later connection. What a cut held up on this one is out of date.
@@ -342,6 +363,11 @@ impl Head {
             },
         };
         self.attendance.hear_of(sender, unheard);
+        if self.attendance.take_back(sender)
+            && let Some(line) = self.roster.get(sender.node)
+        {
+            self.allocator.on_roster_line(line);
+        }
         // One that only answers a request for its roster may have been held up.
         if self.listeners.insert(connection, sender) != Some(sender) {
             self.attendance.hear_hello(sender, connection);
@@ -400,6 +426,7 @@ impl Head {
             let applicant = arrival.filter(|member| member.peer.incarnation.has_term());
             let own_line = applicant.map(|member| self.admit(member, connection));
             let mut lines = self.bulletin.lines_since(told, &wanted, &self.roster);
+            lines.iter_mut().for_each(|line| self.withhold_profile(line));
             if let Some(own_line) = own_line {
                 lines.retain(|line| line.peer.incarnation.node != own_line.peer.incarnation.node);
                 lines.push(own_line);
@@ -408,6 +435,14 @@ impl Head {
             let horizon = if lacks_horizon { self.roster.horizon().clone() } else { Horizon::default() };
             let (version, term) = (self.bulletin.version(), self.term);
             self.send(connection, FromHead::Update(RosterUpdate { lines, horizon, version, term }));
+        }
+    }
+
+    /// Without its profile a node is given no work. Members ask for it with each heartbeat, and so have it once the node
+    /// has called. A driver's offers nothing, and is needed for its grace period.
+    fn withhold_profile(&self, line: &mut Member) {
+        if self.attendance.is_awaited(line.peer.incarnation.node) {
+            line.profile.take_if(|it| !it.is_only_driver());
         }
     }
 

@@ -3,7 +3,7 @@
 //! An incarnation sends its peers nothing until a head has admitted it. So whoever has heard of it can
 //! count on a verdict one day.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ const MOST_PATIENCE: u32 = 4;
 
 /// A peer may hear of a new node a moment before that node is welcomed. After this long, the welcome has been lost.
 const WELCOME_IS_LOST_AFTER: Duration = Duration::from_secs(4);
+
+/// A driver that leaves tells so many nodes. One that reaches a head is enough.
+const WITNESSES_OF_LEAVING: usize = 3;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Membership {
@@ -50,6 +53,8 @@ pub(crate) struct Membership {
     awaited_drivers: BTreeMap<Incarnation, Time>,
     /// The drivers that have had a verdict for their silence, and until when each may yet bring a hold.
     absent_drivers: BTreeMap<NodeId, Time>,
+    /// The drivers that have told this node that they are leaving, and on which there is no verdict yet.
+    leavers: BTreeSet<Incarnation>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
 }
@@ -99,6 +104,7 @@ impl Membership {
             silent_drivers: Vec::new(),
             awaited_drivers: BTreeMap::new(),
             absent_drivers: BTreeMap::new(),
+            leavers: BTreeSet::new(),
             quiet: Default::default(),
         }
     }
@@ -150,6 +156,27 @@ impl Membership {
     /// If the node is a driver that is back, its holds are about to arrive.
     pub fn on_joined(&mut self, node: NodeId, now: Time) {
         self.absent_drivers.entry(node).and_modify(|until| *until = now + VERDICT_AFTER);
+    }
+
+    /// Says goodbye. A head may be gone without this node knowing it, and the next would take a driver's closed port for
+    /// a firewall. So a driver also tells some nodes, first those to which it has a link.
+    pub fn leave(&self, cx: &mut Context) {
+        cx.effects.push(Effect::ToHead(ToHead::Leave));
+        if !self.profile.has_driver {
+            return;
+        }
+        let is_node =
+            |line: &&Member| line.verdict.is_none() && line.profile.as_ref().is_some_and(|it| !it.has_driver);
+        let nodes = cx.roster.members().filter(is_node).map(|line| line.peer.incarnation.node);
+        let mut witnesses: Vec<_> = nodes.filter(|&node| !cx.suspicion.is_suspect(node)).collect();
+        if witnesses.iter().any(|&node| cx.suspicion.has_heard(node)) {
+            witnesses.retain(|&node| cx.suspicion.has_heard(node));
+        }
+        witnesses.into_iter().take(WITNESSES_OF_LEAVING).for_each(|node| cx.send(node, Message::Leaving));
+    }
+
+    pub fn on_leaving(&mut self, driver: NodeId, cx: &Context) {
+        self.leavers.extend(cx.roster.peer(driver).map(|peer| peer.incarnation));
     }
 
     pub fn on_suspension(&mut self) {
@@ -345,6 +372,8 @@ impl Membership {
         let heartbeat =
             ToHead::Heartbeat { span, usage, strangers: strangers.collect(), unreachable, is_repeat: false };
         cx.effects.push(Effect::ToHead(heartbeat));
+        self.leavers.retain(|&driver| cx.roster.is_alive(driver));
+        cx.effects.extend(self.leavers.iter().map(|&driver| Effect::ToHead(ToHead::Left(driver))));
     }
 
     fn say_hello(&mut self, version: Option<RosterVersion>, cx: &mut Context) {

@@ -188,6 +188,7 @@ impl Node {
             Message::Rejoined(peers) => {
                 peers.into_iter().for_each(|peer| self.learn_from_peer(peer));
             }
+            Message::Leaving => self.membership.on_leaving(from, &services.cx),
             Message::WasOnlyCutOff => services.placement.outages.excuse(from),
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),

@@ -59,7 +59,7 @@ use crate::store::Store;
 use crate::timing::{HEARTBEAT, OWN_PAUSE, PARK_AFTER, TICK};
 use crate::{
     CopyId, Effect, Event, Extent, Incarnation, JobId, Message, NodeId, OwnerId, Peer, ProcessId, Profile,
-    Remains, Resources, ResultId, Set, Sizes, TaskId, Time, ToHead, Usage,
+    Remains, Resources, ResultId, Set, Sizes, TaskId, Time, Usage,
 };
 
 /// An owner does at most this many small pieces of work in one poll, so that dropping millions of results
@@ -242,7 +242,7 @@ impl Node {
         self.owners.close(ProcessId::DRIVER, &mut self.services);
         // The verdict will not say that it left by choice, and its tasks would be suspected of bringing it down.
         self.runner.submitters().for_each(|node| self.services.cx.send(node, Message::Draining));
-        self.services.cx.effects.push(Effect::ToHead(ToHead::Leave));
+        self.membership.leave(&mut self.services.cx);
         self.has_left = true;
     }
 

@@ -242,10 +242,13 @@ pub enum ToHead {
     /// The same, but these nodes are told to drain first.
     Drain(Vec<NodeId>),
     /// This peer broke the protocol, and the sender no longer hears it. A verdict makes it rejoin afresh.
+    /// A driver's word brings none.
     Fence(Incarnation),
     Demand(DemandReport),
     /// Answers `CheckQuorum`.
     InTouch(ProbeStamp),
+    /// This driver has told the sender that it is leaving. It counts as that driver's own `Leave`.
+    Left(Incarnation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -222,6 +222,9 @@ pub enum Message {
         attempt: AttemptId,
         order: ChildOrder,
     },
+
+    /// The sender is a driver, and has ended. The receiver tells a head, since the sender may have had none.
+    Leaving,
 }
 
 /// What is to become of all the tasks that descend from an attempt.

@@ -4,6 +4,7 @@
 //! a thread to itself, so a head that is only busy still answers challenges.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::keys::Keys;
-use super::{EtcdError, EtcdOptions};
+use super::{EtcdError, EtcdOptions, Support};
 use crate::term::Term;
 
 /// How long a head that is starting waits for etcd, which may be starting too.
@@ -34,6 +35,8 @@ struct Shared {
     leader: Mutex<Leader>,
     /// There is something to save, or an answer has come, or the term is over.
     changed: Condvar,
+    /// More members call a challenger than this head, and cannot talk to this one.
+    is_outvoted: AtomicBool,
     clock: Clock,
 }
 
@@ -52,9 +55,9 @@ impl Contender {
     pub(crate) fn connect(
         options: &EtcdOptions,
         address: SocketAddr,
-        fingerprint: u64,
+        support: Support,
     ) -> Result<Self, EtcdError> {
-        let (mut keys, clock) = (Keys::new(options, address, fingerprint)?, Clock(Instant::now()));
+        let (mut keys, clock) = (Keys::new(options, address, support)?, Clock(Instant::now()));
         while let Err(error) = keys.ask(Transaction::LOOK, Transaction::LOOK.patience()) {
             if clock.0.elapsed() > START_PATIENCE {
                 return Err(error);
@@ -76,7 +79,12 @@ impl Contender {
         };
         let (leader, origin) = self.standby.on_answer(self.clock.now(), answer)?;
         info!("this head leads");
-        let shared = Arc::new(Shared { leader: leader.into(), changed: Condvar::new(), clock: self.clock });
+        let shared = Arc::new(Shared {
+            leader: leader.into(),
+            changed: Condvar::new(),
+            is_outvoted: false.into(),
+            clock: self.clock,
+        });
         let (courier, term) = (self.courier.clone(), Arc::downgrade(&shared));
         if let Err(error) =
             thread::Builder::new().name("tenure-etcd".into()).spawn(move || courier.serve(&term))
@@ -89,7 +97,7 @@ impl Contender {
 
 impl Leading {
     fn save(&self, write: impl FnOnce(&mut Leader)) -> Result<(), Deposed> {
-        let Shared { leader, changed, clock } = &*self.0;
+        let Shared { leader, changed, clock, .. } = &*self.0;
         let mut leader = leader.lock();
         write(&mut leader);
         changed.notify_all();
@@ -110,14 +118,15 @@ impl Term for Leading {
     }
 
     fn go_on(&mut self, hears_most: bool) -> Result<(), Deposed> {
-        self.0.leader.lock().go_on(self.0.clock.now(), hears_most)
+        let mut leader = self.0.leader.lock();
+        leader.go_on(self.0.clock.now(), hears_most && !self.0.is_outvoted.load(Ordering::Relaxed))
     }
 }
 
 impl Courier {
     /// Until the term is over, or dropped.
     fn serve(mut self, term: &Weak<Shared>) {
-        while let Some(Shared { leader, changed, clock }) = term.upgrade().as_deref() {
+        while let Some(Shared { leader, changed, is_outvoted, clock }) = term.upgrade().as_deref() {
             let mut leader = leader.lock();
             let step = leader.poll(clock.now());
             changed.notify_all();
@@ -125,6 +134,11 @@ impl Courier {
                 Ok(Step::Ask(transaction, patience)) => {
                     let answer = MutexGuard::unlocked(&mut leader, || self.ask(transaction, patience));
                     leader.on_answer(clock.now(), answer);
+                    is_outvoted.store(self.keys.is_outvoted, Ordering::Relaxed);
+                    if self.keys.is_outvoted {
+                        // The next poll would dismiss the challenge. If the term is over, it says so too.
+                        let _ = leader.go_on(clock.now(), false);
+                    }
                 }
                 Ok(Step::Wait(until)) => drop(changed.wait_for(&mut leader, until - clock.now())),
                 Err(_) => return,

@@ -3,7 +3,7 @@
 //! | Key, under the prefix | Holds |
 //! |---|---|
 //! | `leader` | the leading head's address, and the name of its term |
-//! | `challenge` | nothing. It is there or it is not |
+//! | `challenge` | the challenger's [`Support`] |
 //! | `roster/TERM/N` | one batch of the roster's records |
 
 use std::net::SocketAddr;
@@ -11,31 +11,35 @@ use std::time::Duration;
 
 use tenure_core::election::{Answer, Batch, Change, Guard, Revision, Sight, TermName, Transaction};
 
-use super::EtcdOptions;
 use super::client::Condition::{Holds, WrittenAt};
 use super::client::Operation::{Delete, DeleteRange, Get, GetLocally, GetRange, Put};
 use super::client::{Client, Condition, EtcdError, Operation, Outcome};
+use super::{EtcdOptions, Support};
 use crate::records::{decode_records, encode_records};
 
 #[derive(Clone)]
 pub(super) struct Keys {
     client: Client,
     prefix: String,
-    address: SocketAddr,
-    fingerprint: u64,
+    /// This head's, for the operator.
+    address: String,
+    support: Support,
+    /// Whether the last answer showed a challenge that this head should not dismiss.
+    pub(super) is_outvoted: bool,
 }
 
 impl Keys {
     pub(super) fn new(
         options: &EtcdOptions,
         address: SocketAddr,
-        fingerprint: u64,
+        support: Support,
     ) -> Result<Self, EtcdError> {
         Ok(Self {
             client: Client::new(options)?,
             prefix: options.prefix.trim_end_matches('/').into(),
-            address,
-            fingerprint,
+            address: describe(address),
+            support,
+            is_outvoted: false,
         })
     }
 
@@ -46,12 +50,14 @@ impl Keys {
         let Some(Outcome { mut read }) = self.client.transact(&conditions, &operations, patience)? else {
             return Ok(Answer::Refused);
         };
+        let challenge = read.last().and_then(|entries| entries.first());
+        self.is_outvoted = challenge.is_some_and(|it| self.support.is_outvoted_by(&it.value));
         let mut last_read = || Some(Revision(read.pop()?.first()?.written_at));
         let sight = Sight { challenge: last_read(), term: last_read() };
         let roster = read
             .iter()
             .flatten()
-            .flat_map(|batch| decode_records(&batch.value, self.fingerprint).0)
+            .flat_map(|batch| decode_records(&batch.value, self.support.fingerprint).0)
             .collect();
         Ok(Answer::Done { sight, roster })
     }
@@ -78,7 +84,7 @@ impl Keys {
 
     fn operations(&self, change: Change) -> Vec<Operation> {
         match change {
-            Change::Challenge => vec![Put(self.key("challenge"), Vec::new())],
+            Change::Challenge => vec![Put(self.key("challenge"), self.support.challenge())],
             Change::Dismiss => vec![Delete(self.key("challenge"))],
             Change::Claim(name) => vec![
                 // '0' is the character after '/'.
@@ -87,7 +93,7 @@ impl Keys {
                 Delete(self.key("challenge")),
             ],
             Change::Append(batch, records) => {
-                vec![Put(self.batch(batch), encode_records(&records, self.fingerprint))]
+                vec![Put(self.batch(batch), encode_records(&records, self.support.fingerprint))]
             }
             Change::Prune(batch) => vec![DeleteRange(self.key("roster/"), self.batch(batch))],
         }
@@ -103,5 +109,13 @@ impl Keys {
 
     fn leader(&self, TermName { head, claim }: TermName) -> Vec<u8> {
         format!("{} {head:032x}-{claim}", self.address).into_bytes()
+    }
+}
+
+/// Heads that listen on every interface all have the same address, so each gives its machine's name.
+fn describe(address: SocketAddr) -> String {
+    match std::fs::read_to_string("/proc/sys/kernel/hostname") {
+        Ok(name) if address.ip().is_unspecified() => format!("{}:{}", name.trim(), address.port()),
+        _ => address.to_string(),
     }
 }

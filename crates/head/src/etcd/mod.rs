@@ -9,6 +9,7 @@
 mod client;
 mod driving;
 mod keys;
+mod support;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 
 pub use client::{Endpoints, EndpointsError, EtcdError, decode_answer};
 pub(crate) use driving::Contender;
+pub(crate) use support::Support;
 
 #[derive(Debug)]
 pub struct EtcdOptions {

@@ -47,7 +47,7 @@ impl Etcd {
     fn contender(&self) -> Contender {
         let endpoints = self.url.parse().unwrap();
         let options = EtcdOptions { endpoints, prefix: "/test".into(), authority: None, identity: None };
-        eventually(|| Contender::connect(&options, ([127, 0, 0, 1], 1).into(), 1).ok())
+        eventually(|| Contender::connect(&options, ([127, 0, 0, 1], 1).into(), Default::default()).ok())
     }
 
     fn take_over(&self) -> (Leading, Vec<RosterRecord>) {

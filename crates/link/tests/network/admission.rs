@@ -168,7 +168,8 @@ async fn strangers_do_not_keep_a_member_out() {
 async fn a_node_is_gone_if_its_port_refuses_or_is_anothers_but_not_if_it_is_silent() {
     let (node, other) = (Node::start(), Node::start());
     let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let gone_at = async |address| probe(Peer { address, ..node.peer }, &member()).await;
+    let gone_at =
+        async |address| probe(Peer { address, ..node.peer }, tenure_core::TermId(1), &member()).await;
     assert_eq!(gone_at(node.peer.address).await, None);
     assert_eq!(gone_at(NOWHERE.into()).await, Some(Absence::Certain));
     assert_eq!(gone_at(other.peer.address).await, Some(Absence::Certain));

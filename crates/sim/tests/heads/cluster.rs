@@ -71,6 +71,10 @@ impl Cluster {
     }
 
     pub fn join(&mut self) -> Incarnation {
+        self.join_as(false)
+    }
+
+    pub fn join_as(&mut self, has_driver: bool) -> Incarnation {
         let id = NodeId(self.numbers.next().unwrap());
         let (hostname, resources) = Default::default();
         let profile = Profile {
@@ -78,7 +82,7 @@ impl Cluster {
             pid: 0,
             program: String::new(),
             started: Moment::default(),
-            has_driver: false,
+            has_driver,
             platform: Default::default(),
             resources,
             store_bytes: 1 << 20,
@@ -113,7 +117,11 @@ impl Cluster {
     /// Its process ends, and the head finds that plain.
     pub fn kill(&mut self, node: Incarnation) {
         self.power_off(node);
-        self.head.as_mut().unwrap().handle(self.now, HeadEvent::Gone(node));
+        self.tell_head(HeadEvent::Gone(node));
+    }
+
+    pub fn tell_head(&mut self, event: HeadEvent) {
+        self.head.as_mut().unwrap().handle(self.now, event);
     }
 
     pub fn withholds_verdicts(&self) -> bool {

@@ -1,6 +1,7 @@
 //! What one head leaves to the next, and what is forgotten. Hours pass here, so the nodes run no tasks.
 
 mod cluster;
+mod rivals;
 #[path = "../stepped/mod.rs"]
 mod stepped;
 mod violations;

@@ -44,6 +44,29 @@ fn a_peer_that_breaks_the_protocol_is_not_heard_until_it_has_rejoined() {
 }
 
 #[test]
+fn a_driver_that_cannot_read_the_nodes_gets_none_declared_dead() {
+    let (mut cluster, [a, b]) = Cluster::of();
+    let driver = cluster.join_as(true);
+    for node in [a, b] {
+        cluster.tell(driver, Event::Unreadable(peer(node)));
+    }
+    cluster.pass(seconds(30.0));
+    assert_eq!(cluster.status(), (vec![a, b, driver], 0));
+}
+
+#[test]
+fn only_a_driver_leaves_by_telling_a_node() {
+    let (mut cluster, [a, b]) = Cluster::of();
+    let driver = cluster.join_as(true);
+    for from in [b, driver] {
+        cluster.tell(a, Event::Received { from: peer(from), to: a, messages: vec![Message::Leaving] });
+    }
+    cluster.power_off(driver);
+    cluster.pass(seconds(2.0));
+    assert_eq!(cluster.status(), (vec![a, b], 1));
+}
+
+#[test]
 fn no_incarnation_number_that_a_member_claims_keeps_others_from_joining() {
     let edges = [1 << 30, (1 << 30) + (1 << 10), 1 << 31, u32::MAX - 100, u32::MAX - 1];
     for number in edges.into_iter().flat_map(|edge| [edge - 1, edge, edge + 1]) {

@@ -92,7 +92,8 @@ impl Target for HeadTarget {
 
     fn invent(&mut self) -> Option<HeadEvent> {
         let connection = ConnectionId(self.latest_connection.0.saturating_add_signed(self.rng().i64(-3..=1)));
-        Some(match self.rng().u8(..12) {
+        Some(match self.rng().u8(..13) {
+            12 => HeadEvent::HasAnotherHead(self.forger.invent()?),
             10 => HeadEvent::ClosedByKernel(connection),
             11 => HeadEvent::Refused(self.forger.invent()?),
             0 => HeadEvent::Closed(connection),

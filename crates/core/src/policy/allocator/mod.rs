@@ -205,7 +205,7 @@ impl Allocator {
         }
     }
 
-    fn remove_runner(&mut self, node: NodeId) {
+    pub fn remove_runner(&mut self, node: NodeId) {
         if self.runners.remove(&node).is_some() {
             self.pools.values_mut().for_each(|partition| partition.remove_node(node));
             self.is_stale = true;
