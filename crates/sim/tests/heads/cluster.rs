@@ -110,6 +110,13 @@ impl Cluster {
         (self.machine(node).is_paused, self.machine(node).connection) = (true, None);
     }
 
+    /// The same, but the head sees the connection close.
+    pub fn hang_up(&mut self, node: Incarnation) {
+        let connection = self.machine(node).connection.unwrap();
+        self.pause(node);
+        self.tell_head(HeadEvent::Closed(connection));
+    }
+
     pub fn power_off(&mut self, node: Incarnation) {
         self.machines.remove(&node.node);
     }

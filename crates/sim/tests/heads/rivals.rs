@@ -11,7 +11,7 @@ use crate::stepped::Stepped;
 fn with_a_rival() -> (Cluster, [Incarnation; 3]) {
     let (mut cluster, nodes @ [_, b, c]) = Cluster::of();
     for node in [b, c] {
-        cluster.pause(node);
+        cluster.hang_up(node);
     }
     for _ in 0..2 * LONGEST_CUT.as_secs() {
         cluster.pass(seconds(1.0));
