@@ -1,4 +1,4 @@
-# RB13: Some of the job's modules and package data do not reach another machine (open)
+# R154: Some of the job's modules and package data do not reach another machine (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ List every name without a dot. Move the `__file__` of a `__main__` that has a `_
 
 ## Tests
 
-The cases of RB13 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "module_by_its_name or data_beside_it"` runs those and their controls.
+The cases of R154 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "module_by_its_name or data_beside_it"` runs those and their controls.

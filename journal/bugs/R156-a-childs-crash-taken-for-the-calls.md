@@ -1,4 +1,4 @@
-# RB15: A pool of one worker forgets a call whose child crashed or overran (open)
+# R156: A pool of one worker forgets a call whose child crashed or overran (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Skip the report only if the error is no `TaskError`.
 
 ## Tests
 
-The cases of RB15 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k before_its_child_failed` runs those and their control.
+The cases of R156 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k before_its_child_failed` runs those and their control.

@@ -1,4 +1,4 @@
-# RB14: `as_completed` times out on results that are ready (open)
+# R155: `as_completed` times out on results that are ready (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -20,4 +20,4 @@ Before raising, make one round trip to the node, as a `wait` with `timeout=0` do
 
 ## Tests
 
-The cases of RB14 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "no_time_to_wait"` runs those and their controls.
+The cases of R155 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "no_time_to_wait"` runs those and their controls.

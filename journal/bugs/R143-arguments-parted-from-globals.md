@@ -1,4 +1,4 @@
-# RB2: The code in an argument is parted from the script's objects that it keeps (open)
+# R143: The code in an argument is parted from the script's objects that it keeps (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -24,4 +24,4 @@ Pickle arguments with references to the objects of the function's pickle, as a p
 
 ## Tests
 
-The cases of RB2 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "knows_its_own_default or sees_the_tasks_bump"` runs those and their controls.
+The cases of R143 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "knows_its_own_default or sees_the_tasks_bump"` runs those and their controls.

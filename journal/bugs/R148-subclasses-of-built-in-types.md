@@ -1,4 +1,4 @@
-# RB7: A global of a built-in kind is converted twice, or loses its attributes (open)
+# R148: A global of a built-in kind is converted twice, or loses its attributes (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ For the job's subclasses of built-in types, make the instance with the base's `_
 
 ## Tests
 
-The cases of RB7 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "built_in_kind"` runs those and their controls.
+The cases of R148 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "built_in_kind"` runs those and their controls.

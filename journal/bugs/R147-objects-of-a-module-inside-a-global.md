@@ -1,4 +1,4 @@
-# RB6: A module's object inside one of the script's values is a copy (open)
+# R147: A module's object inside one of the script's values is a copy (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Look for the homes of all of a piece's objects, as [W22](W22-objects-that-a-scri
 
 ## Tests
 
-The cases of RB6 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "modules_sentinel_is_itself or constant_of_a_modules_class"` runs those and their controls.
+The cases of R147 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "modules_sentinel_is_itself or constant_of_a_modules_class"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB3: A decorated task's defaults are copies of its module's objects (open)
+# R144: A decorated task's defaults are copies of its module's objects (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -18,8 +18,8 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 ## Proposed fix
 
-As for [RB1](RB1-a-decorated-tasks-generator.md): send the function by its name. Or add to its globals those that are the same objects as its defaults.
+As for [R142](R142-a-decorated-tasks-generator.md): send the function by its name. Or add to its globals those that are the same objects as its defaults.
 
 ## Tests
 
-The cases of RB3 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "objects_for_its_defaults"` runs those and their controls.
+The cases of R144 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "objects_for_its_defaults"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB11: An Executor's call cannot pickle an argument of the script's class (open)
+# R152: An Executor's call cannot pickle an argument of the script's class (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -20,4 +20,4 @@ Give that module a `__getattr__` that searches the worker's holders.
 
 ## Tests
 
-The cases of RB11 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "pickle_its_argument"` runs those and their controls.
+The cases of R152 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "pickle_its_argument"` runs those and their controls.

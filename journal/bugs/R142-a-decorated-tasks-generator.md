@@ -1,4 +1,4 @@
-# RB1: Workers draw the same numbers from a module's generator, if its task is decorated (open)
+# R142: Workers draw the same numbers from a module's generator, if its task is decorated (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Send a decorated function of an importable module by its name, and leave its glo
 
 ## Tests
 
-The cases of RB1 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "draw_different_numbers or its_modules_lock"` runs those and their controls.
+The cases of R142 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "draw_different_numbers or its_modules_lock"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB12: Two kinds of the script's typed classes cannot travel (open)
+# R153: Two kinds of the script's typed classes cannot travel (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Allow the metaclasses of `typing` and of the job's modules. Make a `TypedDict` f
 
 ## Tests
 
-The cases of RB12 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "typed_class_travels"` runs those and their controls.
+The cases of R153 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "typed_class_travels"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB10: A command that a call has started is killed when its pool ends (open)
+# R151: A command that a call has started is killed when its pool ends (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -20,4 +20,4 @@ Leave the process group of a pool's worker that has exited in order until its jo
 
 ## Tests
 
-The cases of RB10 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "command_that_a_call_has_started"` runs those and their controls.
+The cases of R151 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "command_that_a_call_has_started"` runs those and their controls.

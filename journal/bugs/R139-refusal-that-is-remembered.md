@@ -1,4 +1,4 @@
-# RA2: after one write error has passed, an owner takes no second copies for a minute (open)
+# R139: after one write error has passed, an owner takes no second copies for a minute (open)
 
 A loss. Found by a tester, in the review of 2abdb65e. The cause was read in the code, and no fix has been tried.
 

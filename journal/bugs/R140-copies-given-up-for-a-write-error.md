@@ -1,4 +1,4 @@
-# RA3: a `put` during a short write error makes an owner give up its second copies (open)
+# R140: a `put` during a short write error makes an owner give up its second copies (open)
 
 A loss. Found by a tester, in the review of 2abdb65e. The cause was read in the code, and no fix has been tried.
 
@@ -11,7 +11,7 @@ whose doubted inputs had just been dropped. Without the error nothing is lost. E
 ## Cause
 
 `Room::admit` asks owners for the room of second copies (`store/room.rs:160`, and `:200`) at the first refusal, before it looks at `is_disk_at_fault`.
-With no other node to take them they are freed, though the `put` would have waited for 5 minutes. [RA2](RA2-refusal-that-is-remembered.md) then keeps
+With no other node to take them they are freed, though the `put` would have waited for 5 minutes. [R139](R139-refusal-that-is-remembered.md) then keeps
 them away for a minute. The copy of a dropped value that has yet to reach the disk is a spare, and is simply evicted (`store/room.rs:243`).
 
 ## Proposed fix

@@ -1,4 +1,4 @@
-# RB8: `pkgutil.iter_modules` finds none of the job's plugins on another machine (open)
+# R149: `pkgutil.iter_modules` finds none of the job's plugins on another machine (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -20,4 +20,4 @@ Count `pkgutil` among the listers, and give the `Importer` an `iter_modules` tha
 
 ## Tests
 
-The cases of RB8 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "jobs_plugins"` runs those and their controls.
+The cases of R149 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "jobs_plugins"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB9: `Executor.shutdown` returns before its workers have ended (open)
+# R150: `Executor.shutdown` returns before its workers have ended (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Have every call report its node, so that `shutdown(wait=True)` waits for all the
 
 ## Tests
 
-The cases of RB9 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "print_to_their_own_files or database_is_free"` runs those and their controls.
+The cases of R150 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "print_to_their_own_files or database_is_free"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB5: A task's write to one global frame changes another (open)
+# R146: A task's write to one global frame changes another (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Move that rule into the pickler of functions and arguments, for an extension arr
 
 ## Tests
 
-The cases of RB5 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "one_global_frame"` runs those and their controls.
+The cases of R146 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "one_global_frame"` runs those and their controls.

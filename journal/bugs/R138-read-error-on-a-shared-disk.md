@@ -1,4 +1,4 @@
-# RA1: a read error that passes drops both copies of a doubted result (open)
+# R138: a read error that passes drops both copies of a doubted result (open)
 
 A loss. Found by a tester, in the review of 2abdb65e. The cause was read in the code, and no fix has been tried.
 

@@ -1,4 +1,4 @@
-# RB4: `from os import environ` gives a task a copy of the driver's environment (open)
+# R145: `from os import environ` gives a task a copy of the driver's environment (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -22,4 +22,4 @@ Send `os.environ`, `os.environb` and the current decimal context by reference, a
 
 ## Tests
 
-The cases of RB4 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "in_environ or decimal_context_sets"` runs those and their controls.
+The cases of R145 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "in_environ or decimal_context_sets"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RA4: a time limit does not end a task that loops over finished results (open)
+# R141: a time limit does not end a task that loops over finished results (open)
 
 A regression, and a very late end. Found by a tester, in the review of 2abdb65e. The cause was read in the code, and no fix has been tried.
 
