@@ -10,16 +10,18 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
+import itertools
 import math
 import sys
 import threading
 import warnings
-import weakref
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from types import CellType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenure import (
+    _expiry,
     _first_use,
     _globals,
     _heap,
@@ -32,7 +34,7 @@ from tenure import (
     _task_imports,
 )
 from tenure._edits import Heap, Left, Place, Watch, is_definition
-from tenure._native import checksum
+from tenure._native import ObjectRef, checksum
 from tenure._patches import Name, Patch, Refusal
 from tenure._patching import Patches
 from tenure._reach import Variable
@@ -42,7 +44,6 @@ _MANY_VERSIONS = 100
 _UNMENTIONED_VERSIONS = 8
 _UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
-_WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
 
 
@@ -88,7 +89,7 @@ class Caller:
         self._refused: set[Name] = set()
         self._unmentioned: set[Name] = set()
         self._logs = _first_use.Logs()
-        self._will_forget = False
+        self._is_in_use = False
 
     def is_explored(self) -> bool:
         return len(self.reach.names) == self._explored
@@ -96,7 +97,7 @@ class Caller:
     def update(self) -> None:
         """Sets `changes`."""
         _modules.note_unwatched()
-        watch = self._watch
+        watch, self._is_in_use = self._watch, True
         is_stale = watch is None or watch.has_changed()
         if not is_stale and self.is_explored() and watch is self._watch:
             return
@@ -114,22 +115,26 @@ class Caller:
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
 
-    def _forget_soon(self) -> None:
-        """The watch refers to the variables' values, and must not keep a dropped handle or view for long."""
-        if not self._is_task and not self._will_forget:
-            timer = threading.Timer(_WATCH_LIFE_S, _forget, [weakref.ref(self)])
-            timer.name, timer.daemon = "tenure-watch", True
-            with contextlib.suppress(RuntimeError):  # There is no thread to be had.
-                timer.start()
-                self._will_forget = True
-
-    def forget(self) -> None:
+    def published(self) -> Changes | None:
         with self._lock:
-            self._will_forget = False
-            if self._watch is None or self._watch.has_other_parts():
-                self._watch = None
-            else:
-                self._forget_soon()
+            if self._explored < 0 and self.changes is not inherited:  # They have expired.
+                self.update()
+            return self.changes
+
+    def expire(self) -> bool:
+        """The watch and the patches refer to the variables' values, and must not keep a dropped one."""
+        with self._lock:
+            was_in_use, self._is_in_use = self._is_in_use, False
+            if self._watch is None:
+                return False
+            has_handles = bool(_handles_in(self._own.values()))
+            if not self._watch.has_other_parts() and (was_in_use or not has_handles):
+                return True
+            if has_handles:
+                # No function has been pickled with these changes, so none can be taken for current.
+                self._explored, self._own, self.changes = -1, {}, Changes(0, (), {}, {}, {})
+            self._watch = None
+            return False
 
     @_pickling.despite_threads
     @_heap.without_collections()
@@ -154,8 +159,8 @@ class Caller:
         watch = Watch(heap, left, [] if self._is_task else [it.read() for it in logs])
         if self._is_task and not self._own:
             _unchanged = watch, self.reach.names.copy() if self._is_partial else None
-        if heap.modules:
-            self._forget_soon()
+        if _handles_in(self._own.values()) or (heap.modules and not self._is_task):
+            _expiry.expire_soon(self)
         return watch
 
     def _affordable(self, heap: Heap, left: Left) -> tuple[dict[Name, Patch], dict[int | Place, Refusal]]:
@@ -234,9 +239,8 @@ caller: Caller | None = None
 """A task has one from its first call on, if its worker has any of the job's modules."""
 
 
-def _forget(reference: "weakref.ref[Caller]") -> None:
-    if (known := reference()) is not None:
-        known.forget()
+def _handles_in(patches: Iterable[Patch]) -> list[ObjectRef[Any]]:
+    return [handle for it in patches for handle in it.handles]
 
 
 def _is_too_costly(name: Name) -> bool:
@@ -285,7 +289,7 @@ def set_caller(new: Caller | None) -> None:
 
 
 def current() -> Changes | None:
-    return inherited if caller is None else caller.changes
+    return inherited if caller is None else caller.published()
 
 
 def _is_changed(variable: Variable, is_thorough: bool) -> bool:
@@ -315,9 +319,13 @@ def _is_definition(value: object) -> bool:
 
 def enter_group(*fields: object) -> None:
     """It comes first in a function's pickle. A worker serves one group, so only its first task has work."""
+    from tenure import _session  # That module needs this one.
+
     global inherited
     changes = Changes(*fields)  # type: ignore[arg-type]
     if inherited is None:
+        if handles := _handles_in(itertools.chain(changes.final, *changes.earlier.values())):
+            _session.client().note_group_handles(handles)
         for name in filter(changes.first.get, changes.first.keys() & sys.modules.keys()):
             raise RuntimeError(
                 f"This node preloads {name}, which the caller imported after it had changed a module that "

@@ -151,6 +151,19 @@ class Resolver:
     def watch(self, ref: ObjectRef[T]) -> Future[T]:
         future: Future[T] = _TaskHandleFuture(self.client) if self.client.is_worker else _HandleFuture()
         interruptible(future)
+        try:
+            self._add(ref, future)
+        except BaseException:
+            # After an interrupt nobody has the future, but the answer must be collected for its pins to end.
+            for request, (_, each) in self._pending.copy().items():
+                if each is future:
+                    self.client.expire(request)
+            self._wake()
+            self.start()
+            raise
+        return future
+
+    def _add(self, ref: ObjectRef[T], future: Future[T]) -> None:
         with self._lock:
             # One native call does both, so that no interrupt can come between the request and its entry.
             self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
@@ -159,7 +172,6 @@ class Resolver:
         self.start()
         # This callback does not mean that a task is waiting.
         Future.add_done_callback(future, functools.partial(self._forget_if_cancelled, request))
-        return future
 
     def _forget_if_cancelled(self, request: int, future: Future[Any]) -> None:
         if future.cancelled():
@@ -227,5 +239,8 @@ def _outcome(value: Future[T]) -> Generator[Any, None, T]:
     import asyncio  # It is slow to import, and whoever awaits has done so.
 
     # What this returns is not to be trusted: Python 3.11 takes a task's `StopIteration` for a value.
-    yield from asyncio.wrap_future(value)
-    return value.result()
+    try:
+        yield from asyncio.wrap_future(value)
+        return value.result()
+    finally:
+        del value  # Its error's traceback would keep it in a cycle with the awaiting frames.

@@ -9,13 +9,14 @@ import builtins
 import functools
 import inspect
 import os
+import weakref
 from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
 
 from cloudpickle import cloudpickle
 
-from tenure import _changes, _classes, _globals, _lacking, _loaded, _modules, _put_globals, _session
+from tenure import _changes, _classes, _expiry, _globals, _lacking, _loaded, _modules, _put_globals, _session
 from tenure._code import sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
@@ -56,6 +57,9 @@ class _Function:
         """What it was last pickled with, or `None` if that may have changed."""
         self.expires = False
         """Whether its pickle is good only until the running task ends."""
+        self._is_in_use = False
+        self._users: dict[int, weakref.ref[RemoteFunction[Any]]] = {}
+        """Those that have a template with handles."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Function, (self.function, Uncompared(self._identity), _globals.home_of(self.function))
@@ -114,13 +118,32 @@ class _Function:
             caller.update()
         if sending.watch.has_changed():
             # Even if the new value equals the old, since tasks may have changed their copies of that.
-            self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None
+            self._drop_pickle()
         elif sending.has_old_settings or not sending.has_all_changes():
             self.sending = None
 
-    def _expire(self) -> None:
-        if self.sending is not None:
-            self.sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+    def _end_with_task(self) -> None:
+        if (sending := self.sending) is not None:
+            sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+
+    def note_user(self, user: "RemoteFunction[Any]") -> None:
+        """It has taken a template. If that has handles, the program may drop them and never call again."""
+        if (known := self._pickled) is None or known.code.has_handles:
+            self._users[id(user)], self._is_in_use = weakref.ref(user), True
+            _expiry.expire_soon(self)
+
+    def expire(self) -> bool:
+        """Takes its users' templates away. Unless one comes back for it, the pickle goes the next time."""
+        was_in_use, self._is_in_use = self._is_in_use, False
+        for key in list(self._users):
+            if (reference := self._users.pop(key, None)) and (user := reference()) is not None:
+                user._template = None
+        if not was_in_use and (known := self._pickled) is not None and known.code.has_handles:
+            self._drop_pickle()
+        return was_in_use
+
+    def _drop_pickle(self) -> None:
+        self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None
 
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
@@ -140,7 +163,7 @@ class _Function:
                 sending.may_be_reset or _has_state(self.function, set())
             )
             if self.expires:
-                _loaded.at_end.append(self._expire)
+                _loaded.at_end.append(self._end_with_task)
         return known
 
 
@@ -210,6 +233,7 @@ class RemoteFunction(Generic[Handles_co]):
             if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
                 known = self._function.template(client, self._options)
                 self._template = None if _is_kept_by_a_worker(known[0]) else known
+                self._function.note_user(self)
                 if self._function.expires and _classes.running is not None:
                     _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
             handles = client.submit(known[0], args, kwargs, known[1].is_current)

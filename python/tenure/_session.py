@@ -208,6 +208,8 @@ def _after_fork_in_parent() -> None:
 def _after_fork_in_child() -> None:
     global _lock
     _lock = threading.RLock()  # Whichever thread held it did not come along.
+    if current is not None:
+        current.leave_store()
 
 
 os.register_at_fork(

@@ -16,7 +16,6 @@ import sys
 import traceback
 import types
 from collections import deque
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -289,18 +288,23 @@ def _load_cause(report: _Report) -> BaseException | None:
             if not isinstance(cause, BaseException):  # Its `__reduce__` made something else.
                 continue
             with contextlib.suppress(Exception):
-                cause.__traceback__ = next(_detached_traceback(report.frames))
+                cause.__traceback__ = _detached_traceback(report.frames)
             return cause
     return None
 
 
-def _detached_traceback(frames: dict[str, Any] | None) -> Iterator[types.TracebackType | None]:
+def _detached_traceback(frames: dict[str, Any] | None) -> types.TracebackType | None:
     """Rebuilds a traceback, whose frames refer to the stack that they were made on.
 
     A suspended generator has no caller. Otherwise the exception would be in a cycle with its reader's stack,
     and every handle there would be held until the collector ran, which in an idle process is never.
     """
-    yield Traceback.from_dict(frames).as_traceback()
+    maker = (Traceback.from_dict(it).as_traceback() for it in [frames])
+    trace: types.TracebackType | None = next(maker)
+    # Closing it may give it a caller again, as in Python 3.12. So it stays suspended while the frames live.
+    for frame, _ in traceback.walk_tb(trace):
+        frame.f_globals["__tenure_maker__"] = maker
+    return trace
 
 
 class TaskErrorBase(TaskError):

@@ -72,7 +72,10 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
         failure = _pool.as_raised(error)
     finally:
         pool.end()
-    raise failure
+    try:
+        raise failure
+    finally:
+        del failure  # Its traceback would keep it in a cycle with this frame's handles.
 
 
 @remote(num_returns=2)

@@ -132,6 +132,7 @@ impl ReadMode {
 }
 
 impl Reads {
+    /// Returns how it has ended, if it has been answered at once.
     pub fn open(
         &mut self,
         id: ReadId,
@@ -140,7 +141,7 @@ impl Reads {
         enough: usize,
         mut known: impl Known,
         services: &mut Services,
-    ) {
+    ) -> Option<ReadEnd> {
         let reader = OwnerId { node: services.cx.me.node, process: id.process };
         let may_outlast_owner = mode == ReadMode::Get && results.iter().any(|result| result.owner != reader);
         let now = services.cx.now;
@@ -167,7 +168,9 @@ impl Reads {
         let failure = read.take_bite(id, &mut known, services).err();
         if failure.is_some() || read.short == 0 {
             note_if_provisional(id, failure.as_ref(), false, &mut services.cx);
-            return read.answer(id, failure, services);
+            let end = read.end_with(failure.as_deref().or(read.failure.as_deref()));
+            read.answer(id, failure, services);
+            return Some(end);
         }
         if may_outlast_owner {
             self.confirming.push_back((now + CONFIRM_OWNERS_EVERY, id));
@@ -175,6 +178,7 @@ impl Reads {
         self.busy.extend(read.has_steps().then_some(id));
         self.postponing.extend(read.is_postponing().then_some(id));
         self.open.insert(id, read);
+        None
     }
 
     pub fn is_open(&self, id: ReadId) -> bool {
@@ -367,12 +371,16 @@ impl Reads {
 
 impl Read {
     fn end(&self) -> Option<ReadEnd> {
-        match &self.failure {
-            _ if self.short > 0 && (self.failure.is_none() || self.mode != ReadMode::Get) => None,
-            Some(failure) if failure.cause == Cause::OwnerLost => Some(ReadEnd::OwnerLost),
-            Some(_) => Some(ReadEnd::Failed),
-            None if self.wants_all => Some(ReadEnd::Complete),
-            None => Some(ReadEnd::Enough),
+        let has_ended = self.short == 0 || (self.failure.is_some() && self.mode == ReadMode::Get);
+        has_ended.then(|| self.end_with(self.failure.as_deref()))
+    }
+
+    fn end_with(&self, failure: Option<&Failure>) -> ReadEnd {
+        match failure {
+            Some(failure) if failure.cause == Cause::OwnerLost => ReadEnd::OwnerLost,
+            Some(_) => ReadEnd::Failed,
+            None if self.wants_all => ReadEnd::Complete,
+            None => ReadEnd::Enough,
         }
     }
 

@@ -121,6 +121,18 @@ impl Client {
         Ok(self.session.channel.expect_heir()?.map(IntoRawFd::into_raw_fd))
     }
 
+    /// Call it in a forked child. Unless that has inherited a view, it then keeps none of the store's memory or disk.
+    fn leave_store(&self) -> PyResult<()> {
+        Ok(self.session.leave_store()?)
+    }
+
+    /// Tells a worker's node that only the worker's exit lets these go.
+    fn note_group_handles(&self, handles: Vec<Py<ObjectRef>>) -> PyResult<()> {
+        let results = handle::live(&handle::mentions(&handles)?).collect();
+        self.session.channel.post(Request::GroupHandles(results));
+        Ok(())
+    }
+
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let mut waited = Ok(());
         if let Role::Driver(embedded) = &self.role {

@@ -24,7 +24,7 @@ fn is_safe(attribute: &str) -> bool {
         "submit" | "put" | "get" | "wait" => true,
         // The package uses these to send calls and output and to load code, and shows a task none of their answers.
         "define" | "defined" | "session_key" | "running_task" | "want" | "print" | "expect_heir" => true,
-        "is_open" | "__class__" => true,
+        "note_group_handles" | "leave_store" | "is_open" | "__class__" => true,
         _ => false,
     }
 }

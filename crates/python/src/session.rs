@@ -95,6 +95,11 @@ impl Session {
         Ok(())
     }
 
+    /// Does nothing while the session is open, since only then does it read or write the store.
+    pub fn leave_store(&self) -> io::Result<()> {
+        if self.channel.is_open() { Ok(()) } else { self.arena.leave_unless_viewed() }
+    }
+
     /// Takes charge of the first hold on one of this process's own results.
     pub fn first_handle(&self, seq: Seq) -> ObjectRef {
         ObjectRef::holding(self.owner.result(seq), &self.channel)

@@ -51,6 +51,11 @@ impl Code {
         Ok(Self { pickle, handles, identity, time })
     }
 
+    #[getter]
+    fn has_handles(&self) -> bool {
+        !self.handles.is_empty()
+    }
+
     /// Whether the two have equal pickles, which mention the same handles.
     fn has_pickle_of(&self, py: Python<'_>, other: &Self) -> bool {
         let is_same = |(ours, theirs): (&Py<ObjectRef>, &Py<ObjectRef>)| ours.is(theirs);

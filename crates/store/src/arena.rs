@@ -15,6 +15,7 @@ use tenure_core::{DISK_BASE, Extent};
 
 use crate::Filler;
 use crate::calls::Calls;
+use crate::mapping::detach_descriptor;
 use crate::tier::{Tier, Writable, punch_hole};
 use crate::views::{Backing, Views};
 
@@ -132,6 +133,19 @@ impl Arena {
             offset = offset.max(next.offset + next.len);
         }
         Ok(())
+    }
+
+    /// For a forked child, which could otherwise keep the whole store of a killed parent. Unless it has a view, its
+    /// mappings become inaccessible and its descriptors lead nowhere. It must not use the arena again.
+    pub fn leave_unless_viewed(&self) -> io::Result<()> {
+        let Tiers { memory, writable_memory, views, backing, disk, .. } = &*self.0;
+        if Arc::strong_count(backing) > 1 {
+            return Ok(());
+        }
+        views.unmap();
+        memory.mapping.detach()?;
+        writable_memory.mapping.detach()?;
+        [&*memory.file, disk].into_iter().try_for_each(detach_descriptor)
     }
 
     /// The number of the system call that has waited longest for the disk, among this process's that still do.

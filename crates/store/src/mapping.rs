@@ -3,6 +3,7 @@
 
 use std::ffi::c_void;
 use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
@@ -43,6 +44,14 @@ impl Mapping {
         Ok(mapping)
     }
 
+    /// Lets go of the file, and keeps the addresses until it is dropped. Any later access faults.
+    pub(crate) fn detach(&self) -> io::Result<()> {
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        // SAFETY: this replaces only our own mapping. A stray access would fault, and never see other bytes.
+        unsafe { mmap_anonymous(self.base.cast(), self.len, ProtFlags::empty(), flags)? };
+        Ok(())
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -69,6 +78,16 @@ impl Mapping {
                 libc::madvise(start.cast(), BLOCK, MADV_COLLAPSE);
             }
         }
+    }
+}
+
+/// Lets go of the open file, and keeps the descriptor's number taken until its owner closes it.
+pub(crate) fn detach_descriptor(file: &File) -> io::Result<()> {
+    let nowhere = File::open("/dev/null")?;
+    // SAFETY: both descriptors are open, and both stay so.
+    match unsafe { libc::dup3(nowhere.as_raw_fd(), file.as_raw_fd(), libc::O_CLOEXEC) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(()),
     }
 }
 

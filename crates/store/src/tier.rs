@@ -21,7 +21,7 @@ const FAULT_AROUND_BYTES: u64 = 64 * 1024;
 #[derive(Debug)]
 pub(crate) struct Tier {
     pub(crate) file: Arc<File>,
-    mapping: Mapping,
+    pub(crate) mapping: Mapping,
 }
 
 impl Tier {
@@ -55,7 +55,7 @@ pub(crate) fn blocks_starting_in(Extent { offset, len }: Extent) -> impl Iterato
 /// A second, writable mapping of a tier whose file is as long as the mapping.
 #[derive(Debug)]
 pub(crate) struct Writable {
-    mapping: Mapping,
+    pub(crate) mapping: Mapping,
     /// A thread waits for another that is committing the same block. If both tried, it might get no huge page.
     committing: [Mutex<()>; 64],
 }

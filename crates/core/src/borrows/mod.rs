@@ -151,6 +151,12 @@ impl Borrows {
         }
     }
 
+    /// Asks to be listed, for a name whose load does not wait. Returns what that load is to take for the answer.
+    pub fn ask_silent_lender(&mut self, result: ResultId, cx: &mut Context) -> Option<Refusal> {
+        let refusal = self.list_now(result, cx).err();
+        refusal.or(self.loan_mut(result)?.is_pending().then_some(Refusal::OwnerLost))
+    }
+
     /// Tells the owner, so that it takes no handle that comes of this one for a gap, which would cost a worker.
     pub fn note_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
         self.unconfirmed.insert(result);

@@ -529,7 +529,8 @@ impl Node {
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());
-            if owns_nothing && self.services.processes.account(process).holds.is_empty() {
+            let borrows = !self.services.processes.account(process).holds.is_empty();
+            if owns_nothing && (!borrows || self.runner.may_retire_as_borrower(process)) {
                 self.runner.retire(process, &mut self.services.cx);
             }
         }

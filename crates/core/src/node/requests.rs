@@ -5,7 +5,8 @@ use super::group_ends::GroupWait;
 use crate::borrows::{Gate, Promise};
 use crate::context::Services;
 use crate::owner::Owners;
-use crate::reads::{Known, ReadId};
+use crate::reads::{Known, ReadEnd, ReadId};
+use crate::timing::PRESUME_LOST_AFTER;
 use crate::{
     Caller, Cover, Effect, Ending, Message, OwnerId, Payload, ProcessId, ReadMode, Refusal, Reply, Request,
     RequestId, ResultId, Violation, Wanter,
@@ -99,8 +100,10 @@ impl Node {
             }
             Request::Watch { request, result, mode } => {
                 let id = ReadId { process, request };
-                if self.open_read(id, mode, 1, vec![result]) {
-                    self.runner.on_watching(id);
+                match self.open_read(id, mode, 1, vec![result]) {
+                    None => self.runner.on_watching(id),
+                    Some(ReadEnd::OwnerLost) => self.runner.on_watch_lost(process, self.services.cx.now),
+                    Some(_) => {}
                 }
                 if mode == ReadMode::Get {
                     self.owners.of(process).expect("it is alive").read_ahead(&[result], &mut self.services);
@@ -123,6 +126,9 @@ impl Node {
             }
             Request::Name(result) => {
                 self.runner.on_named(process);
+                if account.holds.contains(result) {
+                    self.runner.on_named_a_loan(process, result);
+                }
                 // A dead handle's owner may be a node that nobody knows.
                 if result.owner.node == services.cx.me.node || account.holds.contains(result) {
                     services.cx.send(result.owner.node, Message::Named(result));
@@ -160,6 +166,7 @@ impl Node {
             Request::CollectUnread(request) => self.on_collect_unread(request),
             Request::FinishRepeats(request) => self.repeats.on_leaving(request, &mut services.cx),
             Request::Decline => self.runner.on_declined(process, &mut services.cx),
+            Request::GroupHandles(handles) => self.runner.on_group_handles(process, handles),
             Request::Stay => self.runner.on_stay(process, &services.cx),
             Request::Want { request, key } => {
                 if let Some(job) = self.runner.job_of(process) {
@@ -181,7 +188,7 @@ impl Node {
         mut results: Vec<ResultId>,
         cover: Cover,
     ) {
-        let Services { cx, borrows, processes, .. } = &mut self.services;
+        let Services { cx, borrows, locator, processes, .. } = &mut self.services;
         let (owner, account) = (self.owners.of(process).expect("it is alive"), processes.account(process));
         let me = OwnerId { node: cx.me.node, process };
         // Its own results are counted in its table. What is left is borrowed, or has been freed.
@@ -204,7 +211,17 @@ impl Node {
         }
         if let Some(request) = request {
             let by_name = cover == Cover::Name;
-            if !borrows.wait(Gate::Reply { process, request, by_name }, &results, cx) {
+            // The next tick would end this wait, and a list of names is loaded one by one.
+            let is_given_up = |result: &ResultId| {
+                locator.has_given_up_on(result.owner.node)
+                    && cx.suspicion.unproven(result.owner.node, cx.now) >= PRESUME_LOST_AFTER
+                    && (process != ProcessId::DRIVER || cx.suspicion.is_in_touch(cx.now))
+            };
+            if by_name && results.iter().all(is_given_up) {
+                let refused = results.iter().filter_map(|&it| Some((it, borrows.ask_silent_lender(it, cx)?)));
+                let refused = refused.collect();
+                self.answer_hold(process, request, by_name, refused);
+            } else if !borrows.wait(Gate::Reply { process, request, by_name }, &results, cx) {
                 let refused = results.iter().filter_map(|&it| Some((it, borrows.refusal(it)?))).collect();
                 self.answer_hold(process, request, by_name, refused);
             }
@@ -241,22 +258,28 @@ impl Node {
     }
 
     fn on_read(&mut self, id: ReadId, mode: ReadMode, enough: usize, results: Vec<ResultId>) {
-        if self.open_read(id, mode, enough, results) {
+        if self.open_read(id, mode, enough, results).is_none() {
             self.runner.on_read_waits(id, &mut self.services.cx);
         }
     }
 
-    /// Returns whether the read has to wait.
-    fn open_read(&mut self, id: ReadId, mode: ReadMode, enough: usize, results: Vec<ResultId>) -> bool {
+    /// Returns how the read has ended, unless it has to wait.
+    fn open_read(
+        &mut self,
+        id: ReadId,
+        mode: ReadMode,
+        enough: usize,
+        results: Vec<ResultId>,
+    ) -> Option<ReadEnd> {
         if mode == ReadMode::Get || (mode == ReadMode::Wait { fetch: true } && enough >= results.len()) {
             self.runner.on_read(OwnerId { node: self.services.cx.me.node, process: id.process }, &results);
         }
         self.take_bearings_for_read(id.process, &results);
-        self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
+        let end = self.reads.open(id, mode, results, enough, known_to(&mut self.owners), &mut self.services);
         if self.runner.is_timed(id.process, self.services.cx.now) {
             self.reads.ask_if_finished(id, &mut self.services);
         }
-        self.reads.is_open(id)
+        end
     }
 }
 

@@ -39,6 +39,8 @@ pub(super) struct HeldAnswer {
     since: Time,
     needs_cpu: bool,
     is_owner_lost: bool,
+    /// It has neither failed nor got all its results. Every wait for watches ends so.
+    is_partial: bool,
     /// It has timed out, and its task has been polling for long enough to be taken for waiting.
     is_poll: bool,
     /// A poll lets heirs go first.
@@ -93,7 +95,10 @@ impl Runner {
     /// Returns whether the read blocks a task. If so, [`Signal::Resumed`] will say when to answer it.
     pub fn hold_answer(&mut self, read: ReadId, end: ReadEnd, now: Time) -> bool {
         let Some(worker) = self.pool.get_mut(read.process) else { return false };
-        worker.watches.remove(&read.request);
+        if worker.watches.remove(&read.request) && end == ReadEnd::OwnerLost {
+            self.on_watch_lost(read.process, now);
+        }
+        let worker = self.pool.worker(read.process);
         // If another of its threads has lent what the task holds, this one must not go on without it.
         if worker.side_reads.on_ended(read.request, end, now) && !worker.reads.is_empty() {
             worker.reads.insert(read.request);
@@ -101,8 +106,11 @@ impl Runner {
         if !worker.reads.contains(&read.request) {
             return false;
         }
-        let (needs_cpu, is_owner_lost) =
-            (matches!(end, ReadEnd::Complete | ReadEnd::Enough), end == ReadEnd::OwnerLost);
+        let is_partial = matches!(end, ReadEnd::Enough | ReadEnd::Expired);
+        let follows_a_loss =
+            is_partial && worker.watch_lost_at.is_some_and(|since| now - since < LONGEST_LOAN);
+        let is_owner_lost = end == ReadEnd::OwnerLost || follows_a_loss;
+        let needs_cpu = matches!(end, ReadEnd::Complete | ReadEnd::Enough) && !is_owner_lost;
         worker.has_given_up |= end != ReadEnd::Complete;
         if let Some(held) = self.held_answers.iter_mut().find(|held| held.read == read) {
             (held.needs_cpu, held.is_owner_lost) =
@@ -119,10 +127,23 @@ impl Runner {
             since: now,
             needs_cpu,
             is_owner_lost,
+            is_partial,
             is_poll,
             yields: is_poll,
         });
         true
+    }
+
+    /// A future or `as_completed` has met a lost owner. The task waits for those through other reads, which have no results
+    /// and may begin before or after this. One thread settles all futures, so any of those reads could hold up the news.
+    pub fn on_watch_lost(&mut self, process: ProcessId, now: Time) {
+        let Some(worker) = self.pool.get_mut(process) else { return };
+        worker.watch_lost_at = Some(now);
+        for held in
+            self.held_answers.iter_mut().filter(|held| held.read.process == process && held.is_partial)
+        {
+            (held.needs_cpu, held.is_owner_lost) = (false, true);
+        }
     }
 
     /// Whether a task that polls should now hurry this result. Its reads may be too short for any tick to find one open.

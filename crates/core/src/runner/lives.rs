@@ -8,7 +8,7 @@ use super::worker::{Doom, State};
 use super::{Runner, dispatch, long_runs, outputs};
 use crate::context::{Context, Services, Signal};
 use crate::memoirs::Stint;
-use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, SpanEnd};
+use crate::{Effect, Ending, Exit, Outcome, OwnerId, ProcessId, Reply, ResultId, SpanEnd};
 
 /// After this many workers have died or frozen before starting an attempt, its owner is told to try another node.
 const FALSE_STARTS_LIMIT: u8 = 3;
@@ -205,6 +205,23 @@ impl Runner {
         if let Some(worker) = self.pool.get_mut(process) {
             worker.has_named = true;
         }
+    }
+
+    pub fn on_named_a_loan(&mut self, process: ProcessId, result: ResultId) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.has_named_a_loan |= !worker.group_handles.contains(&result);
+        }
+    }
+
+    pub fn on_group_handles(&mut self, process: ProcessId, handles: Vec<ResultId>) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.group_handles.extend(handles);
+        }
+    }
+
+    /// Whether an idle worker that owns nothing is retired though it borrows.
+    pub fn may_retire_as_borrower(&self, process: ProcessId) -> bool {
+        self.pool.may_retire_as_borrower(process)
     }
 
     /// Retires the idle workers that will get no more tasks, whatever they own or hold. One that has declined a task may

@@ -276,8 +276,21 @@ impl Pool {
         let mut stale: Vec<_> = long(State::Idle).filter(may_go).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();
         let unused = stale.partition_point(|(since, _)| now - *since >= UNUSED_AFTER);
-        let idle = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id);
-        idle.chain(long(State::Suspended).map(|worker| worker.id)).collect()
+        let mut idle: Vec<_> = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id).collect();
+        // No node knows whether such a group will get another call, and its workers keep its values for as long as they live.
+        let keeps_values = |it: &&Worker| !it.group_handles.is_empty() && !it.is_stateful();
+        let expired = long(State::Idle).filter(keeps_values).filter(|it| now - it.since >= SURPLUS_AFTER);
+        let expired: Vec<_> = expired.map(|it| it.id).filter(|id| !idle.contains(id)).collect();
+        idle.extend(expired.into_iter().chain(long(State::Suspended).map(|worker| worker.id)));
+        idle
+    }
+
+    /// A later task can reach a handle that an earlier one has left in a variable, so a worker that borrows usually stays.
+    /// But a job may have any number of groups, and never use one again. A new worker serves a later call or a rebuild.
+    pub fn may_retire_as_borrower(&self, id: ProcessId) -> bool {
+        let worker = &self.workers[&id];
+        let is_replaceable = worker.group.is_some() && !worker.is_stateful() && !worker.has_named_a_loan;
+        is_replaceable && (!worker.group_handles.is_empty() || self.is_crowded())
     }
 }
 

@@ -37,6 +37,10 @@ pub(super) struct Worker {
     pub has_declined: bool,
     /// It has pickled a handle outside the runtime, or some process has pickled one that it owns.
     pub has_named: bool,
+    /// See [`Request::GroupHandles`](crate::Request::GroupHandles).
+    pub group_handles: BTreeSet<ResultId>,
+    /// It has pickled a borrowed handle other than those, and may have the only hold behind that name.
+    pub has_named_a_loan: bool,
     pub state: State,
     /// When it entered that state, or began its running task.
     pub since: Time,
@@ -56,6 +60,8 @@ pub(super) struct Worker {
     pub lease_waits: Vec<LeaseWait>,
     /// The running task has stopped waiting for something that may still be running, with what it has lent.
     pub has_given_up: bool,
+    /// When a watch last ended for a lost owner, during the running task.
+    pub watch_lost_at: Option<Time>,
     /// When it last gave up its CPU.
     pub blocked_since: Time,
     /// When the last of those reads was answered.
@@ -137,6 +143,8 @@ impl Worker {
             is_dismissed: false,
             has_declined: false,
             has_named: false,
+            group_handles: BTreeSet::new(),
+            has_named_a_loan: false,
             state: State::Starting(first),
             since: now,
             imports: ImportClock::default(),
@@ -149,6 +157,7 @@ impl Worker {
             polling: None,
             lease_waits: Vec::new(),
             has_given_up: false,
+            watch_lost_at: None,
             blocked_since: now,
             resumed: now,
             hurry_at: now,
@@ -204,7 +213,7 @@ impl Worker {
         self.reads.clear();
         self.side_reads = SideReads::default();
         self.has_stray_reads = !self.watches.is_empty();
-        (self.polling, self.has_given_up) = (None, false);
+        (self.polling, self.has_given_up, self.watch_lost_at) = (None, false, None);
     }
 
     pub fn is_stateful(&self) -> bool {

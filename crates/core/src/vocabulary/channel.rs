@@ -128,6 +128,8 @@ pub enum Request {
     /// Answers a `Run`, which the worker leaves unclaimed. It runs no more tasks, because an interrupt or a fault has cut
     /// its user's code short, and what that code keeps for later tasks may be half made.
     Decline,
+    /// The state that makes this worker one of its group has these handles, and only its exit ends those holds.
+    GroupHandles(Vec<ResultId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

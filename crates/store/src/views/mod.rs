@@ -84,6 +84,13 @@ enum Mode {
 }
 
 impl Views {
+    /// It never waits, since in a forked child the thread that has the lock may not exist.
+    pub(crate) fn unmap(&self) {
+        if let Ok(mut mode) = self.0.try_lock() {
+            *mode = Mode::Private;
+        }
+    }
+
     /// `None` once it has been written to, or if it cannot be made.
     fn shared_mapping(&self, memory: &File) -> Option<Arc<SharedMapping>> {
         let mut mode = self.0.lock().unwrap_or_else(PoisonError::into_inner);
