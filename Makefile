@@ -9,6 +9,7 @@ LOCK := requirements-dev.txt
 SEEDS ?= 4000
 CHAOS_SEED ?= 1
 FUZZ_SECONDS ?= 600
+SOAK_SECONDS ?= 600
 HOSTILE_SEEDS ?= 20000
 # A fault scenario takes about three cores, and its time limits assume that it has them.
 JOBS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 8 ? 8 : n )))
@@ -19,7 +20,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-bugs test-acceptance \
-	test-saturation test-slurm test-chaos test-audit test-promises test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
+	test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -64,6 +65,9 @@ test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short
 
 test-saturation: install $(VENV)/.tools ## Long: five minutes of full cores and 200 MB transfers
 	$(BIN)/pytest -m saturation
+
+test-soak: install $(VENV)/.tools ## Long: SOAK_SECONDS of jobs and faults, after which nothing may have leaked
+	PYTHONPATH=tests:acceptance $(BIN)/python tests/soak.py --seconds $(SOAK_SECONDS)
 
 test-slurm: install ## Long: deploy/tenure.sbatch on a real Slurm, in namespaces of its own (needs root and slurm-wlm)
 	PATH=$(abspath $(BIN)):$$PATH tests/slurm.sh

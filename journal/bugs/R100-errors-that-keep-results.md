@@ -1,4 +1,4 @@
-# R100: a caught error keeps results (open)
+# R100: a caught error keeps results
 
 Found by a tester of the clients, at e9aff426.
 
@@ -14,8 +14,8 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Both frames delete the variable that led back to the error.
 
 ## Tests
 
-The 2 cases of R100 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. `pytest --runxfail tests/bugs -k "freed_after_an_error"` runs those and their controls.
+`pytest tests/bugs -k "freed_after_an_error or no_cache_of_the_runtime"`.

@@ -1,4 +1,4 @@
-# R65: a handle in a module's variable leaks its value and its workers (open)
+# R65: a handle in a module's variable leaks its value and its workers
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,21 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A worker tells its node which handles came with its group's changes (`Request::GroupHandles`). The node retires such a worker once it
+has been idle for 10 s, whatever it borrows, if it owns nothing and has no thread. No node can know that a group will get no more calls, and
+none needs to: a later call or a rebuild starts a new worker, from a function that has the handles itself.
+
+Any other worker that borrows stays, since a later task can reach a handle that an earlier one has left in a variable. Only a crowded node
+retires the idle ones of a group, which bounds their number. A worker that has pickled a borrowed handle other than its group's
+always stays while it borrows, since it may have the only hold behind that name.
+
+The caller drops its own patches by the timer of [R68](R68-handles-in-deleted-globals.md). See also [the table](../where-the-runtime-holds.md).
 
 ## Tests
 
-The 2 cases of R65 in `tests/bugs/open.txt`, from `test_attempts.py` and `test_holding.py`. `pytest --runxfail tests/bugs -k "variable_used_to_hold or variable_no_longer_has"` runs those and their controls.
+`pytest tests/bugs -k "variable_used_to_hold or variable_no_longer_has"`, and the first three tests of `tests/bugs/test_letting_go.py`.
+
+## Cost
+
+A job with a handle in a module's variable starts new workers after a pause of 10 s, and loses what the old ones had cached.
+The protocol has one more request.

@@ -1,4 +1,4 @@
-# R68: a handle in a global stays held after `del` (open)
+# R68: a handle in a global stays held after `del`
 
 Found by a tester, in the review of e9aff426.
 
@@ -16,8 +16,18 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+**In the caller**, one timer (`_expiry.py`) empties each cache that has handles, once no call has used it for 5 to 10 s: a function's pickle, its
+watch and its templates, and the caller's patches. It does not ask whether the program still has the handle. If so, the program
+holds it, and the next call pickles it again. Pending tasks and recipes have holds of their own.
+
+**In a worker**, the collection that is due 5 s after a task is made by another thread after 10 s, if the next task is still running
+(`worker/collection.rs`). See also [the table](../where-the-runtime-holds.md).
 
 ## Tests
 
-The 3 cases of R68 in `tests/bugs/open.txt`, from `test_client.py` and `test_holding.py`. `pytest --runxfail tests/bugs -k "script_has_deleted or during_the_workers_next_task or drops_the_global"` runs those and their controls.
+`pytest tests/bugs -k "script_has_deleted or during_the_workers_next_task or drops_the_global or no_cache_of_the_runtime"`.
+
+## Cost
+
+A function that has handles is pickled again after a pause in its calls, and the modules are compared again if their changes have any.
+A task of over 5 s may be stopped once for a collection, in which finalizers run on another thread, even if it has disabled the collector.

@@ -1,4 +1,4 @@
-# R70: a killed driver's store stays in memory if it had forked, and a cancel can pin a value (open)
+# R70: a killed driver's store stays in memory if it had forked, and a cancel can pin a value
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,12 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A child that Python forks, and that has inherited no view, replaces the store's mappings and descriptors with ones that lead nowhere
+(`Arena::leave_unless_viewed`). A child that has a view still keeps the whole store of a killed driver, until it exits.
+
+If `future()` is interrupted, it expires its request and starts the resolver's thread, which collects the answer and ends its pins.
 
 ## Tests
 
-The 2 cases of R70 in `tests/bugs/open.txt`, from `test_holding.py`. `pytest --runxfail tests/bugs -k "had_forked_a_pool or cancelled_tasks_that_were_reading"` runs those and their controls.
+`pytest tests/bugs -k "had_forked_a_pool or cancelled_tasks_that_were_reading or forked_child_keeps_the_store"`, and the row
+"an interrupted future" in `tests/bugs/test_letting_go.py`.

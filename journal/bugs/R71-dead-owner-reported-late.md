@@ -15,8 +15,21 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A name is loaded at once, as unconfirmed, while its node has given up on the owner. That is what the next tick would have made of it.
+
+When a watch ends for a lost owner, the task's waits for its watches are not held for what it has lent: those that are held already,
+and those that end in the next 10 s. The watch and the wait are separate requests, which may come in either order.
+
+**What remains:** `pickle.loads` learns of each owner only when it comes to that owner's first name. So a pickle with the handles of
+several silent owners waits 6 to 8 s for each, until a head's verdict. Loading without waiting would end that, but a live owner could then free a
+result after its name had been loaded.
 
 ## Tests
 
-The 4 cases of R71 in `tests/bugs/open.txt`, from `test_holding.py`. `pytest --runxfail tests/bugs -k "pickled_list_of_a_dead_owners or has_lent_its_licence"` runs those and their controls.
+`pytest tests/bugs -k "pickled_list_of_a_dead_owners or has_lent_its_licence or every_way_to_wait"`. The last has eight ways to wait, for one handle
+and a thousand, in a driver, a task, and a task that has lent a licence, with a head and without.
+`test_names_of_several_dead_owners_fail_in_time` shows what remains.
+
+## Cost
+
+For 10 s after such an error, a task that leaves a wait early goes on beside its borrower at once.

@@ -118,6 +118,9 @@ HOLDERS = {
 
         asyncio.run(main(handle))
     """,
+    "an abandoned as_completed": """
+        next(tenure.as_completed([fail.remote(0), handle, fail.options(resources={"nowhere": 1}).remote(0)]))
+    """,
     "an interrupted future": """
         def interrupt(thread):
             threading.Thread.start = start
@@ -370,3 +373,27 @@ def test_every_way_to_wait_hears_of_a_dead_owner_in_time(site, fault):
         owners_node.kill()
     (folder / "dead").touch()
     assert site.watch(lambda: not rows_without("heard"), OWNER_LOST_LIMIT_S), rows_without("heard")
+
+
+def test_names_of_several_dead_owners_fail_in_time(site):
+    """`pickle.loads` waits for each owner in turn."""
+    site.add_nodes()
+    source = "import pickle\nhandle = tenure.put(1)\nreport(pickle.dumps(handle).hex())\npause()"
+    owners = [site.start(source) for _ in range(3)]
+    names = [owner.read() for owner in owners]
+    reader = site.start(f"""
+        import pickle
+
+        class Name(str):
+            def __reduce__(self):
+                return pickle.loads, (bytes.fromhex(self),)
+
+        report(run(abs, -1))
+        pause()
+        report(outcome(lambda: tenure.get(pickle.loads(pickle.dumps([*map(Name, {names!r})])))))
+    """)
+    reader.read()
+    for machine in (site.cluster.head, *owners):
+        machine.kill()
+    reader.go_on()
+    assert site.watch(lambda: reader.reports()[1:] == ["error"], OWNER_LOST_LIMIT_S)
