@@ -1,8 +1,8 @@
 """Runs programs that drop their handles, under faults, and checks that the machine is then as it was.
 
-It measures from outside the runtime, through /proc and the nodes' folders, since `tenure status` does not see
-a store that only a forked child keeps. It measures while the last driver is alive and idle, because the end of
-a job would hide what that job has leaked.
+It measures from outside the runtime, through /proc and the nodes' folders, since `tenure status` does not
+see a store that only a forked child keeps. It measures while the last driver is alive and idle, because the
+end of a job would hide what that job has leaked.
 """
 
 import argparse

@@ -20,7 +20,11 @@ A child that Python forks, and that has inherited no view, replaces the store's 
 
 If `future()` is interrupted, it expires its request and starts the resolver's thread, which collects the answer and ends its pins.
 
+The tester's case then showed a second cause: about one cancel in 2,000 was lost, so its task ran on and held the value. Python discards an interrupt
+that is raised in a finalizer, and the worker now raises it again. And one inside `Thread.start` can turn into a `RuntimeError`, which the resolver took for a lack of threads.
+
 ## Tests
 
+`test_a_task_is_cancelled_though_its_interrupt_comes_at_a_bad_moment`,
 `pytest tests/bugs -k "had_forked_a_pool or cancelled_tasks_that_were_reading or forked_child_keeps_the_store"`, and the row
 "an interrupted future" in `tests/bugs/test_letting_go.py`.

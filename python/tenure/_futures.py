@@ -91,10 +91,14 @@ class OnDemandThread:
         if self._working.locked():
             return
         thread = threading.Thread(target=self.run, args=(step, has_work), name=self._name, daemon=True)
+        handled = sys.exception()
         try:
             thread.start()
             self._started = [*filter(threading.Thread.is_alive, self._started), thread]
-        except RuntimeError:  # The program has ended, say. An earlier thread may be about to take the work.
+        except RuntimeError as error:
+            if error.__context__ is not handled:  # An interrupt has upset the lock that `start` waits on.
+                raise (error.__context__ or error) from None
+            # The program has ended, say. An earlier thread may be about to take the work.
             while has_work() and not self._working.locked():
                 if not any(it.is_alive() for it in self._started):
                     raise

@@ -121,15 +121,39 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
+    _handle_interrupts(worker)
+
+
+def _handle_interrupts(worker: Worker) -> None:
+    """Python discards one that is raised in a finalizer. The task would run on, so it is raised again."""
+    report_discarded = sys.unraisablehook
+    interrupted = discarded = None  # Each is the latest turn that was.
 
     def interrupt(number: int, frame: FrameType | None) -> None:
-        if _is_importing(frame):
+        nonlocal interrupted, discarded
+        turn = Worker.turn_of_thread()
+        if _is_importing(frame) or (frame is not None and frame.f_code is on_discarded.__code__):
             # A module that is left half imported would fail the tasks that come after this one.
             _thread.start_new_thread(_interrupt_soon, (threading.get_ident(),))
-        elif worker.take_interrupt():
+        elif worker.take_interrupt() or (turn is not None and turn == discarded and _is_running(worker)):
+            interrupted, discarded = turn, None
             raise KeyboardInterrupt
 
+    def on_discarded(unraisable: Any) -> None:
+        nonlocal discarded
+        is_ours = unraisable.exc_type is KeyboardInterrupt and interrupted is not None
+        if is_ours and interrupted == Worker.turn_of_thread():
+            discarded = interrupted
+            _thread.start_new_thread(_interrupt_soon, (main,))
+        else:
+            report_discarded(unraisable)
+
+    main, sys.unraisablehook = threading.get_ident(), on_discarded
     signal.signal(INTERRUPT, interrupt)
+
+
+def _is_running(worker: Worker) -> bool:
+    return worker.client.is_open and worker.client.running_task() is not None
 
 
 def _die_with_subprocesses() -> None:

@@ -276,6 +276,45 @@ def test_a_forked_child_keeps_the_store_only_if_it_has_a_view(site):
     assert driver.read() == [[[True, 1 << 20], False, 1 << 20]] * 2
 
 
+@pytest.mark.parametrize("place", ["finalizer", "start_of_a_thread"])
+def test_a_task_is_cancelled_though_its_interrupt_comes_at_a_bad_moment(site, place):
+    """It would otherwise run on, and hold its arguments."""
+    site.add_nodes()
+    sign = site.root / "waiting"
+    driver = site.start(f"""
+        import pathlib, threading
+
+        def wait_for_the_interrupt(_):
+            pathlib.Path({str(sign)!r}).touch()
+            for _ in range(900):
+                time.sleep(0.1)
+
+        def start_with_a_lock_released(thread):
+            threading.Thread.start = real_start
+            with (lock := threading.Lock()):
+                lock.release()
+                wait_for_the_interrupt(thread)
+
+        @tenure.remote
+        def work(handles):
+            global real_start
+            if {place == "finalizer"}:
+                type("Slow", (), {{"__del__": wait_for_the_interrupt}})()
+            else:
+                real_start, threading.Thread.start = threading.Thread.start, start_with_a_lock_released
+                handles[0].future()
+            for _ in range(900):
+                time.sleep(0.1)
+
+        task = work.remote([tenure.put(0)])
+        while not os.path.exists({str(sign)!r}):
+            time.sleep(0.05)
+        tenure.cancel(task)
+        report(run(abs, -1))  # The node has one CPU.
+    """)
+    assert driver.read() == 1
+
+
 WAYS = ["get", "wait", "as_completed", "await", "future", "futures.wait", "callback", "pickle.loads"]
 
 
