@@ -198,6 +198,7 @@ def _positive(option: str, value: object) -> float:
 
 def _before_fork() -> None:
     _forking.pipe = None if current is None else current.expect_heir()
+    _forking.has_store = is_initialized()
 
 
 def _after_fork_in_parent() -> None:
@@ -208,7 +209,8 @@ def _after_fork_in_parent() -> None:
 def _after_fork_in_child() -> None:
     global _lock
     _lock = threading.RLock()  # Whichever thread held it did not come along.
-    if current is not None:
+    # Not in a grandchild, whose parent may have closed the store's descriptors and used their numbers again.
+    if current is not None and vars(_forking).pop("has_store", False):
         current.leave_store()
 
 

@@ -291,6 +291,7 @@ def test_a_task_is_cancelled_though_its_interrupt_comes_at_a_bad_moment(site, pl
 
         def start_with_a_lock_released(thread):
             threading.Thread.start = real_start
+            thread.start()
             with (lock := threading.Lock()):
                 lock.release()
                 wait_for_the_interrupt(thread)
