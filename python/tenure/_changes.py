@@ -10,15 +10,13 @@ base run would be there in the stressed one.
 import contextlib
 import functools
 import importlib
-import itertools
 import math
 import sys
 import threading
 import warnings
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from types import CellType
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from tenure import (
     _expiry,
@@ -34,7 +32,7 @@ from tenure import (
     _task_imports,
 )
 from tenure._edits import Heap, Left, Place, Watch, is_definition
-from tenure._native import ObjectRef, checksum
+from tenure._native import checksum
 from tenure._patches import Name, Patch, Refusal
 from tenure._patching import Patches
 from tenure._reach import Variable
@@ -121,13 +119,16 @@ class Caller:
                 self.update()
             return self.changes
 
+    def _has_handles(self) -> bool:
+        return any(it.handles for it in self._own.values())
+
     def expire(self) -> bool:
         """The watch and the patches refer to the variables' values, and must not keep a dropped one."""
         with self._lock:
             was_in_use, self._is_in_use = self._is_in_use, False
             if self._watch is None:
                 return False
-            has_handles = bool(_handles_in(self._own.values()))
+            has_handles = self._has_handles()
             if not self._watch.has_other_parts() and (was_in_use or not has_handles):
                 return True
             if has_handles:
@@ -159,7 +160,7 @@ class Caller:
         watch = Watch(heap, left, [] if self._is_task else [it.read() for it in logs])
         if self._is_task and not self._own:
             _unchanged = watch, self.reach.names.copy() if self._is_partial else None
-        if _handles_in(self._own.values()) or (heap.modules and not self._is_task):
+        if self._has_handles() or (heap.modules and not self._is_task):
             _expiry.expire_soon(self)
         return watch
 
@@ -239,10 +240,6 @@ caller: Caller | None = None
 """A task has one from its first call on, if its worker has any of the job's modules."""
 
 
-def _handles_in(patches: Iterable[Patch]) -> list[ObjectRef[Any]]:
-    return [handle for it in patches for handle in it.handles]
-
-
 def _is_too_costly(name: Name) -> bool:
     return _versions[name] > _UNMENTIONED_VERSIONS or _bytes[name] > _UNMENTIONED_BYTES
 
@@ -319,13 +316,9 @@ def _is_definition(value: object) -> bool:
 
 def enter_group(*fields: object) -> None:
     """It comes first in a function's pickle. A worker serves one group, so only its first task has work."""
-    from tenure import _session  # That module needs this one.
-
     global inherited
     changes = Changes(*fields)  # type: ignore[arg-type]
     if inherited is None:
-        if handles := _handles_in(itertools.chain(changes.final, *changes.earlier.values())):
-            _session.client().note_group_handles(handles)
         for name in filter(changes.first.get, changes.first.keys() & sys.modules.keys()):
             raise RuntimeError(
                 f"This node preloads {name}, which the caller imported after it had changed a module that "

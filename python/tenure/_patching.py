@@ -144,6 +144,10 @@ def enter(patches: Patches, of_imports: dict[str, Patches], unneeded: Iterable[s
     spared.update(unneeded)
     if patches or of_imports:
         _heap.kept = {key: it for key, (it, _) in _heap.read(_heap.loaded_roots().values()).items()}
+    if handles := [it for each in (patches, *of_imports.values()) for patch in each for it in patch.handles]:
+        from tenure import _session  # That module needs this one.
+
+        _session.client().note_group_handles(handles)
     _catch_up()
 
 
