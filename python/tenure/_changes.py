@@ -14,12 +14,12 @@ import math
 import sys
 import threading
 import warnings
-import weakref
 from collections import Counter, defaultdict
 from types import CellType
 from typing import NamedTuple
 
 from tenure import (
+    _expiry,
     _first_use,
     _globals,
     _heap,
@@ -42,7 +42,6 @@ _MANY_VERSIONS = 100
 _UNMENTIONED_VERSIONS = 8
 _UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
-_WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
 
 
@@ -88,7 +87,7 @@ class Caller:
         self._refused: set[Name] = set()
         self._unmentioned: set[Name] = set()
         self._logs = _first_use.Logs()
-        self._will_forget = False
+        self._is_in_use = False
 
     def is_explored(self) -> bool:
         return len(self.reach.names) == self._explored
@@ -96,7 +95,7 @@ class Caller:
     def update(self) -> None:
         """Sets `changes`."""
         _modules.note_unwatched()
-        watch = self._watch
+        watch, self._is_in_use = self._watch, True
         is_stale = watch is None or watch.has_changed()
         if not is_stale and self.is_explored() and watch is self._watch:
             return
@@ -114,22 +113,29 @@ class Caller:
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
 
-    def _forget_soon(self) -> None:
-        """The watch refers to the variables' values, and must not keep a dropped handle or view for long."""
-        if not self._is_task and not self._will_forget:
-            timer = threading.Timer(_WATCH_LIFE_S, _forget, [weakref.ref(self)])
-            timer.name, timer.daemon = "tenure-watch", True
-            with contextlib.suppress(RuntimeError):  # There is no thread to be had.
-                timer.start()
-                self._will_forget = True
-
-    def forget(self) -> None:
+    def published(self) -> Changes | None:
         with self._lock:
-            self._will_forget = False
-            if self._watch is None or self._watch.has_other_parts():
-                self._watch = None
-            else:
-                self._forget_soon()
+            if self._explored < 0 and self.changes is not inherited:  # They have expired.
+                self.update()
+            return self.changes
+
+    def _has_handles(self) -> bool:
+        return any(it.handles for it in self._own.values())
+
+    def expire(self) -> bool:
+        """The watch and the patches refer to the variables' values, and must not keep a dropped one."""
+        with self._lock:
+            was_in_use, self._is_in_use = self._is_in_use, False
+            if self._watch is None:
+                return False
+            has_handles = self._has_handles()
+            if not self._watch.has_other_parts() and (was_in_use or not has_handles):
+                return True
+            if has_handles:
+                # No function has been pickled with these changes, so none can be taken for current.
+                self._explored, self._own, self.changes = -1, {}, Changes(0, (), {}, {}, {})
+            self._watch = None
+            return False
 
     @_pickling.despite_threads
     @_heap.without_collections()
@@ -154,8 +160,8 @@ class Caller:
         watch = Watch(heap, left, [] if self._is_task else [it.read() for it in logs])
         if self._is_task and not self._own:
             _unchanged = watch, self.reach.names.copy() if self._is_partial else None
-        if heap.modules:
-            self._forget_soon()
+        if self._has_handles() or (heap.modules and not self._is_task):
+            _expiry.expire_soon(self)
         return watch
 
     def _affordable(self, heap: Heap, left: Left) -> tuple[dict[Name, Patch], dict[int | Place, Refusal]]:
@@ -234,11 +240,6 @@ caller: Caller | None = None
 """A task has one from its first call on, if its worker has any of the job's modules."""
 
 
-def _forget(reference: "weakref.ref[Caller]") -> None:
-    if (known := reference()) is not None:
-        known.forget()
-
-
 def _is_too_costly(name: Name) -> bool:
     return _versions[name] > _UNMENTIONED_VERSIONS or _bytes[name] > _UNMENTIONED_BYTES
 
@@ -285,7 +286,7 @@ def set_caller(new: Caller | None) -> None:
 
 
 def current() -> Changes | None:
-    return inherited if caller is None else caller.changes
+    return inherited if caller is None else caller.published()
 
 
 def _is_changed(variable: Variable, is_thorough: bool) -> bool:
