@@ -41,6 +41,8 @@ pub(crate) enum Signal {
         result: ResultId,
         answer: Answer,
     },
+    /// A value that a local owner keeps is on the disk, or on its way there.
+    KeptOnDisk(CopyId),
     /// The extent is pinned for the taker.
     Acquired {
         taker: Taker,

@@ -30,6 +30,11 @@ impl Node {
                         owner.on_located(task, result, answer, services);
                     }
                 }
+                Signal::KeptOnDisk(copy) => {
+                    if let Some(owner) = self.owners.get_mut(copy.result.owner) {
+                        owner.on_kept_on_disk(copy.result.seq, services);
+                    }
+                }
                 Signal::Acquired { taker, extent } => self.on_acquired(taker, extent),
                 Signal::Created { process, request, extent } => self.on_created(process, request, extent),
                 Signal::ReadEnded(read, end) => self.on_read_ended(read, end),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::followers::Followers;
 use super::lineage::Lineage;
+use super::mirrors::Mirrors;
 use super::pacing::Pacing;
 use super::packs::Packs;
 use super::precautions::Precautions;
@@ -32,6 +33,7 @@ pub(super) struct Books {
     pub repeats: Repeats,
     pub followers: Followers,
     pub precautions: Precautions,
+    pub mirrors: Mirrors,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
     /// Results that were lost with a node while no task held them. Some may have been rebuilt or dropped since.
@@ -80,6 +82,7 @@ impl Books {
             repeats: Repeats::default(),
             followers: Followers::default(),
             precautions: Precautions::default(),
+            mirrors: Mirrors::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),

@@ -10,7 +10,7 @@
 
 use super::books::Books;
 use super::entry::Entry;
-use super::{precautions, replicas, securing, starting};
+use super::{mirrors, precautions, replicas, securing, starting};
 use crate::context::{Context, Services};
 use crate::store::Keeping;
 use crate::{CopyId, Happening, Message, NodeId, Seq};
@@ -123,6 +123,7 @@ pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services
         books.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
     }
     precautions::on_adopted(books, heir, copy, services);
+    mirrors::renew(books, copy.result.seq);
 }
 
 pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
@@ -135,6 +136,7 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
         precautions::on_copy_lost(books, copy.result.seq, node, services);
+        mirrors::on_copy_lost(books, copy.result.seq, node, services.cx.now);
     }
 }
 
@@ -164,6 +166,7 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
         services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));
         books.waiters.wake(seq);
         precautions::on_copy_lost(books, seq, node, services);
+        mirrors::on_copy_lost(books, seq, node, services.cx.now);
         // Left until the task's turn came, the rebuild would run alone at the end of the job.
         if books.results.entry(seq).task_holds > 0 {
             starting::demand_in_turn(books, seq, services);

@@ -22,6 +22,7 @@
 //! | `pacing`, `nested_reads` | when each rebuild starts, and what it waits for besides its inputs |
 //! | `securing`, `failing` | outputs that must first be kept here, and runs that give none |
 //! | `doubted`, `precautions` | results whose rebuilds may not match, and their second copies |
+//! | `mirrors` | second copies of the values that are kept on disk |
 //! | `retries` | where a task runs again, and which of its failures count |
 //! | `stalling` | tasks that wait for a failure to pass |
 //! | `hangs` | attempts that hang |
@@ -53,6 +54,7 @@ mod hedging;
 mod hints;
 mod holders;
 mod lineage;
+mod mirrors;
 mod nested_reads;
 mod pacing;
 mod packs;

@@ -129,6 +129,10 @@ pub(super) fn on_answer(
         books.waiters.wake(seq);
     }
     let Some(first) = books.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
+    // It is a mirror that was given up for its node's silence.
+    if is_taken && first == services.cx.me.node && books.results.task_of(seq).is_none() {
+        return services.cx.send(node, Message::Spare(copy));
+    }
     let effort = books.precautions.efforts.get(&seq).copied();
     let (second, is_expected) = (books.results.second(seq), effort.is_some_and(|it| it.heir == Some(node)));
     let leaving = effort.and_then(|it| it.leaving).filter(|&leaving| Some(leaving) == second);

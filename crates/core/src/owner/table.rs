@@ -17,8 +17,8 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, disowning, doubted, ending, failing, followers, hangs, hedging, lineage, pacing, packs, poison,
-    precautions, repeats, replicas, retries, stalling, starting, suspension, unread, verifying,
+    copies, disowning, doubted, ending, failing, followers, hangs, hedging, lineage, mirrors, pacing, packs,
+    poison, precautions, repeats, replicas, retries, stalling, starting, suspension, unread, verifying,
 };
 use crate::cluster::LateHolds;
 use crate::context::{Context, Services};
@@ -488,7 +488,15 @@ impl Owner {
     }
 
     pub fn on_second_taken(&mut self, node: NodeId, copy: CopyId, is_taken: bool, services: &mut Services) {
-        precautions::on_answer(&mut self.books, node, copy, is_taken, services);
+        if self.books.mirrors.awaits(node, copy) {
+            mirrors::on_answer(&mut self.books, copy, is_taken, services);
+        } else {
+            precautions::on_answer(&mut self.books, node, copy, is_taken, services);
+        }
+    }
+
+    pub fn on_kept_on_disk(&mut self, seq: Seq, services: &mut Services) {
+        mirrors::on_spilled(&mut self.books, seq, services);
     }
 
     pub fn on_crowded(&mut self, node: NodeId, copy: CopyId, services: &mut Services) {
@@ -523,6 +531,7 @@ impl Owner {
 
     pub fn claim_copies(&mut self, cx: &mut Context) {
         copies::claim_all(&mut self.books, cx);
+        self.books.mirrors.ask_again();
     }
 
     pub(super) fn prolong_cover(&mut self, task: TaskSeq, services: &mut Services) {
@@ -590,6 +599,7 @@ impl Owner {
             starting::advance(books, task, services);
         } else if let Some(swept) = books.results.sweep(pass_on, services) {
             books.waiters.refuse(swept.seq, &books.results, Refusal::Freed, &mut services.cx);
+            books.mirrors.forget(swept.seq);
             books.unread.on_released(swept.seq, books.results.job, services);
             let what = if swept.is_gone { Happening::Forgotten } else { Happening::Released };
             services.cx.note(books.results.owner.result(swept.seq), what);
@@ -640,6 +650,7 @@ impl Owner {
         poison::tick(books, services);
         repeats::tick(books, services);
         precautions::tick(books, services);
+        mirrors::tick(books, services);
         books.waiters.review_stalled(&services.cx);
         replicas::prune_lost(books);
         pacing::tick(books, services.cx.now);
@@ -755,6 +766,7 @@ impl Owner {
             ("packs", packs.len()),
             ("rebuilds", self.books.pacing.len()),
             ("followers", self.books.followers.len()),
+            ("mirrors", self.books.mirrors.len()),
             ("failures", unread.len()),
         ]);
         sizes

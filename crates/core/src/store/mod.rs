@@ -13,6 +13,7 @@
 //! | `arrivals`, `sources`, `forwarding` | downloads, and uploads of what is still arriving |
 //! | `meters` | which sources are slow |
 //! | `crowding` | getting back the room of second copies |
+//! | `lingering` | spilled values that stay in memory until they have mirrors |
 //! | `handover` | emptying a node that is draining |
 //! | `orphans` | what is kept for a driver that has been declared dead |
 //! | `archive` | what is kept only to shorten a rebuild |
@@ -27,6 +28,7 @@ mod extents;
 mod forwarding;
 mod handover;
 mod health;
+mod lingering;
 mod meters;
 mod orphans;
 mod restored;
@@ -44,6 +46,7 @@ use audit::Audit;
 use copies::Kind;
 use forwarding::{Deferred, Forward, Prospect};
 use handover::Handover;
+use lingering::Lingering;
 use orphans::Orphans;
 use room::{Applicant, Purpose, Room};
 use shelf::{Access, Finished, Lookup, Shelf};
@@ -165,6 +168,7 @@ pub(crate) struct Store {
     handover: Handover,
     orphans: Orphans,
     archive: Archive,
+    lingering: Lingering,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
@@ -180,6 +184,7 @@ impl Store {
             handover: Handover::default(),
             orphans: Orphans::default(),
             archive: Archive::default(),
+            lingering: Lingering::default(),
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
@@ -250,14 +255,14 @@ impl Store {
         let found = self.shelf.copies.get_mut(copy).expect("it is here");
         // The extent was flushed when it was acquired, perhaps under another name.
         found.is_flushed |= found.extent == extent && extent.is_on_disk();
-        found.is_kept = true;
+        self.shelf.mark_kept(copy);
     }
 
     /// The same, for a copy that is here. It has not been acquired, so it may not have been flushed.
     pub fn keep_in_place(&mut self, copy: CopyId) {
         let found = self.shelf.copies.get(copy).expect("it is here");
         self.make_primary(copy, found.extent, found.job);
-        self.shelf.copies.get_mut(copy).expect("it is here").is_kept = true;
+        self.shelf.mark_kept(copy);
     }
 
     /// Returns whether the device has taken this copy, which is on the disk. If that is not known, it is flushed.
@@ -404,6 +409,7 @@ impl Store {
 
     pub fn free(&mut self, copy: CopyId) {
         self.shelf.remove(copy);
+        self.stop_lingering(copy);
     }
 
     pub fn free_owners(&mut self, is_gone: impl FnMut(OwnerId) -> bool) {
@@ -482,6 +488,15 @@ impl Store {
             cx.send(owner, Message::SecondTaken { copy, is_taken: extent.is_some() });
         }
         extent.into_iter().for_each(|extent| self.unpin(extent));
+    }
+
+    /// Keeps a copy that is being spilled in shared memory too for a moment, if that is cheap.
+    pub fn linger(&mut self, copy: CopyId, now: Time) {
+        self.lingering.add(copy, self.room.budget, &mut self.shelf, now);
+    }
+
+    pub fn stop_lingering(&mut self, copy: CopyId) {
+        self.lingering.remove(copy, &mut self.shelf);
     }
 
     // Transfers and the disk
@@ -617,6 +632,7 @@ impl Store {
         // These go first, or a copy that has just arrived could be dropped to make room.
         std::mem::take(&mut self.forwards).into_iter().for_each(|forward| self.serve(forward, cx));
         self.admit(cx);
+        self.shelf.kept_on_disk.drain(..).for_each(|copy| cx.signal(Signal::KeptOnDisk(copy)));
     }
 
     fn admit(&mut self, cx: &mut Context) {
@@ -651,6 +667,7 @@ impl Store {
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&mut self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
+        self.lingering.tick(&mut self.shelf, cx.now);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
     }
@@ -674,8 +691,13 @@ impl Store {
         self.shelf.is_disk_full(cx.now)
     }
 
+    /// Whether somebody waits for room that the disk has refused.
+    pub fn awaits_disk(&self, cx: &Context) -> bool {
+        self.room.waiting() > 0 && self.is_disk_full(cx) && !self.shelf.is_disk_hung
+    }
+
     /// Whether the disk has refused nothing lately. It is tried again much sooner for what must have room.
-    fn is_disk_accepting(&self, cx: &Context) -> bool {
+    pub fn is_disk_accepting(&self, cx: &Context) -> bool {
         !self.shelf.has_refused_within(REFUSAL_REMEMBERED_FOR, cx.now)
     }
 
@@ -716,6 +738,16 @@ impl Store {
 
     pub fn has(&self, copy: CopyId) -> bool {
         self.shelf.copies.get(copy).is_some()
+    }
+
+    /// Whether a local owner keeps it because no task could be relied on to make it again.
+    pub fn is_kept(&self, copy: CopyId) -> bool {
+        self.shelf.copies.get(copy).is_some_and(|found| found.is_kept)
+    }
+
+    /// Whether a read of it has failed, and no check has succeeded since.
+    pub fn is_suspect(&self, copy: CopyId) -> bool {
+        self.shelf.copies.get(copy).is_some_and(|found| found.health.is_suspect())
     }
 
     pub fn has_or_awaits(&self, copy: CopyId) -> bool {

@@ -50,6 +50,8 @@ pub(super) struct Shelf {
     /// The disk has refused something other than an orphan or an archived copy, and has yet to be cleared.
     pub is_disk_wanted: bool,
     pub next_round: Round,
+    /// The kept copies that have come to be on the disk or on their way there, and whose owners have yet to be told.
+    pub kept_on_disk: Vec<CopyId>,
 }
 
 #[derive(Clone, Debug)]
@@ -114,6 +116,7 @@ impl Shelf {
             is_disk_at_fault: false,
             is_disk_wanted: false,
             next_round: Round::default(),
+            kept_on_disk: Vec::new(),
         }
     }
 
@@ -138,6 +141,12 @@ impl Shelf {
             copy.is_spilling = replaced.is_spilling && replaced.extent == extent;
             self.extents.unpin(replaced.extent);
         }
+    }
+
+    pub fn mark_kept(&mut self, id: CopyId) {
+        let copy = self.copies.get_mut(id).expect("it is here");
+        copy.is_kept = true;
+        self.kept_on_disk.extend((copy.extent.is_on_disk() || copy.is_spilling).then_some(id));
     }
 
     pub fn remove(&mut self, id: CopyId) {
@@ -295,6 +304,7 @@ impl Shelf {
             return self.on_disk_full(Some(id), DiskError::Full, cx);
         };
         copy.is_spilling = true;
+        self.kept_on_disk.extend(copy.is_kept.then_some(id));
         self.extents.pin(from);
         self.spilling_bytes += from.len;
         self.jobs.push_back(Job::Spill { copy: id, from, to, for_room, is_kept });
