@@ -87,6 +87,10 @@ pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
 /// While a budget is exceeded, goes round the held results, and cuts or packs their histories.
 pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
     let (excess, retains_too_much) = (excess(books), retains_too_much(books, services));
+    // Nobody may ever load a name, whereas this refusal would end a job. Until then promise 2 comes first.
+    if retains_too_much && services.store.is_full_of_copies(&services.cx) {
+        books.results.give_up_names(services.store.budget_bytes() / 8, services.cx.now);
+    }
     // Moving recipes to a full disk would gain nothing. Freeing kept values is what makes room there.
     let must_relieve = |services: &Services| excess > 0 && !services.store.is_disk_full(&services.cx);
     let mut work = 0;
@@ -95,6 +99,9 @@ pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
             books.lineage.hand = Seq(0);
             return;
         };
+        if retains_too_much {
+            work += weigh_again(books, seq);
+        }
         let entry = books.results.entry(seq);
         let done = if retains_too_much && entry.holds > 0 && frees_kept_values(entry) {
             cut(books, seq, services).then_some(0)
@@ -107,6 +114,16 @@ pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
         work += 1 + done;
         books.lineage.hand = seq.nth(1);
     }
+}
+
+/// Readers that have gone took their shares of a result's kept values with them, and those now fall to the readers that remain.
+/// The scan comes to ancestors first, so one round corrects a whole history. Returns how many handles it went through.
+fn weigh_again(books: &mut Books, seq: Seq) -> usize {
+    // One that has been cut, or whose cut has failed, weighs nothing and must not be cut again.
+    let has_weight = books.results.entry(seq).kept_bytes > 0;
+    let Some(task) = books.results.task_of(seq).filter(|_| has_weight) else { return 0 };
+    books.results.entry(seq).kept_bytes = weigh(books, task).kept_bytes;
+    books.tasks.task(task).handles().len()
 }
 
 /// The budget is well within the store's, so that the values fit there if the disk is small.

@@ -691,6 +691,11 @@ impl Store {
         self.shelf.is_disk_full(cx.now)
     }
 
+    /// Whether the disk has just refused a write, and it is the store's own copies that fill it.
+    pub fn is_full_of_copies(&self, cx: &Context) -> bool {
+        self.is_disk_full(cx) && !self.shelf.is_disk_at_fault
+    }
+
     /// Whether somebody waits for room that the disk has refused.
     pub fn awaits_disk(&self, cx: &Context) -> bool {
         self.room.waiting() > 0 && self.is_disk_full(cx) && !self.shelf.is_disk_hung

@@ -87,6 +87,24 @@ impl Results {
         }
     }
 
+    /// Lets go of the oldest results that are kept only for their names, until their recipes have given up about this much of
+    /// kept values. A name for which a load is known to have given up stays.
+    pub fn give_up_names(&mut self, bytes: u64, now: Time) {
+        let mut freed_bytes = 0;
+        let unclaimed = self.names.kept.keys().copied().filter(|&seq| !self.names.claimed.contains(seq));
+        let weights = unclaimed.filter_map(|seq| {
+            let entry = self.get(seq).filter(|entry| entry.holds == 0 && entry.retains == 1)?;
+            (entry.kept_bytes > 0).then_some((seq, u64::from(entry.kept_bytes)))
+        });
+        let oldest = weights.take_while(|&(_, weight)| {
+            freed_bytes += weight;
+            freed_bytes - weight < bytes
+        });
+        for (seq, _) in oldest.collect::<Vec<_>>() {
+            self.stop_keeping(seq, Duration::ZERO, now);
+        }
+    }
+
     /// An unheld value is still in shared memory. Promise 3 allows one that is kept only for its name a few tries.
     pub(super) fn on_not_parked(&mut self, seq: Seq, now: Time) {
         self.stop_keeping(seq, PARK_WITHIN, now);
