@@ -73,6 +73,14 @@ pub(super) fn on_ended(
                 followers::on_leader_returned(books, ended, outputs, services);
             }
         }
+        Outcome::Raised { is_provisional: false, .. }
+            if is_current
+                && !ended.is_void
+                && repeats::has_overlapped(books, seq, is_spoiled, &services.cx) =>
+        {
+            discard(books, runner, ended, &outcome, &mut services.cx);
+            repeats::run_alone(books, seq, services);
+        }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>
         {

@@ -8,21 +8,24 @@
 //! An attempt that stops part-way may leave that file short, whatever the others return. Their outputs are then *spoiled*,
 //! and the task runs once more.
 //!
+//! An attempt may also raise only because another has that file locked. So an exception counts only if its attempt overlapped
+//! no other. Otherwise the task runs once more, after the others have ended or have long been silent.
+//!
 //! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job
 //! unless it stays busy and holds a lock that the next run needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::books::Books;
 use super::ending::{self, RunEnd};
-use super::tasks::{Phase, Run};
+use super::tasks::{Phase, Run, Task};
 use super::{securing, starting};
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
 use crate::policy::Scheduler;
-use crate::timing::STALL_PATIENCE;
+use crate::timing::{PRESUME_LOST_AFTER, STALL_PATIENCE};
 use crate::{
     Ancestry, AttemptId, BackupRule, ChildOrder, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time,
 };
@@ -48,6 +51,8 @@ pub(super) struct Repeats {
     spoiled: Set<AttemptId>,
     /// The attempts that were waited for in vain, so that their tasks ran again.
     hung: Set<AttemptId>,
+    /// The tasks that rest until their other attempts have ended.
+    to_run_alone: BTreeSet<TaskSeq>,
     is_driver_told: bool,
     is_job_ending: bool,
 }
@@ -146,6 +151,36 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
     for seq in books.repeats.held.keys().copied().collect::<Vec<_>>() {
         review(books, seq, services);
     }
+    for seq in std::mem::take(&mut books.repeats.to_run_alone) {
+        if books.tasks.phase(seq) == Some(Phase::Resting) {
+            run_alone(books, seq, services);
+        }
+    }
+}
+
+/// Whether the exception of the task's current attempt may be the doing of another that the task did not ask for.
+pub(super) fn has_overlapped(books: &Books, seq: TaskSeq, is_spoiled: bool, cx: &Context) -> bool {
+    let is_racing = books.tasks.get(seq).is_some_and(Task::is_racing);
+    !is_racing && (is_spoiled || nodes_at_work(books, seq, cx).next().is_some())
+}
+
+/// Runs the task again once no other attempt of it is at work. That uses up no retry.
+pub(super) fn run_alone(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let nodes: Vec<_> = nodes_at_work(books, seq, &services.cx).collect();
+    if nodes.is_empty() {
+        return starting::restart(books, seq);
+    }
+    nodes.into_iter().for_each(|node| services.cx.expect(node));
+    books.tasks.run(seq).phase = Phase::Resting;
+    books.repeats.to_run_alone.insert(seq);
+}
+
+/// The nodes of the task's attempts that may yet end. With no head, a silent one may never have a verdict.
+fn nodes_at_work(books: &Books, seq: TaskSeq, cx: &Context) -> impl Iterator<Item = NodeId> {
+    let run = books.tasks.get(seq).and_then(|task| task.run.as_ref());
+    let attempts = run.into_iter().flat_map(|run| &run.attempts);
+    let nodes = attempts.filter(|(_, attempt)| !books.repeats.hung.contains(attempt)).map(|&(node, _)| node);
+    nodes.filter(|&node| cx.suspicion.silence(node, cx.now) < PRESUME_LOST_AFTER)
 }
 
 /// Returns whether the attempt's outputs are spoiled.
@@ -193,6 +228,7 @@ fn spoil_others(books: &mut Books, ended: Ended, services: &mut Services) {
 
 pub(super) fn on_run_ended(books: &mut Books, seq: TaskSeq, run: &Run, end: &RunEnd, cx: &mut Context) {
     books.repeats.held.remove(&seq);
+    books.repeats.to_run_alone.remove(&seq);
     if matches!(end, RunEnd::Succeeded) && !run.attempts.is_empty() {
         books.repeats.leftovers.extend(run.attempts.iter().map(|&(_, attempt)| attempt));
         tell_driver(books, cx);
