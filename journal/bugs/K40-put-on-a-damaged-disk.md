@@ -1,7 +1,6 @@
-# K40: a `put` is lost when its owner's disk is damaged (open)
+# K40: a `put` is lost when its owner's disk is damaged (open in part)
 
-**Open.** It loses data, with a clear error. No value is wrong. docs/guarantees.md had it as a limit (`OnlyCopyDamaged`), but it breaks B1 and U3 of
-[the list of promises](../../check/PROMISES.md), so it is a bug.
+It loses data, with a clear error. No value is wrong. It breaks B1 and U3 of [the list of promises](../../check/PROMISES.md).
 
 ## How it showed
 
@@ -11,63 +10,39 @@ on the last three seeds was for a `put` of a damaged driver, or for a task that 
 
 ## Cause
 
-A value with no recipe has one lasting copy, on its owner's node. Once that is on disk, damage is detected by its checksum, but there is nothing to repair it from unless another node
-still has a copy that it once read.
+A value with no recipe had one lasting copy, on its owner's node. Once that was on disk, damage was detected by its checksum, but there was nothing to repair it from unless another node
+still had a copy that it once read.
 
-## Why we believe that no fix exists
+## Fix
 
-With one copy and no recipe, the damaged bytes exist nowhere, so nothing can return them. A second copy on another machine would be a new feature, and would only move the limit: it outlasts
-one damaged disk, but not two. It would also cost a transfer for each such value. It has not been built.
+When a held value that its owner keeps starts for the disk, another node fetches a *mirror* (`owner/mirrors.rs`). That covers a `put`, a large argument, a result that is kept or cut,
+and a doubted result whose only copy is the owner's. It uses the messages of [second copies](../doubted-results.md#the-second-copy), and the repair that there was.
 
-What can be done is to use any copy that does exist when the damage is found:
+- **Nothing waits for it.** Up to a quarter of the store stays in memory until its mirrors have been fetched, for 3 s at most, and other values are spilled instead (`store/lingering.rs`).
+- **It gives way.** It is a spare copy, goes to its node's disk, and is dropped when that is full. A node on the owner's machine is the last choice, and its mirrors are freed when the owner waits for its disk.
+- **It is made again** if its node dies, drains or drops it, and is freed with the value's last hold.
 
-| Where the other copy is | What happens |
-|---|---|
-| In another node's store | The owner fetches it back and keeps it. |
-| Restored to the owner's shared memory | It takes the damaged copy's place. That was not so until [K42](K42-restored-bytes-not-used.md). |
-| Only in a view that a process still has | The view stays right, but the store does not take bytes back from it. |
+## What is left
 
-## What was tried
+- A value has no mirror while that is on its way, or while no other node has room. Closing that gap would make a `put` wait for the network, or fail.
+- A value that nothing holds has none, nor has a pack of recipes. Losing a result by those takes a second fault. A value that is held again after that gets none either.
+- Damage is found only by a read, so a mirror may be dropped, or be damaged too, while the owner's copy is already bad.
+
+## What was tried before
 
 - **A repair that found no room was given up.** It now goes on until there is room (`owner/table.rs`). Meanwhile the other node's copy is adopted, so that it is not evicted (`owner/copies.rs`).
 - **A write that the device failed was not noticed**, though the bytes were still in memory. That was avoidable, and is fixed: [K60](K60-write-that-the-device-fails.md).
 - **Bytes that only a view has.** We made the first read of such a value restore it to shared memory, where the store can use the view's bytes. On real processes, a read after the damage
   then succeeded while the view lived, and failed as before 4 s after it had gone. So it saved no value, and made each such read push others out of memory. It was undone.
 
-Damage is found only by a read of the disk. More reads, on a timer or before each eviction of another copy, would save a value only when some other copy happened to exist at the time. A `put`
-that nobody has read has none.
-
-## What the check reports
-
-The theme `owners_disks` truncates one driver's spill file and overwrites parts of another's, after their `put` values have gone there. The contract lets a `put` be refused only when memory and disk
-are both full, so those values must leave memory. With one lasting copy, no system can avoid these:
-
-| Promise | The break |
-|---|---|
-| B1, U1, U3 | A read of such a value raises `ObjectLostError`, if no other node had a copy when the damage came. |
-| B5 | A task that takes it never runs. |
-| C16, C11 | That task's reader, or the reader of a name, gets that error where the judge expects another answer. |
-
-The nodes' disks are sound in that theme, so a second copy on a node would pass it. Any other break there is not this bug: a wrong value, an error for a value with a recipe, or a loss from a disk
-that was only full, read-only or erased.
-
-**This has had a real attempt. No fix is left to try but a second lasting copy**, which is a new feature.
-
-## What a user sees, and how to avoid it
-
-`ObjectLostError`, which names the node and says that its only copy is damaged. Keep the data from which the value was made, or load it in a task, whose result can be rebuilt.
-
 ## Tests
 
-`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, which is expected to fail. `repaired_from_another_nodes_cached_copy` there shows the repair.
-`found_no_room` and `a_repair_waits_for` in the simulator's `cases/disks.rs` failed before the changes to it.
-The check's `owners_disks` theme still reports this bug, and its judge does not excuse it.
+`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, `tests/bugs/test_mirrors.py`, and the simulator's `cases/mirrors.rs`.
+`repaired_from_another_nodes_cached_copy` shows the repair, as do `found_no_room` and `a_repair_waits_for` in the simulator's `cases/disks.rs`.
 
 ## Cost
 
+Each held value that its owner spills crosses the owner's link once, 32 MiB at a time, and takes its size on another node's disk. Mirrors give way only to that store's own writes,
+so they can take room that a task's files, or another node on the same disk, would have had.
+
 While a repair waits for room, others that need room on that node may wait 3 s behind it.
-
-## Review
-
-Somebody who did not write the change to repairs ran it in the simulator, with a disk that stayed full of other files, and with one that failed for 200 s. Small tasks and reads went on meanwhile.
-The repair did not spin, and the program got the same values and errors as before. By reading: if the store's own values fill the disk, each new try makes the line wait again, for as long as that lasts.

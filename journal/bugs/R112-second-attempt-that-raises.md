@@ -1,4 +1,4 @@
-# R112: A task fails for good if its second attempt raises because of the first (open)
+# R112: A task fails for good if its second attempt raises because of the first
 
 Found by a tester, in the review of fb957a63.
 
@@ -16,8 +16,15 @@ Files and lines are those of fb957a63. The cause was read in the code, and not c
 
 ## Fix
 
-Proposed, and not tried. If an attempt raises while another of its task is out, wait for that one as outputs do, and run the task once more with no retry used. Fail it only by a run that overlapped none.
+An exception counts only if its attempt overlapped no other (`has_overlapped` in `owner/repeats.rs`). Otherwise the task rests until its other attempts have ended,
+or their nodes have been silent for 8 s, and runs again with no retry used. The other attempt's outputs are not used, since the one that raised may have cut its file short.
+Backup attempts, which a task asks for, are as before.
 
 ## Tests
 
-The cases of R112 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "meets_the_firsts_lock"` runs those and their controls.
+`meets_the_firsts_lock` in `tests/bugs/test_client_programs.py`.
+
+## Cost
+
+After a node's silence, a task that really raises runs once more, and its error waits for the first attempt, or up to 8 s for a dead node.
+A first attempt that holds its lock through a longer silence still fails the task.

@@ -1,4 +1,4 @@
-# R66: a chain whose steps each have a second reader keeps every argument (open)
+# R66: a chain whose steps each have a second reader keeps every argument
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,13 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+While the budget is exceeded, the scan weighs each result again as it passes (`weigh_again` in `owner/lineage.rs`). It comes to ancestors first, so one round
+gives the shares of readers that have gone to those that remain. The chain's state is then cut as usual.
 
 ## Tests
 
-The case of R66 in `tests/bugs/open.txt`, from `test_holding.py`. `pytest --runxfail tests/bugs -k "each_summarised"` runs those and their controls.
+`each_summarised` in `tests/bugs/test_holding.py`.
+
+## Cost
+
+Nothing within the budget. Over it, the scan also looks at each recipe's handles, within the same limit of work for each tick.

@@ -1,4 +1,4 @@
-# R67: with no head, pickling and dropping handles fills the disk (open)
+# R67: with no head, pickling and dropping handles fills the disk
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,15 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+When the store's own copies fill the disk and lineage is over its budget, the owner lets go of the oldest results that it keeps only for their names, and whose recipes
+retain kept values (`give_up_names`). A result that is held, or for which a load is known to have given up, stays.
+
+The owner cannot know of a load that has not reached it. So it does not hold names to the budget while the disk has room: promise 2 comes first.
 
 ## Tests
 
-The case of R67 in `tests/bugs/open.txt`, from `test_holding.py`. `pytest --runxfail tests/bugs -k "pickles_and_drops_its_handles"` runs those and their controls.
+`pickles_and_drops_its_handles` in `tests/bugs/test_holding.py`.
+
+## Cost
+
+With no head, such a job still fills its disk with up to 5 minutes of arguments. A name that was loaded behind a cut, and is given up for a full disk, raises when it is read.

@@ -7,7 +7,6 @@ import pytest
 from .test_store import UNSHARE, add_node
 
 
-@pytest.mark.xfail(reason="K40", strict=True)
 def test_a_put_outlasts_damage_to_its_owners_disk(site):
     """Two nodes have sound disks and room for a copy. The first value is the first to go to the driver's disk."""
     site.add_nodes(2)

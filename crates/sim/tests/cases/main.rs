@@ -19,6 +19,7 @@ mod laggards;
 mod leases;
 mod locality;
 mod memory;
+mod mirrors;
 mod nesting;
 mod pacing;
 mod packs;
