@@ -1,5 +1,7 @@
 """The second copy of a value that its owner keeps on disk (K40)."""
 
+import signal
+
 import pytest
 
 from support.trace import eventually
@@ -45,7 +47,7 @@ def test_a_mirror_is_replaced_when_its_node_leaves_and_is_freed_with_its_value(s
     driver.read()
     eventually(lambda: has_mirrors(site), "the mirrors")
     add_node(site, store_mib=64)
-    first.kill() if end == "kill" else first.terminate()
+    first.process.send_signal(signal.SIGKILL if end == "kill" else signal.SIGTERM)
     eventually(lambda: len(members(site)) == 2, "the node to leave")
     eventually(lambda: has_mirrors(site), "the mirrors")
     driver.go_on()

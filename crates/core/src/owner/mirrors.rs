@@ -154,6 +154,10 @@ fn advance(books: &mut Books, services: &mut Services) {
         && let Some(&seq) = books.mirrors.waiting.first()
     {
         if let Some(copy) = kept_copy(books, seq, services).filter(|&copy| !has_second(books, copy)) {
+            // A download that waited for a failing disk would count as a reader, for whom the store gives the copy up in the end.
+            if services.store.is_suspect(copy) {
+                return;
+            }
             let listed = &books.results.stored_as(copy).expect("it is kept").copies.clone();
             let Some(node) = choose_node(&books.mirrors, listed, services) else { return };
             let Services { cx, store, .. } = services;

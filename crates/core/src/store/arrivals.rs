@@ -199,6 +199,10 @@ impl Arrivals {
             && due <= cx.now
         {
             self.unreadable.pop_front();
+            // Errors are waited out for a limited time only for the sake of readers. A mirror's download may have met these.
+            if self.pending.get(&copy).is_some_and(|arrival| arrival.takers.is_empty()) {
+                shelf.copies.get_mut(copy).into_iter().for_each(|found| found.health.excuse_until(cx.now));
+            }
             self.advance(copy, shelf, room, cx);
         }
     }

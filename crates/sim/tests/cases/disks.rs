@@ -21,9 +21,14 @@ fn damage_all(script: Script, slot: usize, seconds: f32) -> Script {
     (0..30).fold(script, |script, _| script.at(seconds, Fault::DamageDisk(slot)))
 }
 
+/// The same, but the node's disk has damaged the mirrors, so all depends on the driver's.
+fn with_only_copy_spilled(then: impl Into<Vec<Step>>) -> Script {
+    damage_all(with_spilled_put(then), 1, 1.4)
+}
+
 #[test]
 fn a_value_that_is_damaged_just_after_a_read_is_not_shown_to_the_next() {
-    let script = with_spilled_put([get(0), sleep(0.8), get(0)]);
+    let script = with_only_copy_spilled([get(0), sleep(0.8), get(0)]);
     damage_all(script, 0, 2.6).check(|report| {
         saw(report, "get: values", 1..=1);
         saw(report, "error: corrupt", 1..=1);
@@ -55,7 +60,7 @@ fn a_disk_is_not_blamed_for_a_store_that_is_full_of_views_of_freed_values() {
 #[test]
 fn a_put_outlasts_an_outage_of_its_disk() {
     for read in [vec![get(0)], vec![submit(leaf(1), &[0], &[]), get(4)]] {
-        with_spilled_put(read).at(1.5, Fault::FailDisk(0, Duration::from_secs(40))).check(|report| {
+        with_only_copy_spilled(read).at(1.5, Fault::FailDisk(0, Duration::from_secs(40))).check(|report| {
             saw(report, "disk: read failed", 30..60);
             saw(report, "error", ..1);
         });
@@ -187,7 +192,7 @@ fn hang(slot: usize, seconds: u64) -> Fault {
 #[test]
 fn a_put_outlasts_a_hang_of_its_disk() {
     for read in [vec![get(0)], vec![submit(leaf(1), &[0], &[]), get(4)]] {
-        with_spilled_put(read).at(1.5, hang(0, 400)).check(|report| saw(report, "error", ..1));
+        with_only_copy_spilled(read).at(1.5, hang(0, 400)).check(|report| saw(report, "error", ..1));
     }
 }
 
@@ -205,6 +210,6 @@ fn a_result_on_a_hung_disk_is_rebuilt() {
 
 #[test]
 fn a_put_outlasts_a_long_hang_that_ends_with_errors() {
-    let script = with_spilled_put([get(0)]).at(1.5, hang(0, 400));
+    let script = with_only_copy_spilled([get(0)]).at(1.5, hang(0, 400));
     script.at(400.0, Fault::FailDisk(0, Duration::from_secs(10))).check(|report| saw(report, "error", ..1));
 }

@@ -19,7 +19,8 @@ fn with_rotten_disk(steps: impl Into<Vec<Step>>) -> Script {
 
 #[test]
 fn a_task_whose_input_has_rotted_fails() {
-    let fill = [put(LARGE, &[]), put(LARGE, &[]), put(LARGE, &[]), release(1), release(2)];
+    // By the end of the sleep its mirror has rotted too.
+    let fill = [put(LARGE, &[]), put(LARGE, &[]), put(LARGE, &[]), release(1), release(2), sleep(5.0)];
     with_rotten_disk([&fill[..], &[submit(leaf(1), &[0], &[]), release(0), get(3), release(3)]].concat())
         .check(|report| saw(report, "error: corrupt", 1..=1));
 }

@@ -34,6 +34,15 @@ fn a_mirror_is_made_again_when_its_node_dies_or_drains() {
     }
 }
 
+/// The owner's disk fails for longer than a reader would wait, and just then the mirrors have to be made again.
+#[test]
+fn a_value_is_not_given_up_because_its_mirror_cannot_be_read_from_a_failing_disk() {
+    with_spilled_puts(2, [sleep(420.0), get(0), get(1)])
+        .at(2.0, Fault::FailDisk(0, Duration::from_secs(400)))
+        .at(2.0, crash(1, Manner::Plain))
+        .check(|report| saw(report, "error", ..1));
+}
+
 /// The node has room for the task's outputs only without the mirrors.
 #[test]
 fn mirrors_give_way_to_a_nodes_own_values() {
