@@ -187,19 +187,23 @@ def build_faulty_disk(site):
 
 @pytest.fixture
 def faulty_driver(site, monkeypatch):
-    """Starts a driver whose disk has the faults that it asks for with `strike`. The node's disk is sound."""
+    """Starts a driver whose disk has the faults that it asks for with `strike`. There is no node, so its values have no mirrors."""
     library, faults = build_faulty_disk(site)
-    site.add_nodes()
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("FAULTS", str(faults))
-    yield lambda script: site.start(STRIKE + script)
+
+    def start(script):
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(library))
+            patch.setenv("FAULTS", str(faults))
+            return site.start(STRIKE + script)
+
+    yield start
     assert not list(faults.glob("*-once")), "the fault never struck"
 
 
 READERS = {
-    "get": "tenure.get(refs[0], timeout=30)",
-    "future": "refs[0].future().result(30)",
-    "task": "run(bytes, refs[0])",
+    "get": "tenure.get(refs[n], timeout=30)",
+    "future": "refs[n].future().result(30)",
+    "task": "run(bytes, refs[n])",
 }
 
 
@@ -208,13 +212,18 @@ READERS = {
 @pytest.mark.parametrize(
     "fault", ["read-error", "wrong-bytes-once", "early-end-once", "interrupted-once", "short"]
 )
-def test_spilled_put_is_read_right_through_a_passing_fault(faulty_driver, fault, reader):
+def test_spilled_put_is_read_right_through_a_passing_fault(site, faulty_driver, fault, reader):
+    """The task's node joins only after the fault has begun, and all are read, since a mirror's download may meet it first."""
     driver = faulty_driver(f"""
         tenure.init(object_store_memory=20_000_000)
         refs = [tenure.put(bytes([n]) * 4_000_000) for n in range(20)]
         strike("{fault}")
-        report(outcome(lambda: {READERS[reader]} == bytes(4_000_000)))
+        report("struck")
+        report(outcome(lambda: all({READERS[reader]} == bytes([n]) * 4_000_000 for n in range(20))))
         """)
+    assert driver.read() == "struck", driver.output()[:500]
+    if reader == "task":
+        site.add_nodes()
     assert driver.read() is True, driver.output()[:500]
 
 
