@@ -187,7 +187,7 @@ def build_faulty_disk(site):
 
 @pytest.fixture
 def faulty_driver(site, monkeypatch):
-    """Starts a driver whose disk has the faults that it asks for with `strike`. There is no node, so its values have no mirrors."""
+    """Starts a driver whose disk has the faults that it asks for with `strike`. No node has mirrors."""
     library, faults = build_faulty_disk(site)
 
     def start(script):
@@ -213,7 +213,7 @@ READERS = {
     "fault", ["read-error", "wrong-bytes-once", "early-end-once", "interrupted-once", "short"]
 )
 def test_spilled_put_is_read_right_through_a_passing_fault(site, faulty_driver, fault, reader):
-    """The task's node joins only after the fault has begun, and all are read, since a mirror's download may meet it first."""
+    """The task's node joins after the fault has begun. All are read, since any one's mirror may meet it."""
     driver = faulty_driver(f"""
         tenure.init(object_store_memory=20_000_000)
         refs = [tenure.put(bytes([n]) * 4_000_000) for n in range(20)]
