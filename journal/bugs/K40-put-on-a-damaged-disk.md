@@ -20,6 +20,7 @@ and a doubted result whose only copy is the owner's. It uses the messages of [se
 
 - **Nothing waits for it.** Up to a quarter of the store stays in memory until its mirrors have been fetched, for 3 s at most, and other values are spilled instead (`store/lingering.rs`).
 - **It gives way.** It is a spare copy, goes to its node's disk, and is dropped when that is full. A node on the owner's machine is the last choice, and its mirrors are freed when the owner waits for its disk.
+- **It costs no value.** A disk's errors are now waited out for as long as no reader waits, or a mirror's failed download would have started the 5 minutes after which a copy is given up.
 - **It is made again** if its node dies, drains or drops it, and is freed with the value's last hold.
 
 ## What is left
@@ -40,9 +41,20 @@ and a doubted result whose only copy is the owner's. It uses the messages of [se
 `outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, `tests/bugs/test_mirrors.py`, and the simulator's `cases/mirrors.rs`.
 `repaired_from_another_nodes_cached_copy` shows the repair, as do `found_no_room` and `a_repair_waits_for` in the simulator's `cases/disks.rs`.
 
+Some older tests relied on there being one copy. Their assertions stand, and their setting now takes the mirror away:
+
+| Test | Change |
+|---|---|
+| Four in the simulator's `cases/disks.rs`, with `with_only_copy_spilled` | The node's disk has damaged the mirrors. |
+| `a_task_whose_input_has_rotted_fails` | It waits until the mirror has rotted too. |
+| `what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes` | It counts the mirror's spill as well. |
+| Those with `faulty_driver` in `tests/test_disk_faults.py` | There is no node until the fault has begun, and all 20 values are read instead of one. |
+
 ## Cost
 
 Each held value that its owner spills crosses the owner's link once, 32 MiB at a time, and takes its size on another node's disk. Mirrors give way only to that store's own writes,
 so they can take room that a task's files, or another node on the same disk, would have had.
+
+On a very busy machine, in one run each, with a store of 64 MB and two nodes on loopback: 100 `put`s of 4 MB took 1.4 s instead of 0.9 s, and 40,000 of 4 kB took 4.0 s instead of 1.7 s.
 
 While a repair waits for room, others that need room on that node may wait 3 s behind it.
