@@ -27,6 +27,8 @@ and a doubted result whose only copy is the owner's. It uses the messages of [se
 
 - A value has no mirror while that is on its way, or while no other node has room. Closing that gap would make a `put` wait for the network, or fail.
 - A value that nothing holds has none, nor has a pack of recipes. Losing a result by those takes a second fault. A value that is held again after that gets none either.
+- `owners_disks` used to lose about 100 reads in a run. Seed 41077 lost one, of a `put` made 8 s before the damage. Why that had no mirror has not been traced. The judge does not excuse it.
+- With a driver and a node on one disk of 200 MiB, 55 `put`s of 4 MB fitted in one run and 56 in another. 56 did before. That has not been traced either.
 - Damage is found only by a read, so a mirror may be dropped, or be damaged too, while the owner's copy is already bad.
 
 ## What was tried before
