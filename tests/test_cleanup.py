@@ -123,7 +123,8 @@ def test_a_node_leaves_nothing(cluster, trace, tmp_path, ending, folder):
     assert disk_bytes(disk) >= 8 * MIB
 
     ENDINGS[ending](node)
-    assert node.exit_code() == (-signal.SIGKILL if ending == "SIGKILL" else 0)
+    # The stubborn task outlasts the drain.
+    assert node.exit_code() == {"Ctrl-C": 0, "SIGTERM": 1, "SIGKILL": -signal.SIGKILL}[ending]
     assert "Traceback" not in node.output
     eventually(lambda: started_by_this_test() == [cluster.head.process], "the workers to end")
     if ending == "SIGKILL":

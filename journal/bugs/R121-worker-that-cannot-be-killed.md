@@ -1,6 +1,6 @@
-# R121: a task never ends if its worker waits for a hung disk in the kernel (open)
+# R121: a task never ends if its worker waits for a hung disk in the kernel
 
-A hang. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+A hang. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -15,10 +15,13 @@ The older tests of hung disks sleep in a preloaded library, where a signal still
 An attempt whose worker is killed (`runner/hangs.rs:94`, `runner/time_limits.rs:40`) ends only in `on_exited` (`runner/lives.rs:87`). `SIGKILL` does not end a process
 that is in uninterruptible sleep, and nothing bounds that wait. The worker keeps its CPU too. By reading, `on_memory_low` (`lives.rs:175`) also kills nobody while such a worker is left.
 
-## Proposed fix
+## Fix
 
-If a doomed worker has not exited after a few seconds, end its attempts as its doom says, give back its resources, and have the task avoid that node. It can run no more of
-the task's code, though one system call may still complete. Keep only its pins until it exits.
+A worker that has not exited 5 s after `SIGKILL` is written off (`Event::Unkillable`): its attempts end as its doom says, and its resources are free. Its holds and pins last until it exits,
+since its system call may still use that memory. The simulator has no such workers.
+
+The cost: that one system call can complete after another attempt has begun. If it empties a file on a file system that both share, it is as in [W70](W70-running-attempt-behind-a-cut.md).
+A node that stops still waits for such a worker.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # R126: `shutdown` and a drain never end on a disk that hangs (open)
 
-A hang. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+A hang. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -11,9 +11,14 @@ A node on such a folder logged "drained" 0.1 s after `SIGTERM`. After 30 s it lo
 
 `RunningNode::stop` (`crates/node/src/running.rs`) joins the node's thread with no limit, and that thread removes the folder before it says that it has stopped (`drop(folder)`, and `folder.rs:181`).
 
-## Proposed fix
+## Fix
 
-Say that the node has stopped first, and wait only a few seconds for the removal. Leave it to a detached process, since a thread that waits in the kernel keeps its process from exiting.
+The folder is removed on a thread of its own, and the node waits 15 s for that. So `shutdown` returns.
+
+## Still open
+
+The kernel does not let a process end while one of its threads waits for a frozen file system, so the program's exit, and a drained node's, still wait for the disk.
+Another process would have to do the removal. That has not been built, and has no test.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R132: a shutdown that also sends SIGHUP kills a node with no drain (open)
+# R132: a shutdown that also sends SIGHUP kills a node with no drain
 
 Found by a tester, in the review of fb957a63.
 
@@ -18,7 +18,8 @@ The node does not catch SIGHUP (crates/cli/src/serve.rs:151), and nor do workers
 
 ## Fix
 
-None has been tried yet. Unless SIGHUP is ignored, take it as a request to drain that does not count as a second one, and let workers survive it.
+SIGHUP now starts a drain, and counts as no second signal. A worker takes it for SIGTERM, so it survives unless its task has subprocesses. Under `nohup` both still ignore it.
+A node that has had only SIGHUP dies of it after the drain, so that a supervisor restarts it as before.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R133: `tenure drain HOST` succeeds, and leaves out a node that is stalled (open)
+# R133: `tenure drain HOST` succeeds, and leaves out a node that is stalled
 
 Found by a tester, in the review of fb957a63.
 
@@ -17,7 +17,8 @@ Files and lines are those of fb957a63.
 
 ## Fix
 
-None has been tried yet. Drain the live ones, and then fail if the host has a node with a verdict of silence whose address no live node has.
+The command drains the live nodes, and then fails if the host has a node with a verdict of silence that may come back. It may not if a live node has its address, or if that address refuses connections.
+So the command also fails, until the head forgets that node, if it cannot reach the address at all.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R35: a long `get` never ends on a flaky disk, and many small results crash their worker (open)
+# R35: a long `get` never ends on a flaky disk, and many small results crash their worker
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,9 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- A process reads again the values that it could not read, for as long as each round gets some. Only then does it tell the node, and ask for all again. That covers a task's inputs too.
+- After its first 1,024 outputs, a task writes those of over 1 KiB into the store, and no longer carries them in its last message.
 
 ## Tests
 
-The 2 cases of R35 in `tests/bugs/open.txt`, from `test_values.py`. `pytest --runxfail tests/bugs -k "one_disk_read_in_500 or together_exceed_2_gib"` runs those and their controls.
+They are in `test_values.py`, and were expected failures. `pytest tests/bugs -k "one_disk_read_in_500 or together_exceed_2_gib"` runs those and their controls.

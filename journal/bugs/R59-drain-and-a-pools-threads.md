@@ -38,12 +38,13 @@ Two drains that used to end never did. Both are mended:
 - A plain task's thread used a `multiprocessing` pool or queue. The finalizers closed that first, so the thread waited for ever. With a manager, it raised. Such a worker now waits for its threads first, as a script does. A pool's worker keeps the order of a process pool's.
 - A signal had stopped an idle worker. A draining node now continues a stopped worker whose exit it waits for (`Effect::Continue`). Killing it would lose its writes.
 
-Three are left. The earlier build has them too:
+Two are left. The earlier build has them too:
 
 - `Finish` begins the interpreter's shutdown while threads still run. A thread that then uses a `ThreadPoolExecutor`, `asyncio.to_thread` or a new `tenure.Executor` raises, and the drain counts as done. Waiting for the threads before the shutdown would
   hang on those that only the shutdown ends, such as an idle executor's, so a fix must tell the two kinds apart.
 - If another job holds the drain up until its time runs out, plain tasks' workers are never told to finish, so their finalizers do not run. Each could be told once its own table is empty.
-- A drain that runs out of time exits with 0.
+
+A third has been mended since: a drain that runs out of time now exits with 1. `test_a_node_leaves_nothing` pinned the 0 for a task that outlasts its drain, and now requires the 1.
 
 Nothing was found with open thread pools, process pools, joblib pools or executors; with threads that submit tasks, read results, import the driver's modules or print; with no head; or with a fork server that was stopped or killed.
 A pool's finalizers ran beside another job's paused driver, its `shutdown` waited for a draining worker's thread, and what that worker owned stayed readable.

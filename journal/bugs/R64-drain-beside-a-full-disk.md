@@ -1,4 +1,4 @@
-# R64: one node's full disk makes another's drain run out of time (open)
+# R64: one node's full disk makes another's drain run out of time
 
 Found by a tester, in the review of e9aff426.
 
@@ -14,8 +14,9 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+An heir with no room to spare says so at once, with the `Dropped` that it used to send only when it gave up. The owner asks another, and passes that one over for 5 s.
+The heir still tries, since every other may be full too. So a value may be fetched twice, and one of the copies is then spare.
 
 ## Tests
 
-The case of R64 in `tests/bugs/open.txt`, from `test_operating.py`. `pytest --runxfail tests/bugs -k "drains_in_time_though"` runs those and their controls.
+They are in `test_operating.py`, and were expected failures. `pytest tests/bugs -k "drains_in_time_though"` runs those and their controls.

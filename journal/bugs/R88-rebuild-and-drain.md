@@ -1,4 +1,4 @@
-# R88: a rebuild and a drain wait for each other (open)
+# R88: a rebuild and a drain wait for each other
 
 Found by a tester of the operator's tools, at e9aff426.
 
@@ -14,8 +14,11 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A draining node counts as having left its platform, so a rebuild waits for that platform for 15 s from the start of the drain, and for 15 s again when the node has left.
+The read then raises the provisional error that names the difference, and succeeds once such a node has joined.
+
+The cost: if the last such node takes over 15 s to drain and is then restarted, a read that used to wait now raises meanwhile.
 
 ## Tests
 
-The case of R88 in `tests/bugs/open.txt`, from `test_procedures.py`. `pytest --runxfail tests/bugs -k "last_node_of_its_platform"` runs those and their controls.
+They are in `test_procedures.py`, and were expected failures. `pytest tests/bugs -k "last_node_of_its_platform"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R89: a drain runs a finished task again (open)
+# R89: a drain runs a finished task again
 
 Found by a tester of the operator's tools, at e9aff426.
 
@@ -14,8 +14,9 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- An owner does not answer the offer of a result that it is still fetching. The offer is made again 2 s after the transfers end, so that drain takes longer.
+- A node does not offer the outputs of an outcome that it is withholding.
 
 ## Tests
 
-The 2 cases of R89 in `tests/bugs/open.txt`, from `test_procedures.py`. `pytest --runxfail tests/bugs -k "still_fetching_its_results or waits_for_a_slow_lender"` runs those and their controls.
+They are in `test_procedures.py`, and were expected failures. `pytest tests/bugs -k "still_fetching_its_results or waits_for_a_slow_lender"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R90: a paused driver holds up a drain for other jobs (open)
+# R90: a paused driver holds up a drain for other jobs
 
 Found by a tester of the operator's tools, at e9aff426.
 
@@ -14,8 +14,8 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Each owner has an equal share of the window of offers, so one that does not answer holds up only its own results.
 
 ## Tests
 
-The case of R90 in `tests/bugs/open.txt`, from `test_procedures.py`. `pytest --runxfail tests/bugs -k "other_jobs_are_paused"` runs those and their controls.
+They are in `test_procedures.py`, and were expected failures. `pytest tests/bugs -k "other_jobs_are_paused"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R97: a cancelled task's pool runs all its calls (open)
+# R97: a cancelled task's pool runs all its calls
 
 Found by a tester of the clients, at e9aff426.
 
@@ -14,12 +14,14 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+A child that a task or its threads submit after a recursive cancel is cancelled at once. It used to be cancelled only when the task had ended.
+
+The cost: a cancelled task's `finally` can no longer wait for a new child. Cancel with `recursive=False` for that.
 
 ## Tests
 
-The 2 cases of R97 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. The pool there has two workers, since an `Executor(1)` hides the bug: its cancelled call takes the worker
-with it and leaves no checkpoint, so the later calls are still submitted, but raise `BrokenProcessPool`. `pytest --runxfail tests/bugs -k "starts_no_more_calls"` runs those and their controls.
+They are in `test_calls_and_pools.py`, and were expected failures. The pool there has two workers, since an `Executor(1)` hides the bug: its cancelled call takes the worker
+with it and leaves no checkpoint, so the later calls are still submitted, but raise `BrokenProcessPool`. `pytest tests/bugs -k "starts_no_more_calls"` runs those and their controls.
 
 ## Review of the pool of two
 

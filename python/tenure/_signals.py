@@ -19,6 +19,12 @@ def reset_inherited() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
 
 
+def take_hangup_for_sigterm() -> None:
+    """The end of a login session sends both to every process, and the node drains on either."""
+    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
+        handle_quietly(signal.SIGHUP, lambda number, frame: signal.raise_signal(signal.SIGTERM))
+
+
 def handle_quietly(number: int, handler: Callable[[int, FrameType | None], None]) -> None:
     """The kernel restarts a read or a write that the signal meets. Native code may take EINTR for the end.
 

@@ -50,8 +50,8 @@ _IMPORT_POLL_S = 0.01
 _SHUTDOWN_SPREAD_S = 1
 """A shutdown may signal a worker before its node, which blames the task for a death until it drains."""
 
-_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
-"""The return codes of a process that SIGTERM has ended, and of a shell whose command it has."""
+_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM, -signal.SIGHUP, 128 + signal.SIGHUP)
+"""The return codes of a process that a shutdown has ended, and of a shell whose command it has."""
 
 
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
@@ -64,6 +64,7 @@ def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: Loa
         preloaded.restore_environment()
     for number in SURVIVED_SIGNALS:
         signal.signal(number, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # So does this, and it cannot pass for `nohup`.
     descriptors = map(str, newborn.bequeath())
     os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
 

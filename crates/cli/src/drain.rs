@@ -3,6 +3,8 @@
 //! The request is repeated with every look at the status, so it outlasts a change of head.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::ConnectionRefused;
+use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,6 +14,7 @@ use tenure_insight::{Cluster, NodeStatus};
 
 const POLL: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const UNLISTED_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
@@ -56,7 +59,28 @@ pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
             thread::sleep(POLL);
         }
     }
+    // Without this, a script would go on to switch off a machine that is about to take tasks again.
+    let nodes = cluster.status()?.nodes;
+    if let Some(node) =
+        nodes.iter().find(|node| names.contains(&node.hostname) && may_come_back(node, &nodes))
+    {
+        bail!(
+            "node {} of {} is silent, and has not drained; if it comes back, drain it again",
+            node.id,
+            node.hostname
+        );
+    }
     Ok(())
+}
+
+/// A process that has ended no longer listens. One that is stalled does.
+fn may_come_back(node: &NodeStatus, all: &[NodeStatus]) -> bool {
+    let is_replaced = all.iter().any(|other| other.alive && other.address == node.address);
+    let has_ended = || {
+        TcpStream::connect_timeout(&node.address, PROBE_PATIENCE)
+            .is_err_and(|it| it.kind() == ConnectionRefused)
+    };
+    node.verdict == Some(Verdict::Silent) && !node.has_driver && !is_replaced && !has_ended()
 }
 
 fn describe(Remains { tasks, copies, owned, submitted }: Remains) -> String {

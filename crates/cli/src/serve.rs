@@ -3,11 +3,12 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
@@ -54,6 +55,10 @@ pub(crate) fn node(
 ) -> Result<()> {
     check_modules(&interpreter, &arguments.preload.modules)?;
     let mut signals = prepare(&credentials)?;
+    // The end of a login session sends this along with SIGTERM, so it too starts a drain and is no second signal.
+    if !is_ignored(SIGHUP) {
+        signals.add_signal(SIGHUP)?;
+    }
     let options = || NodeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
@@ -69,10 +74,11 @@ pub(crate) fn node(
     info!(node = %node.id(), address = %node.address(), "the node is listening");
 
     let waiting = signals.handle();
-    let why = thread::scope(|scope| {
-        scope.spawn(|| {
+    let is_cut_short = AtomicBool::new(false);
+    let (why, has_only_hung_up) = thread::scope(|scope| {
+        let listener = scope.spawn(|| {
             let mut signals = signals.forever().peekable();
-            let drain = || drain(&node, arguments.drain_timeout);
+            let drain = || drain(&node, arguments.drain_timeout, &is_cut_short);
             // With no thread to be had it still drains, but a second signal has to wait.
             let first = signals.next_if(|&signal| signal != SIGINT);
             if first.is_some() && thread::Builder::new().spawn_scoped(scope, drain).is_err() {
@@ -84,12 +90,18 @@ pub(crate) fn node(
                 info!("stopping");
                 node.stop();
             }
+            first == Some(SIGHUP) && !has_had_sigterm
         });
         let why = node.wait_until_stopped(Duration::MAX).expect("the wait has no end");
         waiting.close();
-        why
+        (why, listener.join().unwrap_or(false))
     });
+    if has_only_hung_up {
+        // A supervisor restarts a node that has died of this, and not one that has drained on request.
+        signal_hook::low_level::emulate_default_handler(SIGHUP)?;
+    }
     match why {
+        Stopped::Asked if is_cut_short.into_inner() => bail!("the node stopped before it had drained"),
         Stopped::Asked => Ok(()),
         failure => Err(failure.into()),
     }
@@ -125,7 +137,7 @@ fn check_modules(interpreter: &Path, modules: &[String]) -> Result<()> {
     Ok(())
 }
 
-fn drain(node: &RunningNode, timeout: Duration) {
+fn drain(node: &RunningNode, timeout: Duration, is_cut_short: &AtomicBool) {
     info!("draining for up to {timeout:?}; signal again to stop at once");
     node.drain();
     if node.wait_until_stopped(timeout).is_none() {
@@ -133,8 +145,17 @@ fn drain(node: &RunningNode, timeout: Duration) {
             "stopping before it has drained, so some tasks will run again, and what its workers' threads \
              and finalizers have yet to write is lost; see --drain-timeout"
         );
+        is_cut_short.store(true, Ordering::Relaxed);
         node.stop();
     }
+}
+
+/// As `nohup` leaves it.
+fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }
 
 /// Signals are caught from before anything is made, so that whatever is made is cleared away.

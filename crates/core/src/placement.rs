@@ -260,7 +260,7 @@ impl Placement {
             self.expect_back(node, cx);
             self.outages.withdraw(node);
             self.draining.insert(node);
-            self.policy.on_draining(node);
+            self.policy.on_draining(node, cx.now);
         }
     }
 

@@ -24,6 +24,8 @@ use crate::phase::{Phase, SharedPhase};
 use crate::shell::{Shell, Tether};
 use crate::{NodeOptions, Requests, StartError, Stopped};
 
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(15);
+
 /// Dropping it stops the node. In a forked child there is no node, and dropping it does nothing.
 #[derive(Debug)]
 pub struct RunningNode {
@@ -152,12 +154,19 @@ fn live(
         .unwrap_or_else(|panic| Stopped::Panicked(describe(&*panic)));
     // A name lookup cannot be interrupted, so it is not waited for.
     runtime.shutdown_background();
-    drop(folder);
+    remove(folder);
     requests.close(why.clone());
     phase.set(Phase::Stopped(why.clone()));
     if let Some(driver) = &mut options.driver {
         driver.closed(&why);
     }
+}
+
+/// What a disk that hangs does not let it remove in time is removed at the next start.
+fn remove(folder: Folder) {
+    let (is_running, ended) = mpsc::channel::<()>();
+    let _ = thread::Builder::new().name("tenure-cleanup".into()).spawn(move || drop((folder, is_running)));
+    let _ = ended.recv_timeout(REMOVAL_PATIENCE);
 }
 
 fn claim_folder(given: Option<&Path>, id: NodeId) -> Result<Folder, StartError> {

@@ -126,12 +126,19 @@ impl Session {
         let pins = copies.iter().map(|&(_, extent)| extent).collect();
         copies.retain(|&(copy, _)| seen.insert(copy));
         let mut outcomes = Vec::with_capacity(copies.len());
-        for (&(copy, _), outcome) in copies.iter().zip(py.detach(|| self.loader.load(&copies))) {
-            match outcome.transpose() {
-                Some(loaded) => outcomes.push(loaded.map(|loaded| (copy, Arc::new(loaded)))),
-                None => _ = self.channel.post(Request::Unreadable(copy)),
+        // One that is unreadable has all read again, so a long list would never be whole if the disk fails now and then.
+        let mut tried = usize::MAX;
+        while (1..tried).contains(&copies.len()) {
+            tried = copies.len();
+            let round = std::mem::take(&mut copies);
+            for (&spilled, outcome) in round.iter().zip(py.detach(|| self.loader.load(&round))) {
+                match outcome.transpose() {
+                    Some(loaded) => outcomes.push(loaded.map(|loaded| (spilled.0, Arc::new(loaded)))),
+                    None => copies.push(spilled),
+                }
             }
         }
+        copies.into_iter().for_each(|(copy, _)| _ = self.channel.post(Request::Unreadable(copy)));
         self.channel.post(Request::Unpin(pins));
         outcomes.into_iter().collect()
     }

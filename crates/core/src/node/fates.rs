@@ -401,14 +401,34 @@ impl Node {
     }
 
     pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
+        // Otherwise it was unkillable, and only its account is left.
+        let is_known = self.runner.job_of(process).is_some();
+        if is_known {
+            self.settle_table(process, exit);
+        }
+        let Services { cx, borrows, processes, store, .. } = &mut self.services;
+        processes.close(process, borrows, store, cx);
+        if is_known {
+            self.end_attempts(process, exit, claimed);
+        }
+    }
+
+    /// Its pins last until it exits, since the system call in which it waits may yet use that memory.
+    pub(super) fn on_unkillable(&mut self, process: ProcessId, claimed: u64) {
+        self.settle_table(process, Exit::SIGKILL);
+        self.end_attempts(process, Exit::SIGKILL, claimed);
+    }
+
+    fn settle_table(&mut self, process: ProcessId, exit: Exit) {
         if self.runner.leaves_its_table(process, exit) {
             self.reads.forget(process, &mut self.services);
             self.owners.inherit(process);
         } else if self.owners.of_running(process).is_some() {
             self.dispossess(process);
         }
-        let Services { cx, borrows, processes, store, .. } = &mut self.services;
-        processes.close(process, borrows, store, cx);
+    }
+
+    fn end_attempts(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
         self.leave_children(process);
         self.runner.on_exited(process, exit, claimed, &mut self.services);
     }

@@ -179,6 +179,7 @@ impl Node {
             Event::Request(process, request) => self.on_request(process, request),
             Event::Spawned(process) => self.on_spawned(process),
             Event::Exited { process, exit, claimed } => self.on_exited(process, exit, claimed),
+            Event::Unkillable { process, claimed } => self.on_unkillable(process, claimed),
             Event::Revoked { process, claimed } => {
                 self.runner.on_revoked(process, claimed, &mut self.services)
             }
@@ -454,7 +455,10 @@ impl Node {
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
         if self.runner.is_draining() {
-            let has_only_workers = self.services.store.hand_over(&mut self.services.cx)
+            let is_withholding = self.runner.is_withholding();
+            let withheld =
+                if is_withholding { self.runner.withheld_outputs().collect() } else { Set::default() };
+            let has_only_workers = self.services.store.hand_over(&withheld, &mut self.services.cx)
                 && self.runner.has_parted()
                 && self.owners.is_empty();
             self.is_drained =

@@ -49,13 +49,17 @@ impl Node {
                 }
                 self.runner.note_parent(process, call.seq, template.backup, caller, &mut services.cx);
                 let (depth, ancestry) = self.runner.on_submit(process, caller, &services.cx);
+                let child = OwnerId { node: services.cx.me.node, process }.task(call.seq);
+                owner.submit(call, template.clone(), depth, ancestry, services);
                 if let Some((slot, parent)) =
                     self.runner.running_attempt(process).filter(|_| caller == Caller::Task)
                 {
-                    let child = OwnerId { node: services.cx.me.node, process }.task(call.seq);
                     self.descendants.on_submit(slot, parent, child);
+                    // The interrupt does not reach the task's other threads, such as its pool's.
+                    if let Some(how) = self.runner.cancellation_of(slot).filter(|how| how.recursive) {
+                        owner.cancel(child.seq.first_output(), how, services);
+                    }
                 }
-                owner.submit(call, template.clone(), depth, ancestry, services);
             }
             Request::Create { request, size } => {
                 let is_timed = self.runner.is_timed(process, services.cx.now);

@@ -9,7 +9,7 @@
 //! is a doubted result's [second copy](super::precautions).
 
 use super::books::Books;
-use super::entry::Entry;
+use super::entry::{Entry, Stage};
 use super::{precautions, replicas, securing, starting};
 use crate::context::{Context, Services};
 use crate::store::Keeping;
@@ -54,6 +54,10 @@ pub(super) fn add_lasting(books: &mut Books, copy: CopyId, node: NodeId, cx: &mu
 
 /// A draining node has a listed copy.
 pub(super) fn on_offer(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+    // The owner is fetching it from there, and would not turn to an heir. It will be offered again.
+    if books.results.get(copy.result.seq).is_some_and(|entry| matches!(entry.stage, Stage::Securing(_))) {
+        return;
+    }
     if precautions::relies_on_second(books, copy.result.seq, node) {
         precautions::move_second(books, copy.result.seq, services);
     } else {
@@ -135,6 +139,19 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
         books.waiters.wake(copy.result.seq);
         repair(books, copy.result.seq, services);
         precautions::on_copy_lost(books, copy.result.seq, node, services);
+    } else {
+        on_heir_failed(books, node, copy, services);
+    }
+}
+
+/// Otherwise the offers that go to a full node would each wait to be made again, and hold up all the others.
+fn on_heir_failed(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+    let Services { cx, placement, .. } = services;
+    let first = books.results.stored_as(copy).and_then(|stored| stored.copies.first().copied());
+    if let Some(leaver) = first.filter(|&node| placement.is_draining(node))
+        && placement.policy.pass_over_as_heir(heir, cx.now)
+    {
+        on_offer(books, leaver, copy, services);
     }
 }
 

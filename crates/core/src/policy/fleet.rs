@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
@@ -18,6 +19,8 @@ use super::health::{Health, Reason, State, Trial};
 use super::pools::Pools;
 use super::seat::{Request, Seat, Standing, Totals};
 use crate::{Blob, ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
+
+const PASS_OVER_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
@@ -37,6 +40,8 @@ pub(super) struct Fleet {
     /// Where the last task that takes turns went.
     turn: NodeId,
     last_heir: NodeId,
+    /// The nodes that have lately failed to inherit a copy, each with when it gets its turns back.
+    passed_over: BTreeMap<NodeId, Time>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,6 +65,7 @@ impl Fleet {
         Self {
             me,
             nodes: BTreeMap::new(),
+            passed_over: BTreeMap::new(),
             with_findings: BTreeSet::new(),
             new_exclusions: Vec::new(),
             scopes: BTreeMap::new(),
@@ -451,9 +457,23 @@ impl Fleet {
     }
 
     pub fn next_heir(&mut self) -> Option<NodeId> {
-        let next = self.round_from(self.last_heir).find(|node| !self.nodes[node].is_suspect)?;
+        let next =
+            self.heirs().find(|node| !self.passed_over.contains_key(node)).or_else(|| self.heirs().next())?;
         self.last_heir = next;
         Some(next)
+    }
+
+    pub fn pass_over_as_heir(&mut self, node: NodeId, now: Time) -> bool {
+        self.passed_over.insert(node, now + PASS_OVER_FOR);
+        self.heirs().any(|node| !self.passed_over.contains_key(&node))
+    }
+
+    pub fn readmit_heirs(&mut self, now: Time) {
+        self.passed_over.retain(|_, until| *until > now);
+    }
+
+    fn heirs(&self) -> impl Iterator<Item = NodeId> {
+        self.round_from(self.last_heir).filter(|node| !self.nodes[node].is_suspect)
     }
 
     pub fn scope_from(&self, claim: &ClaimId, last: NodeId) -> impl Iterator<Item = NodeId> + use<'_> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::timing::PLATFORM_GRACE;
-use crate::{Map, NodeId, Platform, Profile, Time};
+use crate::{Map, NodeId, Platform, Profile, Set, Time};
 
 /// It means something only on the node that gave it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub(crate) struct Platforms {
     kinds: Vec<Kind>,
     /// The live nodes that run tasks, even if they are draining.
     nodes: Map<NodeId, (PlatformId, Arc<Profile>)>,
+    /// Those of them that are draining. That may wait for the very job that needs them, so they count as having left.
+    draining: Set<NodeId>,
     /// Those that have left within the grace period, each with when that ends.
     left: VecDeque<(Time, PlatformId, Arc<Profile>)>,
 }
@@ -46,7 +48,15 @@ impl Platforms {
         Some(id)
     }
 
+    pub(super) fn on_draining(&mut self, node: NodeId, now: Time) {
+        if let Some((id, profile)) = self.nodes.get(&node) {
+            self.draining.insert(node);
+            self.left.push_back((now + PLATFORM_GRACE, *id, profile.clone()));
+        }
+    }
+
     pub(super) fn remove(&mut self, node: NodeId, now: Time) {
+        self.draining.remove(&node);
         if let Some((id, profile)) = self.nodes.remove(&node) {
             self.kinds[id.index()].live_nodes -= 1;
             self.left.push_back((now + PLATFORM_GRACE, id, profile));
@@ -62,7 +72,8 @@ impl Platforms {
     /// The nodes of this kind that are live, or may be restarting.
     pub(super) fn expected(&self, kind: PlatformId) -> impl Iterator<Item = &Profile> {
         let left = self.left.iter().map(|(_, id, profile)| (id, profile));
-        let all = left.chain(self.nodes.values().map(|(id, profile)| (id, profile)));
+        let staying = self.nodes.iter().filter(|(node, _)| !self.draining.contains(node));
+        let all = left.chain(staying.map(|(_, (id, profile))| (id, profile)));
         all.filter(move |(id, _)| **id == kind).map(|(_, profile)| &**profile)
     }
 

@@ -36,6 +36,13 @@ impl Runner {
         self.halt(id, halt, services);
     }
 
+    pub fn cancellation_of(&self, id: SlotId) -> Option<Cancellation> {
+        match self.slots.get(id)?.halt? {
+            Halt::Cancelled(how) => Some(how),
+            _ => None,
+        }
+    }
+
     pub fn on_owner_gone(&mut self, owner: OwnerId, services: &mut Services) {
         for id in self.slots.find(|_, slot| slot.attempt.task.owner == owner) {
             self.halt(id, Halt::OwnerGone, services);

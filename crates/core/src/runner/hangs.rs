@@ -3,8 +3,8 @@
 //! Only the runner can see that a task does nothing at all, and only its submitter knows whether that is unusual. So the
 //! runner reports the stall, the submitter names a limit, and the runner kills the worker if the next reading is past it.
 //!
-//! Invariant: an attempt that has run at all within its limit is left alone, and one that is stopped is dead before its
-//! submitter hears of that.
+//! Invariant: an attempt that has run at all within its limit is left alone, and one that is stopped can run no more
+//! of its code by the time that its submitter hears of that.
 
 use std::collections::VecDeque;
 use std::time::Duration;

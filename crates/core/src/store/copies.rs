@@ -230,6 +230,11 @@ impl Copies {
         self.by_owner.keys().copied()
     }
 
+    pub fn of_owner(&self, owner: OwnerId) -> impl Iterator<Item = CopyId> {
+        let keys = self.by_owner.get(&owner).into_iter().flat_map(|owned| owned.copies.keys());
+        keys.map(move |&(seq, checksum)| CopyId { result: owner.result(seq), checksum })
+    }
+
     pub fn of_owners(&self, mut is_wanted: impl FnMut(OwnerId) -> bool) -> impl Iterator<Item = CopyId> {
         self.by_owner.iter().filter(move |(owner, _)| is_wanted(**owner)).flat_map(|(owner, owned)| {
             owned.copies.keys().map(|&(seq, checksum)| CopyId { result: owner.result(seq), checksum })

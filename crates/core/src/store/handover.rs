@@ -15,7 +15,7 @@ use crate::timing::{FAR_SLOWER, HICCUP};
 use crate::vocabulary::prorate;
 use crate::{CopyId, Map, Message, Set, Time, TransferId};
 
-/// This many are on offer at a time.
+/// This many are on offer at a time. Each owner has an equal share, so that one which does not answer holds up no other.
 const WINDOW: usize = 512;
 /// No offer is made again sooner than this.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -64,14 +64,18 @@ impl Pace {
 
 impl Handover {
     /// Returns whether all is handed over. A local owner's copies stay, since they end with it.
-    pub fn advance(&mut self, copies: &Copies, cx: &mut Context) -> bool {
+    pub fn advance(&mut self, copies: &Copies, withheld: &Set<CopyId>, cx: &mut Context) -> bool {
         self.note_progress(copies, cx.now);
         self.withdraw_stuck(cx.now);
-        if self.offered.len() <= WINDOW / 2 {
-            let me = cx.me.node;
-            let unoffered =
-                copies.of_owners(|owner| owner.node != me).filter(|copy| !self.offered.contains_key(copy));
-            for copy in unoffered.take(WINDOW / 2).collect::<Vec<_>>() {
+        let mut on_offer: Map<_, _> =
+            copies.owners().filter(|it| it.node != cx.me.node).map(|it| (it, 0)).collect();
+        self.offered.keys().for_each(|copy| *on_offer.entry(copy.result.owner).or_default() += 1);
+        let half_share = (WINDOW / 2).div_ceil(on_offer.len().max(1));
+        for (owner, _) in on_offer.into_iter().filter(|&(_, count)| count <= half_share) {
+            let unoffered = copies
+                .of_owner(owner)
+                .filter(|copy| !self.offered.contains_key(copy) && !withheld.contains(copy));
+            for copy in unoffered.take(half_share).collect::<Vec<_>>() {
                 let size = copies.get(copy).expect("it was just found").extent.len;
                 self.offered.insert(copy, Offer { since: cx.now, size, was_sent: false });
                 self.pace.get_or_insert(Pace { since: cx.now, bytes: 0, best: None });

@@ -56,7 +56,7 @@ use crate::runner::SlotId;
 use crate::vocabulary::check_size;
 use crate::{
     AttemptId, BLOCK_BYTES, Blob, CopyId, DiskError, DownloadError, Effect, Extent, JobId, Location, Map,
-    Message, NodeId, OwnerId, ProcessId, RequestId, ResultId, Round, Shelved, Sizes, StoreFull, TaskId,
+    Message, NodeId, OwnerId, ProcessId, RequestId, ResultId, Round, Set, Shelved, Sizes, StoreFull, TaskId,
     TaskSeq, Time, TransferId, Upstream, Usage, View, Wanted,
 };
 
@@ -440,15 +440,20 @@ impl Store {
 
     // Draining
 
-    /// Offers copies to their owners. Returns whether none is left, and nobody is reading one.
-    pub fn hand_over(&mut self, cx: &mut Context) -> bool {
+    /// Offers copies to their owners, apart from those of which they have yet to hear and would answer with `Free`.
+    /// Returns whether no other is left, and nobody is reading one.
+    pub fn hand_over(&mut self, withheld: &Set<CopyId>, cx: &mut Context) -> bool {
         // Nobody is there to find them a new home.
         self.orphans.drop_all(&mut self.shelf);
-        self.handover.advance(&self.shelf.copies, cx) && self.uploads.is_empty()
+        self.handover.advance(&self.shelf.copies, withheld, cx) && self.uploads.is_empty()
     }
 
     pub fn adopt(&mut self, location: &Location, cx: &mut Context) {
-        let Location { copy, job, .. } = *location;
+        let Location { copy, job, size, .. } = *location;
+        // It still tries, since no other heir may have room either. But the owner should not wait for that.
+        if !self.has(copy) && !self.has_room_to_spare(size, cx) {
+            cx.send(copy.result.owner.node, Message::Dropped(copy));
+        }
         if let Some(extent) = self.acquire(location, Taker::Heir { copy, job }, cx) {
             self.on_inherited(copy, job, extent, cx);
         }

@@ -38,6 +38,11 @@ pub enum Event {
         exit: Exit,
         claimed: u64,
     },
+    /// It was killed a while ago, and still waits in the kernel. It will say nothing more, and `Exited` follows if it ends.
+    Unkillable {
+        process: ProcessId,
+        claimed: u64,
+    },
     /// Answers `Revoke`. `claimed` is where the turnstile stood, so earlier turns were not revoked.
     Revoked {
         process: ProcessId,

@@ -60,7 +60,7 @@ impl Channel {
     }
 
     /// Passes on every whole request that a dead worker left behind.
-    pub fn drain(mut self, mut pass_on: impl FnMut(Request)) {
+    pub fn drain(&mut self, mut pass_on: impl FnMut(Request)) {
         // A process that the task forked could otherwise go on writing for ever.
         let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
         while let Ok(Read::Part) = read_once(&mut self.inbox, self.socket.get_ref(), &mut pass_on) {}

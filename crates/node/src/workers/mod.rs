@@ -94,7 +94,7 @@ impl Workers {
     }
 
     pub fn revoke(&mut self, process: ProcessId, turn: u64, events: &mut Vec<Event>) {
-        events.extend(self.live.get(&process).map(|worker| worker.revoke(turn)));
+        events.extend(self.live.get(&process).and_then(|worker| worker.revoke(turn)));
     }
 
     /// It is written by the next [`flush`](Self::flush).
@@ -136,6 +136,7 @@ impl Workers {
             // The core kills nothing for memory until the workers that it has already killed are gone.
             let is_due = |it: &&mut Worker| it.kill_at().is_some_and(|due| due <= now || alarm.is_some());
             self.live.values_mut().filter(is_due).for_each(Worker::kill);
+            self.live.values_mut().for_each(|worker| worker.write_off_if_unkillable(now, events));
             events.extend(alarm);
         }
     }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::task::{Context, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, pidfd_send_signal};
 use tenure_core::{Event, Exit, Printed, ProcessId, Reply, Request};
@@ -23,6 +23,8 @@ use crate::wire::INTERRUPT_SIGNAL;
 
 /// Of a longer crash log, only the end is read.
 const CRASH_LOG_BYTES: u64 = 16 << 10;
+/// No signal ends a process that waits in the kernel for a disk that hangs.
+const KILL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Worker {
     process: ProcessId,
@@ -38,6 +40,9 @@ pub struct Worker {
     /// An `Interrupt` is in the outbox. A busy worker looks for it only when it is signalled.
     owes_signal: bool,
     reprieve: Option<Reprieve>,
+    /// When it counts as unkillable, if it has been killed and that has yet to be reported.
+    dead_by: Option<Instant>,
+    is_written_off: bool,
 }
 
 /// It has been given up, and lives only to finish the files that it is writing.
@@ -73,6 +78,8 @@ impl Worker {
             life: Life::Running,
             owes_signal: false,
             reprieve: None,
+            dead_by: None,
+            is_written_off: false,
         })
     }
 
@@ -134,14 +141,16 @@ impl Worker {
         }
     }
 
-    pub fn revoke(&self, turn: u64) -> Event {
-        Event::Revoked { process: self.process, claimed: self.turnstile.swap(turn) }
+    pub fn revoke(&self, turn: u64) -> Option<Event> {
+        (!self.is_written_off)
+            .then(|| Event::Revoked { process: self.process, claimed: self.turnstile.swap(turn) })
     }
 
     pub fn kill(&mut self) {
         if self.life == Life::Running {
             self.signal(Signal::KILL);
             self.life = Life::Dying;
+            self.dead_by = Some(Instant::now() + KILL_PATIENCE);
         }
     }
 
@@ -170,9 +179,23 @@ impl Worker {
         self.bell.wake_by_ref();
     }
 
+    /// It can run no more of its own code, so its tasks need not wait for its exit.
+    pub fn write_off_if_unkillable(&mut self, now: Instant, events: &mut Vec<Event>) {
+        if self.dead_by.take_if(|due| *due <= now).is_some() {
+            let process = self.process;
+            tracing::warn!(pid = self.pid, "a killed worker has not exited; it may be waiting for a disk");
+            self.is_written_off = true;
+            self.channel.drain(|request| events.push(Event::Request(process, request)));
+            events.push(Event::Unkillable { process, claimed: self.claimed() });
+        }
+    }
+
     /// Only for a process that is dead.
-    pub fn bury(self, exit: Exit, events: &mut Vec<Event>) {
+    pub fn bury(mut self, exit: Exit, events: &mut Vec<Event>) {
         let (process, pid) = (self.process, self.pid);
+        if self.is_written_off {
+            return events.push(Event::Exited { process, exit, claimed: 0 });
+        }
         let crash_log = self.read_crash_log().ok().filter(|text| !text.is_empty());
         self.channel.drain(|request| events.push(Event::Request(process, request)));
         if let Some(text) = crash_log {
@@ -181,8 +204,11 @@ impl Worker {
                 Printed { pid, task: "worker".into(), id: None, to_stderr: true, to_driver: true, text };
             events.push(Event::Request(process, Request::Print(printed)));
         }
-        let claimed = self.reprieve.map_or(self.turnstile.position(), |it| it.claimed);
-        events.push(Event::Exited { process, exit, claimed });
+        events.push(Event::Exited { process, exit, claimed: self.claimed() });
+    }
+
+    fn claimed(&self) -> u64 {
+        self.reprieve.map_or(self.turnstile.position(), |it| it.claimed)
     }
 
     fn read_crash_log(&self) -> io::Result<String> {

@@ -14,7 +14,8 @@ use smallvec::SmallVec;
 use tenure_codec::Arguments;
 use tenure_core::timing::TICK;
 use tenure_core::{
-    Argument, Assignment, Blob, CARRIED_BYTES, Ending, LeasePurpose, Request, StoreFull, TaskId, View,
+    Argument, Assignment, Blob, CARRIED_BYTES, Ending, INLINE_BYTES, LeasePurpose, Request, StoreFull,
+    TaskId, View,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -43,6 +44,9 @@ struct Previous {
     turn: u64,
     views: SmallVec<[View; 1]>,
 }
+
+/// One request has all that a task's outputs carry, and the channel takes none of over 2 GiB.
+const MOST_CARRIED_OUTPUTS: usize = 1024;
 
 /// What a task was given and returned, kept so that dropping it can wait until the channel is corked.
 type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
@@ -242,7 +246,8 @@ fn execute<'py>(
         let encoded = encode(&output?).map_err(|error| {
             errors::unpicklable(py, &format!("what {} returned", function.template.name), error)
         })?;
-        match session.seal(py, encoded, CARRIED_BYTES)? {
+        let carried_bytes = if sealed.len() < MOST_CARRIED_OUTPUTS { CARRIED_BYTES } else { INLINE_BYTES };
+        match session.seal(py, encoded, carried_bytes)? {
             Ok(unsent) => sealed.push(unsent),
             Err(full) => return Ok(Err(full)),
         }

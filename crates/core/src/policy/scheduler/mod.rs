@@ -208,8 +208,9 @@ impl Scheduler {
         self.ready.unpark(&profile.resources);
     }
 
-    pub fn on_draining(&mut self, node: NodeId) {
+    pub fn on_draining(&mut self, node: NodeId, now: Time) {
         self.fleet.remove(node);
+        self.platforms.on_draining(node, now);
     }
 
     pub fn on_lost(&mut self, node: NodeId, lanes: &Lanes, now: Time) {
@@ -230,6 +231,11 @@ impl Scheduler {
     /// The nodes that are staying take turns to inherit copies.
     pub fn next_heir(&mut self) -> Option<NodeId> {
         self.fleet.next_heir()
+    }
+
+    /// It could not take a copy, and loses its turns for a while. Returns whether any other node still has them.
+    pub fn pass_over_as_heir(&mut self, node: NodeId, now: Time) -> bool {
+        self.fleet.pass_over_as_heir(node, now)
     }
 
     /// The nodes in the task's scope, and all the nodes, each in a ring that begins after this one.
@@ -366,6 +372,7 @@ impl Scheduler {
         self.stragglers.expire(now);
         self.platforms.expire(now);
         self.fleet.expire_findings(now);
+        self.fleet.readmit_heirs(now);
         let sample = outstanding.values().flat_map(|lanes| lanes.iter().take(LANES_SAMPLED));
         self.failures.review(sample.map(|lane| &*lane.template), &mut self.fleet, now);
         self.fleet.take_new_exclusions()
