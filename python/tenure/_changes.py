@@ -56,6 +56,8 @@ class Changes(NamedTuple):
     """The modules to import before a task can start threads, and whether each had followed a change."""
     spared: tuple[str, ...] = ()
     """The modules that a worker does not import for the sake of a patch."""
+    before_threads: tuple[str, ...] = ()
+    """Those of them that a task's code may import."""
 
 
 inherited: Changes | None = None
@@ -206,7 +208,7 @@ class Caller:
                 unread |= patch.modules - {name[0]}
             else:
                 read.update(patch.modules, *(it.modules for it in patch.needs))
-        return {it for it in unread - read if not self.reach.may_import(it)}
+        return unread - read
 
     def _publish(self) -> None:
         before, records = inherited or Changes(0, (), {}, {}, {}), _modules.records.copy()
@@ -219,15 +221,16 @@ class Caller:
         reached = (it for it in _heap.roots.copy() if it in users and self.reach.is_reached(it))
         first = {name: records[name].follows_a_change for name in reached}
         spared = tuple(sorted({*before.spared, *self._spared()}))
+        late = tuple(sorted({*before.before_threads, *filter(self.reach.may_import, spared)}))
         if (final, earlier, draws) == (before.final, before.earlier, before.draws):
             group = before.group
         else:
             of_imports = sorted((name, sorted(it.key for it in each)) for name, each in earlier.items())
-            group = int(checksum(repr((sorted(keys), of_imports, draws, spared)).encode())[:16], 16)
+            group = int(checksum(repr((sorted(keys), of_imports, draws, spared, late)).encode())[:16], 16)
         if not group:
             self.changes = None
         elif self.changes is None or (self.changes.group, self.changes.first) != (group, first):
-            self.changes = Changes(group, final, earlier, draws, first, spared)
+            self.changes = Changes(group, final, earlier, draws, first, spared, late)
 
 
 caller: Caller | None = None
@@ -325,7 +328,7 @@ def enter_group(*fields: object) -> None:
             )
         _modules.watch()
         _task_imports.Drawing(changes.draws).go_first()
-        _patching.enter(changes.final, changes.earlier, changes.spared)
+        _patching.enter(changes.final, changes.earlier, changes.spared, changes.before_threads)
         _globals.forget_imports()
         inherited = changes
     for name in changes.first:

@@ -5,8 +5,10 @@ as each of its imports begins.
 """
 
 import contextlib
+import functools
 import importlib
 import io
+import operator
 import pickle
 import sys
 import threading
@@ -14,7 +16,7 @@ from collections.abc import Iterable
 from types import FunctionType, ModuleType
 from typing import Any, cast
 
-from tenure import _edits, _globals, _heap, _late_imports, _modules, _patches, _task_imports
+from tenure import _deferred, _edits, _globals, _heap, _late_imports, _modules, _patches, _task_imports
 from tenure._edits import Edit, Heap, Left
 from tenure._heap import ABSENT, Form, State
 from tenure._patches import Address, Name, Patch, Refused
@@ -40,7 +42,9 @@ final: Patches = ()
 earlier: dict[str, Patches] = {}
 """By module, what the caller's import found, if that differs."""
 spared: set[str] = set()
-"""The modules that only unread variables refer to. An import may take a lock, or submit tasks without end."""
+"""The modules that only unread variables refer to. Their objects are `_deferred`."""
+_before_threads: set[str] = set()
+"""Those that a task may import by name. Beside a thread, an import cannot have the patches of its time."""
 _targets: list[Patches] = []
 """Those of the imports that are under way."""
 _applied: dict[str, tuple[Patch, Steps]] = {}
@@ -49,6 +53,10 @@ _suspended: dict[str, Steps] = {}
 """What tasks had made of a patch's objects when it was undone."""
 _loaded: dict[str, tuple[Steps, dict[int, object]]] = {}
 _loading: set[str] = set()
+_stand_ins: dict[bytes, object] = {}
+"""By reference, so that one object stays one."""
+_with_stand_ins: set[str] = set()
+"""The keys of the patches that may have some."""
 
 
 # Around an import
@@ -63,9 +71,12 @@ class Import:
         self._outer = list(vars(_importing).setdefault("stack", []))
         self._has_target = False
         self._unseen: list[Name] = []
+        self._registries: Steps = []
+        """What puts back the holders of its objects' stand-ins, to which it would add those objects again."""
 
     def begin(self) -> None:
         name = self._name
+        _refuse_if_a_set_is_iterated(name)
         with contextlib.suppress(Exception):  # Another thread is changing a value.
             _note_found(name, self._outer)
         _importing.stack = [*self._outer, name]
@@ -74,6 +85,7 @@ class Import:
             return
         if _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
             self._unseen = [it.name for it in (*_target(), *target) if it.key in others]
+            self._registries = _undoing([it for key in _waiting_for(name) for it in _loaded[key][0]])
             return
         self._has_target = True
         _targets.append(target)
@@ -92,6 +104,7 @@ class Import:
         _importing.stack = self._outer
         if self._has_target:
             _targets.pop()
+        _apply_all(self._registries)
         _catch_up()
 
 
@@ -136,15 +149,28 @@ def compare_with_sources() -> None:
 # The worker's side
 
 
-def enter(patches: Patches, of_imports: dict[str, Patches], unneeded: Iterable[str]) -> None:
+def enter(
+    patches: Patches,
+    of_imports: dict[str, Patches],
+    unneeded: Iterable[str],
+    before_threads: Iterable[str] = (),
+) -> None:
     """Once for each worker, before any task has run."""
     global final
     final = patches
     earlier.update(of_imports)
     spared.update(unneeded)
+    _before_threads.update(before_threads)
     if patches or of_imports:
         _heap.kept = {key: it for key, (it, _) in _heap.read(_heap.loaded_roots().values()).items()}
     _catch_up()
+
+
+def prepare_for_threads() -> None:
+    for promise in [it for it in _deferred.promises if it.module in _before_threads]:
+        _before_threads.discard(promise.module)
+        with contextlib.suppress(Exception, SystemExit):  # A task that uses the stand-in gets that error.
+            promise.keep()
 
 
 def keys_of(patches: Patches) -> set[str]:
@@ -188,11 +214,62 @@ def _catch_up() -> None:
             undo = _undoing(steps)
             _apply_all(steps)
         _applied[patch.key] = patch, undo
+        if patch.key in _with_stand_ins:  # A loop keeps its place in a refilled dict only if it has no gaps.
+            _apply_all(_undoing(steps))
         if is_first and patch.key in keys_of(final):
             _settle(steps)
-    if stale:
+    if _keep_promises() or stale:
+        _replace_stand_ins()
         _clear_dispatch_caches()
         _modules.look({module for module, _ in stale})
+
+
+def _keep_promises() -> bool:
+    """Those whose modules have been imported. True if there were any."""
+    for promise in [it for it in _deferred.promises if it.module in _heap.roots and not _loading]:
+        with contextlib.suppress(Exception):  # A task that uses the stand-in gets that error.
+            promise.keep()
+    count = len(_deferred.promises)
+    _deferred.promises[:] = [it for it in _deferred.promises if not it.is_kept]
+    return count != len(_deferred.promises)
+
+
+def _holders_in(keys: Iterable[str]) -> list[Any]:
+    """All that these patches have changed or made."""
+    loaded = [_loaded[key] for key in keys if key in _loaded]
+    found = (it for steps, memo in loaded for it in (*(own for own, _ in steps), *memo.values()))
+    return [it for it in _heap.objects_among(map(_deferred.arrived, found)) if _heap.form_of(it) is Form.OPEN]
+
+
+def _replace_stand_ins() -> None:
+    for holder in _holders_in(_with_stand_ins.copy()):
+        state = _heap.state_of(holder)
+        attributes = {
+            name: new for name, it in state.attributes.items() if (new := _deferred.arrived(it)) is not it
+        }
+        old = list(
+            (state.items or ()) if state.keys is None else zip(state.keys, state.items or (), strict=True)
+        )
+        items = list(map(_deferred.arrived, old))
+        _apply(
+            holder, Edit(attributes, [], {}, [], None, None if all(map(operator.is_, old, items)) else items)
+        )
+
+
+def _waiting_for(module: str) -> list[str]:
+    """The keys of the applied patches that may have stand-ins for its objects."""
+    applied = (it for key, (it, _) in _applied.copy().items() if key in _with_stand_ins)
+    return [it.key for it in applied if module in it.modules and module not in _heap.roots]
+
+
+def _refuse_if_a_set_is_iterated(module: str) -> None:
+    """An object has another place in a set than its stand-in had, so the loop would skip or repeat items."""
+    for key in _waiting_for(module):
+        if _late_imports.is_iterated([it for it in _holders_in([key]) if issubclass(type(it), set)]):
+            raise RuntimeError(
+                f"This worker cannot import {module} during a loop over {'.'.join(_applied[key][0].name)}, "
+                f"a set that has objects of that module. Import {module} in the task's own code."
+            )
 
 
 def _has_opaque_edits(patch: Patch) -> bool:
@@ -237,8 +314,10 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
     if patch.key not in _loaded:
         _loading.add(patch.key)
         try:
-            if absent := (spared & patch.modules) - sys.modules.keys():
-                with contextlib.suppress(Exception):  # A copy of an instance needs its class.
+            needed = _before_threads if _late_imports._has_other_threads() else set()
+            if absent := (spared & patch.modules) - needed - sys.modules.keys():
+                _with_stand_ins.add(patch.key)
+                with contextlib.suppress(Exception), _deferred.storing():  # A reducer may need a real class.
                     _loaded[patch.key] = _unpickle(patch, absent)
             if patch.key not in _loaded:
                 _loaded[patch.key] = _unpickle(patch, set())
@@ -252,29 +331,39 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
 def _unpickle(patch: Patch, absent: set[str]) -> tuple[Steps, dict[int, object]]:
     """The objects of the `absent` modules become stand-ins."""
 
-    class Unpickler(pickle.Unpickler):
+    class Unpickler(_deferred.Unpickler if absent else pickle.Unpickler):  # type: ignore[misc]
         def persistent_load(self, reference: bytes) -> object:
-            how, what = pickle.loads(reference)
+            how, what, *shapes = pickle.loads(reference)
             if how == "new":
-                return _load(next(it for it in patch.needs if it.key == what[0]))[1][what[1]]
-            if how == "namespace":
-                return vars(importlib.import_module(what))
+                shared = _load(next(it for it in patch.needs if it.key == what[0]))[1][what[1]]
+                _with_stand_ins.update([patch.key] if what[0] in _with_stand_ins else [])
+                return _deferred.arrived(shared)
             if how == "refused":
                 return what
-            if (module := what[0] if how == "named" else what[0][1]) in absent:
-                why = f"it has an object of {module}, and the code of no task mentions either by name"
-                return Refused(".".join(patch.name), why, "the task")
-            return _resolve(what) if how == "original" else super().find_class(*what)
+            module = what if how == "namespace" else what[0] if how == "named" else what[0][1]
+            if module not in absent:
+                return _find(how, what)
+            if reference not in _stand_ins:
+                own, *instances = map(_deferred.Shape._make, shapes)
+                promise = _deferred.Promise(module, functools.partial(_find, how, what), *instances)
+                _stand_ins[reference] = _deferred.stand_in(own, promise)
+            return _stand_ins[reference]
 
         def find_class(self, module: str, name: str) -> Any:
             return patch.handles.__getitem__ if name == "handle_at" else super().find_class(module, name)
 
     unpickler = Unpickler(io.BytesIO(patch.data))
-    steps = [(own, Edit(*edit)) for own, *edit in unpickler.load()]
+    steps = [(_deferred.real(own), Edit(*edit)) for own, *edit in unpickler.load()]
     for _, edit in steps:
         for values in (edit.attributes, edit.entries):
             _globals.move_paths(values, patch.callers_file, patch.name[0])
     return steps, cast(dict[int, object], unpickler.memo.copy())
+
+
+def _find(how: str, what: Any) -> object:
+    if how == "named":
+        return operator.attrgetter(what[1])(importlib.import_module(what[0]))
+    return vars(importlib.import_module(what)) if how == "namespace" else _resolve(what)
 
 
 def _refusing(name: Name, why: str) -> Steps:
@@ -366,7 +455,8 @@ def _apply(own: Any, edit: Edit) -> None:
             elif (namespace := _heap.namespace_of(own)) is not None:
                 namespace.pop(name) if it is ABSENT else namespace.update({name: it})
     if edit.items is not None or edit.entries or edit.deleted_keys or edit.order:
-        _apply_to_collection(own, edit)
+        with _deferred.storing():
+            _apply_to_collection(own, edit)
     if edit.contents is not None:
         _fill(own, edit.contents[0])
 
