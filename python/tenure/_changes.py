@@ -11,12 +11,14 @@ import contextlib
 import functools
 import importlib
 import math
+import re
 import sys
 import threading
 import warnings
 import weakref
 from collections import Counter, defaultdict
-from types import CellType
+from collections.abc import Callable, Iterable
+from types import CellType, ModuleType
 from typing import NamedTuple
 
 from tenure import (
@@ -42,6 +44,7 @@ _MANY_VERSIONS = 100
 _UNMENTIONED_VERSIONS = 8
 _UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
+_LONGEST_NAME = 300
 _WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
 
@@ -89,11 +92,24 @@ class Caller:
         self._left: set[Name] = set()
         self._refused: set[Name] = set()
         self._unmentioned: set[Name] = set()
+        self._is_holding_back = False
+        """Whether workers get stand-ins for anything that no code mentions."""
+        self.unsaid: set[str] = set()
+        """While anything is held back, the names of modules and of variables that no call has been given."""
+        self._said: set[str] = set()
         self._logs = _first_use.Logs()
         self._will_forget = False
 
     def is_explored(self) -> bool:
         return len(self.reach.names) == self._explored
+
+    def note_arguments(self, values: Iterable[object]) -> bool:
+        """True if they name more code, which a task may look up. What that uses is sent in full."""
+        texts = (it for it in values if type(it) is str and len(it) < _LONGEST_NAME)
+        if words := self.unsaid.intersection(word for it in texts for word in re.findall(r"\w+", it)):
+            with self._lock:
+                self._said, self.unsaid, self._watch = self._said | words, self.unsaid - words, None
+        return bool(words)
 
     def update(self) -> None:
         """Sets `changes`."""
@@ -110,6 +126,7 @@ class Caller:
                 self.reach.explore()
                 count = len(self.reach.names)
                 reached = {it: self.reach.is_only_added_to(it) for it in self.reach.variables}
+                is_stale |= bool(self._unmentioned) and self.reach.may_import_any()
                 if is_stale or ((self._own or self._is_partial) and reached != self._compared_for):
                     watch, is_stale, self._compared_for = self._compare(), False, reached
                 self._publish()
@@ -151,6 +168,7 @@ class Caller:
             {it for it in refused if isinstance(it, tuple)},
         )
         self._left, self._refused = _names_of(left), _names_of(Left(frozenset(objects), frozenset(places)))
+        self.unsaid = _names_in(heap) - self._said if self._is_holding_back else set()
         left = Left(left.objects | objects, left.places | places)
         self._is_partial = any(left)
         watch = Watch(heap, left, [] if self._is_task else [it.read() for it in logs])
@@ -162,21 +180,20 @@ class Caller:
 
     def _affordable(self, heap: Heap, left: Left) -> tuple[dict[Name, Patch], dict[int | Place, Refusal]]:
         """The patches, and what is refused in them."""
-        refused, unmentioned = dict[int | Place, Refusal](), set[Name]()
-        mentioned = functools.cache(lambda: heap.led_to(it.read() for it in self.reach.variables))
+        refused, unmentioned = dict[int | Place, Refusal](), dict[Name, list[int]]()
+        is_mentioned, self._is_holding_back = self._reader(heap, self._said), False
 
         def room_for(name: Name, objects: list[int]) -> float:
-            if Variable(name[0], name[1:]) in self.reach.variables or any(
-                it in mentioned() for it in objects
-            ):
+            if is_mentioned(name, objects):
                 return math.inf
-            unmentioned.add(name)
+            unmentioned[name] = objects
             return 0 if _is_too_costly(name) else _UNMENTIONED_BYTES
 
         def refuse(name: Name, key: int, attributes: list[str]) -> None:
             refusal = Refusal(".".join(name), _UNMENTIONED)
             refused.update(dict.fromkeys(_to_refuse(heap, key, attributes), refusal))
-            unmentioned.discard(name)
+            unmentioned.pop(name, None)
+            self._is_holding_back = True
 
         while True:
             patches = _patches.patches_of(heap, left, refused, room_for, refuse, len(_patching.final))
@@ -184,8 +201,30 @@ class Caller:
             for patch in new:
                 _count_version(patch)
             if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
-                self._unmentioned = unmentioned
+                plugged = {name for name, it in patches.items() if it.modules - {name[0]}}
+                self._unmentioned = self._unread(
+                    heap, {it: unmentioned[it] for it in plugged & {*unmentioned}}
+                )
+                self._is_holding_back |= bool(self._unmentioned)
                 return patches, refused
+
+    def _reader(self, heap: Heap, names: set[str]) -> Callable[[Name, list[int]], bool]:
+        """Tells whether code that had these names too would mention a variable, or any of its objects."""
+        variables = self.reach.variables
+        if names:  # They only have more sent. They must not make `_first_use` leave more behind.
+            wider = _reach.Reach()
+            wider.names = self.reach.names | names
+            wider.explore()
+            variables = variables | {it: None for it in wider.variables if type(it.read()) is not ModuleType}
+        held = functools.cache(lambda: heap.led_to(it.read() for it in variables))
+        return lambda name, keys: Variable(name[0], name[1:]) in variables or any(it in held() for it in keys)
+
+    def _unread(self, heap: Heap, unmentioned: dict[Name, list[int]]) -> set[Name]:
+        """`import_module(name).price()` may run any module's `price`, which is better given no stand-ins."""
+        if not unmentioned or not self.reach.may_import_any():
+            return set(unmentioned)
+        is_read = self._reader(heap, self._said | _heap.loaded_roots().keys())
+        return {name for name, objects in unmentioned.items() if not is_read(name, objects)}
 
     def _earlier(self, before: Changes, keys: set[str]) -> dict[str, Patches]:
         """What the imports found, if those were other patches than the ones with these keys."""
@@ -240,6 +279,14 @@ caller: Caller | None = None
 def _forget(reference: "weakref.ref[Caller]") -> None:
     if (known := reference()) is not None:
         known.forget()
+
+
+def _names_in(heap: Heap) -> set[str]:
+    """Those of the modules, and of their functions and classes."""
+    found = {word for name in _heap.loaded_roots() for word in name.split(".")}
+    for module in heap.modules:
+        found.update(name for name, it in heap.objects[id(module)][1].attributes.items() if callable(it))
+    return found
 
 
 def _is_too_costly(name: Name) -> bool:

@@ -23,20 +23,26 @@ from cloudpickle import cloudpickle
 from tenure._summaries import _attribute_of
 
 _UNSET: Any = object()
-_BINARY = "add and floordiv lshift matmul mod mul or pow rshift sub truediv xor".split()
+_BINARY = "add and floordiv lshift matmul mod mul or pow rshift sub truediv xor"
+_OPERATORS = "abs call contains delitem ge getitem gt index invert le lt neg pos setitem"
+_METHODS = "aenter aexit aiter anext await enter exit fspath get instancecheck subclasscheck"
+
+
+def _reflected(name: str) -> Callable[..., Any]:
+    return lambda own, other: vars(operator)[name](other, own)
+
+
+def _method(name: str) -> Callable[..., Any]:
+    return lambda own, *arguments: getattr(type(own), name)(own, *arguments)
+
+
 _OPERATIONS: dict[str, Callable[..., Any]] = {
     **{f"__{it.__name__}__": it for it in (bool, bytes, complex, dir, float, format, int, iter, len, next)},
     **{f"__{it.__name__}__": it for it in (repr, reversed, round, str, math.ceil, math.floor, math.trunc)},
-    **{f"__{it}__": vars(operator)[f"__{it}__"] for it in (*_BINARY, *(f"i{it}" for it in _BINARY))},
-    **{f"__r{it}__": lambda own, other, name=it: vars(operator)[f"__{name}__"](other, own) for it in _BINARY},
-    **{
-        f"__{it}__": vars(operator)[f"__{it}__"]
-        for it in "abs call contains delitem ge getitem gt index invert le lt neg pos setitem".split()
-    },
-    **{
-        f"__{it}__": lambda own, *rest, name=it: getattr(type(own), f"__{name}__")(own, *rest)
-        for it in "aenter aexit aiter anext await enter exit fspath get instancecheck subclasscheck".split()
-    },
+    **{f"__{it}__": vars(operator)[f"__{it}__"] for it in f"{_BINARY} {_OPERATORS}".split()},
+    **{f"__i{it}__": vars(operator)[f"__i{it}__"] for it in _BINARY.split()},
+    **{f"__r{it}__": _reflected(f"__{it}__") for it in _BINARY.split()},
+    **{f"__{it}__": _method(f"__{it}__") for it in _METHODS.split()},
 }
 """Python looks these up in the class. A stand-in has only its object's, since `callable` and others ask."""
 
@@ -135,7 +141,7 @@ def stand_in(shape: Shape, promise: Promise) -> Any:
 @functools.cache
 def _class_with(shape: Shape) -> type:
     def passing_on(operation: Callable[..., Any]) -> Callable[..., Any]:
-        return lambda *arguments, **options: operation(*map(real, arguments), **options)
+        return lambda own, /, *arguments, **options: operation(real(own), *arguments, **options)
 
     chosen = (it for number, it in enumerate(_OPERATIONS.items()) if shape.operations >> number & 1)
     methods = {name: passing_on(it) for name, it in chosen}
@@ -184,7 +190,7 @@ class Unpickler(pickle._Unpickler):
     """An instance of a class that is a stand-in is a stand-in too. The native unpickler has no such hooks."""
 
     stack: list[Any]
-    dispatch: ClassVar[dict[int, Any]] = dict(pickle._Unpickler.dispatch)  # type: ignore[assignment]
+    dispatch: ClassVar[dict[int, Any]] = dict(pickle._Unpickler.dispatch)
 
     def _load_call(self, code: int) -> None:
         function, arguments = self.stack[-2:]

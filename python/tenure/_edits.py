@@ -16,7 +16,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import chain, repeat
-from types import FunctionType, ModuleType
+from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _heap, _modules, _watch
@@ -305,6 +305,8 @@ class Watch:
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
         self._parts = Parts(tuple(self._holders))
+        self._slots = [slot for it in self._holders for slot in _set_beside_unset(it)]
+        """The collector skips an unset slot, so it shows no move from one slot to the next."""
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
         self._is_spent = not is_alone and not (
@@ -339,7 +341,14 @@ class Watch:
     def has_other_parts(self) -> bool:
         """It runs nobody's code, so any thread may ask."""
         is_stale = self._is_spent or self._version != _heap.version
-        return is_stale or self._parts.have_changed() or self._variables.has_changed()
+        if is_stale or self._parts.have_changed() or self._variables.has_changed():
+            return True
+        try:
+            for slot, holder in self._slots:
+                slot.__get__(holder)
+        except AttributeError:
+            return True
+        return False
 
     def has_changed(self) -> bool:
         start_s = time.perf_counter()
@@ -351,6 +360,15 @@ class Watch:
         if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
             _watch._note_cost(seconds)
         return is_changed
+
+
+def _set_beside_unset(holder: object) -> list[tuple[MemberDescriptorType, object]]:
+    slots, found = [it for it in _heap.slots_of(holder).values() if type(it) is MemberDescriptorType], []
+    for slot in slots:
+        with contextlib.suppress(AttributeError):
+            slot.__get__(holder)
+            found.append((slot, holder))
+    return found if len(found) < len(slots) else []
 
 
 def _numbers_of(value: Any) -> object:

@@ -12,7 +12,7 @@ import operator
 import pickle
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
 from typing import Any, cast
 
@@ -55,6 +55,8 @@ _loaded: dict[str, tuple[Steps, dict[int, object]]] = {}
 _loading: set[str] = set()
 _stand_ins: dict[bytes, object] = {}
 """By reference, so that one object stays one."""
+_misfits: dict[str, dict[int, object]] = {}
+"""By a patch's key, the `id` of each array that has another shape here, and the caller's array."""
 _with_stand_ins: set[str] = set()
 """The keys of the patches that may have some."""
 
@@ -218,8 +220,10 @@ def _catch_up() -> None:
             _apply_all(_undoing(steps))
         if is_first and patch.key in keys_of(final):
             _settle(steps)
+    for key in _misfits.keys() & _applied.keys():
+        _replace_misfits(_applied[key][0], _misfits[key])
     if _keep_promises() or stale:
-        _replace_stand_ins()
+        _apply_all(_replacing(_holders_in(_with_stand_ins.copy()), _deferred.arrived))
         _clear_dispatch_caches()
         _modules.look({module for module, _ in stale})
 
@@ -238,22 +242,37 @@ def _holders_in(keys: Iterable[str]) -> list[Any]:
     """All that these patches have changed or made."""
     loaded = [_loaded[key] for key in keys if key in _loaded]
     found = (it for steps, memo in loaded for it in (*(own for own, _ in steps), *memo.values()))
-    return [it for it in _heap.objects_among(map(_deferred.arrived, found)) if _heap.form_of(it) is Form.OPEN]
+    return list(filter(_is_open, map(_deferred.arrived, found)))
 
 
-def _replace_stand_ins() -> None:
-    for holder in _holders_in(_with_stand_ins.copy()):
+def _is_open(value: object) -> bool:
+    return _heap.form_of(value) is Form.OPEN or (type(value) is ModuleType and value.__name__ in _heap.roots)
+
+
+def _replacing(holders: Iterable[Any], new_for: Callable[[Any], object]) -> Steps:
+    """Gives them other parts."""
+    steps = []
+    for holder in holders:
         state = _heap.state_of(holder)
-        attributes = {
-            name: new for name, it in state.attributes.items() if (new := _deferred.arrived(it)) is not it
-        }
-        old = list(
-            (state.items or ()) if state.keys is None else zip(state.keys, state.items or (), strict=True)
-        )
-        items = list(map(_deferred.arrived, old))
-        _apply(
-            holder, Edit(attributes, [], {}, [], None, None if all(map(operator.is_, old, items)) else items)
-        )
+        attributes = {name: new for name, it in state.attributes.items() if (new := new_for(it)) is not it}
+        old = [*(state.keys or ()), *(state.items or ())]
+        parts, count = list(map(new_for, old)), len(state.keys or ())
+        items = parts if state.keys is None else list(zip(parts[:count], parts[count:], strict=True))
+        edit = Edit(attributes, [], {}, [], None, None if all(map(operator.is_, old, parts)) else items)
+        steps += [] if edit.is_empty() else [(holder, edit)]
+    return steps
+
+
+def _replace_misfits(patch: Patch, arrays: dict[int, object]) -> None:
+    """Each import and each patch may have brought new holders. A view or a tuple cannot be given another."""
+    objects = _heap.read(_heap.loaded_roots().values()).values()
+    holders = [(it, state) for it, state in objects if not arrays.keys().isdisjoint(map(id, state.parts()))]
+    if any(not _is_open(it) or arrays.keys() & map(id, each.fixed) for it, each in holders):
+        steps = _refusing(patch.name, "it has another shape here, and is part of a view or a tuple")
+    else:
+        steps = _replacing((it for it, _ in holders), lambda it: arrays.get(id(it), it))
+    _applied[patch.key][1][:0] = _undoing(steps)
+    _apply_all(steps)
 
 
 def _waiting_for(module: str) -> list[str]:
@@ -357,7 +376,16 @@ def _unpickle(patch: Patch, absent: set[str]) -> tuple[Steps, dict[int, object]]
     for _, edit in steps:
         for values in (edit.attributes, edit.entries):
             _globals.move_paths(values, patch.callers_file, patch.name[0])
+    if misfits := {id(own): edit.contents[0].copy() for own, edit in steps if _is_a_misfit(own, edit)}:
+        _misfits[patch.key], steps = misfits, [it for it in steps if id(it[0]) not in misfits]
     return steps, cast(dict[int, object], unpickler.memo.copy())
+
+
+def _is_a_misfit(own: Any, edit: Edit) -> bool:
+    """As an array with an item for each CPU is. It cannot be filled in place."""
+    if edit.contents is None or type(own) is not getattr(sys.modules.get("numpy"), "ndarray", None):
+        return False
+    return bool((own.shape, own.dtype) != (edit.contents[0].shape, edit.contents[0].dtype))
 
 
 def _find(how: str, what: Any) -> object:
@@ -480,6 +508,8 @@ def _apply_to_collection(own: Any, edit: Edit) -> None:
 def _fill(own: Any, contents: Any) -> None:
     if _heap.form_of(own) is Form.ARRAY:
         array = sys.modules["numpy"].ndarray
+        if array.view(own, array).shape != contents.shape:  # NumPy would repeat a single item.
+            raise ValueError("the array has another shape here")
         was_writable = array.view(own, array).flags.writeable
         array.setflags(own, write=True)
         array.view(own, array)[...] = contents

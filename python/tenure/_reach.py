@@ -170,6 +170,9 @@ class Reach:
         """A key may merely share its name. A worker that imported it for that could empty a report."""
         return self._is_named(module) and (self._importable is None or module in self._importable)
 
+    def may_import_any(self) -> bool:
+        return self._importable is None
+
     def may_import(self, module: str) -> bool:
         return self._importable is None or module in self._importable or self._is_named(module)
 

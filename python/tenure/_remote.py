@@ -212,6 +212,9 @@ class RemoteFunction(Generic[Handles_co]):
                 self._template = None if _is_kept_by_a_worker(known[0]) else known
                 if self._function.expires and _classes.running is not None:
                     _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
+            caller = _changes.caller
+            if caller is not None and caller.unsaid and caller.note_arguments((*args, *kwargs.values())):
+                continue
             handles = client.submit(known[0], args, kwargs, known[1].is_current)
         return handles
 

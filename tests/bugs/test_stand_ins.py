@@ -78,3 +78,42 @@ def test_a_loop_over_a_set_of_plugins_has_each_once_or_raises(site):
     imported, each = driver.read(180)
     assert imported == []
     assert each == "error" or sorted(it[1] for it in each[:-1]) == ["one", "two"]
+
+
+@pytest.mark.parametrize("size", [1, 2], ids=["one_item", "two_items"])
+def test_every_holder_has_the_drivers_array_if_its_own_has_another_size(site, size):
+    case = f"import os, numpy\nTABLE = numpy.zeros({size} if hasattr(os, 'IS_DRIVER') else 3)\nALL = [TABLE]"
+    site.write("home/job/case.py", case)
+    site.write("home/job/taker.py", "from case import ALL, TABLE\nFIRST = float(TABLE[0])")
+    site.add_nodes(cpus=1)
+    program = """
+        os.IS_DRIVER = run(int) == 0
+        import case, taker
+        case.TABLE[0] = 5
+        def read(): return [case.TABLE.tolist(), taker.TABLE is case.TABLE is case.ALL[0], taker.FIRST]
+        report([run(read), read()])
+        """
+    tasks, own = site.start(program).read(180)
+    assert tasks == own
+
+
+def test_a_task_that_is_given_its_functions_name_has_each_of_the_drivers_values(site):
+    site.write("home/job/case.py", "CALLS = 0\ndef work():\n global CALLS\n CALLS += 1\n return CALLS")
+    site.add_nodes(cpus=1)
+    program = """
+        import case, pkgutil
+        def call(name): return pkgutil.resolve_name(name)()
+        report([run(call, "case:work") - case.work() for _ in range(11)])
+        """
+    assert site.start(program).read(180) == [0] * 11
+
+
+@pytest.mark.parametrize("name", ["'kind'", "'dnik'"], ids=["given", "computed"])
+def test_the_type_of_a_plugin_that_has_not_been_used_yet(site, name):
+    registry = LIST | {"add": "PLUGINS.append(it)\ndef kind(): return type(PLUGINS[0]).__module__"}
+    program = f"""
+def look_up(module, name): return getattr(importlib.import_module(module), min(name, name[::-1], key=order))()
+def order(name): return name[0] == "d"
+report(run(look_up, "registry", {name}, timeout=80))
+"""
+    assert start(site, "Model(2)", registry, program).read(180) == "one"
