@@ -136,3 +136,33 @@ Left:
 |---|---|
 | `only_this_files_modules` | No assertion, workload or limit is weaker: each test runs as when its file is run alone. But the suite no longer happens to try a driver with 111 modules, which is what showed the cost of 30 ms, and the fixture comes with no test that bounds that cost. It leaves the modules of `tests/bugs`, whose names start with `bugs.`. It also changed when every `monkeypatch` is undone, which has been put back. |
 | The deleted test of the 20 s limit | Not weaker. It pinned an error for a sound program, and `has_never_changed` requires the value. Nothing bounds the time spent on watching now. The two `after_20_s` cases set a counter that only leads to a warning, so they would not notice a new limit with a counter of its own. |
+
+## Plugins on first use
+
+The reviews above found these. The new tests are in `tests/bugs/test_stand_ins.py`. No test was changed.
+
+**Workers imported plugins that no task used.** A registry's patch was loaded whole if it had an instance or a lambda, or if any of the tasks' code had `importlib`.
+So a task that kills its node first spent a second on imports, and took more nodes (`poison_task` and `task_stalls_its_machine`, which pass again with four nodes).
+Now an object of a module that the worker has not imported is a stand-in (`_deferred.py`), if no task mentions its variable. So is an instance of such a class.
+Its first use imports that one module, and any import of the module puts the real objects in the stand-ins' places. The values are in the call's own patch, so a rebuild has them too.
+
+Also mended:
+
+- **`found_by_its_name`.** If a task can import by name, the short strings in a call's arguments count as mentions. They only lift the limits, so the task gets the driver's value.
+- **`size_differs_by_machine`.** Every holder of the worker's array is given the driver's. One item used to be repeated to fill the worker's array, with no error.
+- **`moved_next_door`.** If an object has an unset slot, the watch checks that the others are still set.
+
+Costs: a patch with stand-ins is loaded by Python's slower unpickler. Where tasks can import by name and anything is held back, each call reads up to 100 parts of its arguments,
+and each new function has the modules compared again. Jobs without either pay for one more test of an attribute.
+
+Left:
+
+- A regression: `type` and `is` do not ask an object, so they see a stand-in that has not been used (`not_been_used_yet`). It takes a reader that neither the code nor the arguments name.
+  The stand-in has its class's name and operations, and `isinstance` is right. A loop over a set of stand-ins raises.
+- A plugin is still imported if its entry cannot be made without its class, as an instance of a tuple's subclass. So it is before the first thread of a task that can import by name,
+  since an import beside a thread cannot have the patches of its time.
+- `set_up_beside_data` has no fix that keeps `control_settings`. Both singletons are a new instance with plain attributes in a decorator's dict, and the task reads one attribute.
+  The first must be made again, and the second must not. To make it again and then patch it would repeat a set-up that begins a report: see [W86](W86-effects-that-ran-once.md#a-fifth-attempt).
+- `collects_its_handles`, the workers for unread changes, and the limits of 8 values and 64 MiB. To fetch each value on first use was considered, and not built.
+  A rebuild must have its own call's value, so the driver would keep every version: for a list of results, that is the square of its length.
+  And a worker can take a new value in place only if no task has read the old one. The first tasks have the import's own value, and Python reports no read of that.

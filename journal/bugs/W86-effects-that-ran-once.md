@@ -82,3 +82,24 @@ Of 38 programs with `mpmath`, it mended set-ups that are noted in a dict or in a
 | `if mp.prec < 100:` calls the set-up, and then registers a file type | The task had the number, and so skipped the registration. |
 
 A library's state can be sent safely only by code that knows the library. That is left to try for each further library, and mends the bug for no other.
+
+## A fifth attempt
+
+[Patches](R41-routes-to-a-modules-setting.md#fix) could carry the effect along with the note, if a library's modules were patched as the job's are. That runs no code again.
+We tried it by putting a library's source into the job's folder, with the same program for each: `if not S.get("done"): set_up(); S["done"] = True`.
+
+| `set_up` | The task | Each call, on a busy machine |
+|---|---|---|
+| `mimetypes.add_type`, whose state is in Python | Right | 175 µs |
+| `csv.register_dialect`, whose state is native | Still wrong | 30 µs |
+
+So it mends only libraries in pure Python, and we did not build it. Every call would read all that every imported library holds, and each cache that a library fills in the driver would start new workers.
+
+For a native library there is no fix. These two leave the same Python objects behind, and differ only in what native code has done:
+
+| `set_up` | The worker skips it | The worker repeats it |
+|---|---|---|
+| Sets a static variable, as `csv.register_dialect` does | Wrong | Right |
+| Begins a report, to which the driver then adds rows | Right | The rows are lost |
+
+Runtimes that carry no state always repeat it. Today's behaviour stays, also for [W106](W106-set-ups-in-other-forms.md), [W258](W258-set-ups-behind-a-late-import.md) and [W224](W224-a-librarys-flag.md).

@@ -18,6 +18,7 @@ import warnings
 import weakref
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from itertools import islice
 from types import CellType, ModuleType
 from typing import NamedTuple
 
@@ -45,6 +46,7 @@ _UNMENTIONED_VERSIONS = 8
 _UNMENTIONED_BYTES = 64 << 20
 """What all the values of a variable that no task's code mentions may cost."""
 _LONGEST_NAME = 300
+_MOST_PARTS = 100
 _WATCH_LIFE_S = 5
 _UNMENTIONED = "it is large or keeps changing, and the code of no task mentions it by name"
 
@@ -105,7 +107,21 @@ class Caller:
 
     def note_arguments(self, values: Iterable[object]) -> bool:
         """True if they name more code, which a task may look up. What that uses is sent in full."""
-        texts = (it for it in values if type(it) is str and len(it) < _LONGEST_NAME)
+        if not self.reach.may_import_any():
+            return False
+        parts = list(values)
+        for part in parts:  # The name may be in a job's description, but not in a large table.
+            if type(part) in (dict, list, tuple):
+                parts += islice(
+                    part.values() if type(part) is dict else part, max(0, _MOST_PARTS - len(parts))
+                )
+            elif (
+                len(parts) < _MOST_PARTS
+                and not is_definition(part)
+                and _heap.form_of(part) is _heap.Form.OPEN
+            ):
+                parts += [_heap.namespace_of(part)]
+        texts = (it for it in parts if type(it) is str and len(it) < _LONGEST_NAME)
         if words := self.unsaid.intersection(word for it in texts for word in re.findall(r"\w+", it)):
             with self._lock:
                 self._said, self.unsaid, self._watch = self._said | words, self.unsaid - words, None

@@ -108,12 +108,12 @@ def test_a_task_that_is_given_its_functions_name_has_each_of_the_drivers_values(
     assert site.start(program).read(180) == [0] * 11
 
 
-@pytest.mark.parametrize("name", ["'kind'", "'dnik'"], ids=["given", "computed"])
+@pytest.mark.parametrize("name", ["['kind']", "['dnik']"], ids=["given", "computed"])
 def test_the_type_of_a_plugin_that_has_not_been_used_yet(site, name):
     registry = LIST | {"add": "PLUGINS.append(it)\ndef kind(): return type(PLUGINS[0]).__module__"}
     program = f"""
-def look_up(module, name): return getattr(importlib.import_module(module), min(name, name[::-1], key=order))()
-def order(name): return name[0] == "d"
+def look_up(module, names):
+    return getattr(importlib.import_module(module), names[0].replace('dnik', 'KIND'.lower()))()
 report(run(look_up, "registry", {name}, timeout=80))
 """
     assert start(site, "Model(2)", registry, program).read(180) == "one"
