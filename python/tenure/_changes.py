@@ -20,7 +20,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from itertools import islice
 from types import CellType, ModuleType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenure import (
     _first_use,
@@ -109,7 +109,7 @@ class Caller:
         """True if they name more code, which a task may look up. What that uses is sent in full."""
         if not self.reach.may_import_any():
             return False
-        parts = list(values)
+        parts: list[Any] = list(values)
         for part in parts:  # The name may be in a job's description, but not in a large table.
             if type(part) in (dict, list, tuple):
                 parts += islice(
