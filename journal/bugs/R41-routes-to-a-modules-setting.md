@@ -159,7 +159,7 @@ Left:
 
 - A regression: `type` and `is` do not ask an object, so they see a stand-in that has not been used (`not_been_used_yet`). It takes a reader that neither the code nor the arguments name.
   The stand-in has its class's name and operations, and `isinstance` is right. A loop over a set of stand-ins raises.
-- A plugin is still imported if its entry cannot be made without its class, as an instance of a tuple's subclass. So it is before the first thread of a task that can import by name,
+- A plugin is still imported if its entry cannot be made without its class, as an exception or an instance of a dict's subclass. So it is before the first thread of a task that can import by name,
   since an import beside a thread cannot have the patches of its time.
 - `set_up_beside_data` has no fix that keeps `control_settings`. Both singletons are a new instance with plain attributes in a decorator's dict, and the task reads one attribute.
   The first must be made again, and the second must not. To make it again and then patch it would repeat a set-up that begins a report: see [W86](W86-effects-that-ran-once.md#a-fifth-attempt).
