@@ -142,7 +142,7 @@ class Caller:
                 self.reach.explore()
                 count = len(self.reach.names)
                 reached = {it: self.reach.is_only_added_to(it) for it in self.reach.variables}
-                is_stale |= bool(self._unmentioned) and self.reach.may_import_any()
+                is_stale |= self._is_holding_back and bool(self._said)
                 if is_stale or ((self._own or self._is_partial) and reached != self._compared_for):
                     watch, is_stale, self._compared_for = self._compare(), False, reached
                 self._publish()
@@ -196,19 +196,19 @@ class Caller:
 
     def _affordable(self, heap: Heap, left: Left) -> tuple[dict[Name, Patch], dict[int | Place, Refusal]]:
         """The patches, and what is refused in them."""
-        refused, unmentioned = dict[int | Place, Refusal](), dict[Name, list[int]]()
-        is_mentioned, self._is_holding_back = self._reader(heap, self._said), False
+        refused, unmentioned = dict[int | Place, Refusal](), set[Name]()
+        is_mentioned, self._is_holding_back = self._reader(heap), False
 
         def room_for(name: Name, objects: list[int]) -> float:
             if is_mentioned(name, objects):
                 return math.inf
-            unmentioned[name] = objects
+            unmentioned.add(name)
             return 0 if _is_too_costly(name) else _UNMENTIONED_BYTES
 
         def refuse(name: Name, key: int, attributes: list[str]) -> None:
             refusal = Refusal(".".join(name), _UNMENTIONED)
             refused.update(dict.fromkeys(_to_refuse(heap, key, attributes), refusal))
-            unmentioned.pop(name, None)
+            unmentioned.discard(name)
             self._is_holding_back = True
 
         while True:
@@ -218,29 +218,20 @@ class Caller:
                 _count_version(patch)
             if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
                 plugged = {name for name, it in patches.items() if it.modules - {name[0]}}
-                self._unmentioned = self._unread(
-                    heap, {it: unmentioned[it] for it in plugged & {*unmentioned}}
-                )
+                self._unmentioned = unmentioned & plugged
                 self._is_holding_back |= bool(self._unmentioned)
                 return patches, refused
 
-    def _reader(self, heap: Heap, names: set[str]) -> Callable[[Name, list[int]], bool]:
-        """Tells whether code that had these names too would mention a variable, or any of its objects."""
+    def _reader(self, heap: Heap) -> Callable[[Name, list[int]], bool]:
+        """Tells whether the code, or any that an argument names, mentions a variable, or any of its objects."""
         variables = self.reach.variables
-        if names:  # They only have more sent. They must not make `_first_use` leave more behind.
+        if self._said:  # They only have more sent. They must not make `_first_use` leave more behind.
             wider = _reach.Reach()
-            wider.names = self.reach.names | names
+            wider.names = self.reach.names | self._said
             wider.explore()
             variables = variables | {it: None for it in wider.variables if type(it.read()) is not ModuleType}
         held = functools.cache(lambda: heap.led_to(it.read() for it in variables))
         return lambda name, keys: Variable(name[0], name[1:]) in variables or any(it in held() for it in keys)
-
-    def _unread(self, heap: Heap, unmentioned: dict[Name, list[int]]) -> set[Name]:
-        """`import_module(name).price()` may run any module's `price`, which is better given no stand-ins."""
-        if not unmentioned or not self.reach.may_import_any():
-            return set(unmentioned)
-        is_read = self._reader(heap, self._said | _heap.loaded_roots().keys())
-        return {name for name, objects in unmentioned.items() if not is_read(name, objects)}
 
     def _earlier(self, before: Changes, keys: set[str]) -> dict[str, Patches]:
         """What the imports found, if those were other patches than the ones with these keys."""
