@@ -223,7 +223,7 @@ class Caller:
                 return patches, refused
 
     def _reader(self, heap: Heap) -> Callable[[Name, list[int]], bool]:
-        """Tells whether the code, or any that an argument names, mentions a variable, or any of its objects."""
+        """Tells whether the code, or any that an argument names, mentions a variable or its objects."""
         variables = self.reach.variables
         if self._said:  # They only have more sent. They must not make `_first_use` leave more behind.
             wider = _reach.Reach()
