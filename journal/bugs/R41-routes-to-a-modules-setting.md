@@ -158,7 +158,7 @@ and once one has named code, each new function has the modules compared again. J
 Left:
 
 - A regression: `type` and `is` do not ask an object, so they see a stand-in that has not been used (`not_been_used_yet`). It takes a reader that neither the code nor the arguments name.
-  To count every module as named, where tasks can import by name, narrowed that, but brought back the imports in `poison_task`, and was undone.
+  To count every module as named, where tasks can import by name, narrowed that. It was undone as one more guess that imports plugins.
   The stand-in has its class's name and operations, and `isinstance` is right. A loop over a set of stand-ins raises.
 - A plugin is still imported if its entry cannot be made without its class, as an exception or an instance of a dict's subclass. So it is before the first thread of a task that can import by name,
   since an import beside a thread cannot have the patches of its time.

@@ -218,8 +218,8 @@ class Caller:
                 _count_version(patch)
             if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
                 plugged = {name for name, it in patches.items() if it.modules - {name[0]}}
-                self._unmentioned = unmentioned & plugged
-                self._is_holding_back |= bool(self._unmentioned)
+                self._unmentioned = unmentioned
+                self._is_holding_back |= bool(unmentioned & plugged)
                 return patches, refused
 
     def _reader(self, heap: Heap) -> Callable[[Name, list[int]], bool]:

@@ -117,3 +117,8 @@ def look_up(module, names):
 report(run(look_up, "registry", {name}, timeout=80))
 """
     assert start(site, "Model(2)", registry, program).read(180) == "one"
+
+
+def test_a_worker_imports_no_plugin_for_a_variable_that_shares_an_entry_with_the_registry(site):
+    program = "registry.add(rates := [])\nregistry.RATES = rates\nreport(task('imported'))"
+    assert start(site, "price", LIST, program).read(180) == []
