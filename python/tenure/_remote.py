@@ -239,6 +239,9 @@ class RemoteFunction(Generic[Handles_co]):
                 self._function.note_user(self)
                 if self._function.expires and _classes.running is not None:
                     _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
+            caller = _changes.caller
+            if caller is not None and caller.unsaid and caller.note_arguments((*args, *kwargs.values())):
+                continue
             handles = client.submit(known[0], args, kwargs, known[1].is_current)
         return handles
 
