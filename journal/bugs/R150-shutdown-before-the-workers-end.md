@@ -1,4 +1,4 @@
-# R150: `Executor.shutdown` returns before its workers have ended (open)
+# R150: `Executor.shutdown` returns before its workers have ended
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,12 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `_wait_for_workers` (`_executor.py:202`) waits only for nodes where `node_if_unfinished` (`:390`) has seen threads, finalizers or calls. Other workers end later, and are killed if the job ends first, before `_worker.py:99` flushes their streams.
 
-## Proposed fix
+## Fix
 
-Have every call report its node, so that `shutdown(wait=True)` waits for all the pool's workers.
+Every call reports its node, so `shutdown(wait=True)` waits for the pool's workers on all of them. The node asks at once, and no longer only at its next tick.
+
+The cost: `shutdown` takes a round trip for each node, and waits up to 8 s for one that is silent.
 
 ## Tests
 
-The cases of R150 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "print_to_their_own_files or database_is_free"` runs those and their controls.
+They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "print_to_their_own_files or database_is_free"` runs those and their controls.

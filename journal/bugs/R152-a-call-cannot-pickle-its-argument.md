@@ -1,4 +1,4 @@
-# R152: An Executor's call cannot pickle an argument of the script's class (open)
+# R152: An Executor's call cannot pickle an argument of the script's class
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -14,10 +14,10 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 A pool's `__main__` (`_script_copy.py:456`) has only the variables that code mentions. It replaces the module of `_main_module.py`, which looks definitions up by name.
 
-## Proposed fix
+## Fix
 
-Give that module a `__getattr__` that searches the worker's holders.
+A pool's `__main__` looks a missing name up among the functions and classes that the worker has, as a task's does.
 
 ## Tests
 
-The cases of R152 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "pickle_its_argument"` runs those and their controls.
+They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "pickle_its_argument"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R153: Two kinds of the script's typed classes cannot travel (open)
+# R153: Two kinds of the script's typed classes cannot travel
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,10 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `_classes.reduce` (`_classes.py:120`) gives a copy its slots only if the metaclass is from `__main__`, `abc` or `builtins`. On Python 3.11 a derived `TypedDict` has no `__orig_bases__`, so cloudpickle makes it from `dict`, which its metaclass refuses.
 
-## Proposed fix
+## Fix
 
-Allow the metaclasses of `typing` and of the job's modules. Make a `TypedDict` from its annotations, and reduce a `TypeVarTuple` as a `TypeVar` is.
+A class whose metaclass is `typing`'s gets its slots too. A derived `TypedDict` is made from `TypedDict` itself, and a `TypeVarTuple` [travels by value](R47-bytecode-of-newer-pythons.md#fix).
 
 ## Tests
 
-The cases of R153 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "typed_class_travels"` runs those and their controls.
+They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "typed_class_travels"` runs those and their controls.

@@ -16,10 +16,14 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `local.module_names` (`_code/local.py:99`) lists only identifiers, and `locations` only `.py` and `.so`. Paths are moved to the node's copy only for a module that has a home (`_globals.py:66`), and `__main__` has none.
 
-## Proposed fix
+## Fix
 
-List every name without a dot. Move the `__file__` of a `__main__` that has a `__spec__`, and the paths that were made from it.
+Every name without a dot is now listed as a module.
+
+## Still open
+
+Nothing has been tried for the `__file__` of a package's main module, or for a module that has only a `.pyc` file.
 
 ## Tests
 
-The cases of R154 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "module_by_its_name or data_beside_it"` runs those and their controls.
+They are in `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "module_by_its_name or data_beside_it"` runs those and their controls.

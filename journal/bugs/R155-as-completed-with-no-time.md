@@ -1,4 +1,4 @@
-# R155: `as_completed` times out on results that are ready (open)
+# R155: `as_completed` times out on results that are ready
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -14,10 +14,10 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 Each handle's watch is posted to the node, and past the deadline `take` (`_completion.py:66`, `completions.rs`) waits a microsecond for answers that are still on their way.
 
-## Proposed fix
+## Fix
 
-Before raising, make one round trip to the node, as a `wait` with `timeout=0` does.
+Before it raises, `as_completed` asks as a `wait` with `timeout=0` does, and goes on if any is ready.
 
 ## Tests
 
-The cases of R155 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "no_time_to_wait"` runs those and their controls.
+They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "no_time_to_wait"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R156: A pool of one worker forgets a call whose child crashed or overran (open)
+# R156: A pool of one worker forgets a call whose child crashed or overran
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,10 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `_on_done` (`_executor.py:275`) skips the report of an error that is one of `_ENDS_OF_A_WORKER`, since its worker has gone. But a `TaskError` is also of the class that the call raised, so a child's crash passes for the call's own.
 
-## Proposed fix
+## Fix
 
-Skip the report only if the error is no `TaskError`.
+The report of a `TaskError` is always read, whatever else its class derives from.
 
 ## Tests
 
-The cases of R156 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k before_its_child_failed` runs those and their control.
+They are in `test_everyday_scripts.py`. `pytest tests/bugs -k before_its_child_failed` runs those and their control.

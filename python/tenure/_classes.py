@@ -16,6 +16,7 @@ import itertools
 import math
 import sys
 import threading
+import typing
 import uuid
 import weakref
 from collections.abc import Callable
@@ -43,6 +44,7 @@ _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__s
 _SIMPLE = {ModuleType, bool, float, int, str, type(None)}
 
 _NATIVE_METHODS = {type(str.__str__), type(str.join)}
+_OF_PLAIN_METACLASSES = ("__main__", "abc", "builtins", "typing")
 _OF_THE_SKELETON = {"__dict__", "__doc__", "__module__", "__slots__", "__weakref__"}
 
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
@@ -123,7 +125,9 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if cls in _of_modules and is_made_by_a_task(_IDS.get(cls, "")):
         # Its id is being worked out. Each process has made its own, perhaps in the order of a set.
         body = dict(sorted(body.items()))
-    is_plain = all(it.__module__ in ("__main__", "abc", "builtins") for it in inspect.getmro(type(cls)))
+    if typing.is_typeddict(cls) and dict in arguments[2]:  # Python 3.11 forgets the bases of a derived one.
+        arguments = (*arguments[:2], (typing.TypedDict,), *arguments[3:])
+    is_plain = all(it.__module__ in _OF_PLAIN_METACLASSES for it in inspect.getmro(type(cls)))
     if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
         arguments[3]["__slots__"] = body["__slots__"]

@@ -7,10 +7,12 @@ from typing import Any, TypeVar
 
 from tenure import _session
 from tenure._native import Completions, ObjectRef
+from tenure._results import wait
 from tenure.exceptions import GetTimeoutError
 
 T = TypeVar("T")
 
+_RECHECK_S = 0.1
 _BAR_WIDTH = 30
 _REDRAW_S = 0.1
 _LOG_LINE_S = 10.0
@@ -27,7 +29,7 @@ def as_completed(
         GetTimeoutError: Some were not ready `timeout` seconds after this call.
     """
     deadline = None if timeout is None else time.monotonic() + timeout
-    return _drain(_watch(refs, bool(fetch_local)), deadline)
+    return _drain(_watch(refs, bool(fetch_local)), deadline, bool(fetch_local))
 
 
 def progress(refs: Iterable[ObjectRef[Any]], /, *, label: str = "") -> None:
@@ -62,9 +64,12 @@ def _watch(refs: Iterable[ObjectRef[Any]], fetch: bool) -> Completions:
     return pending
 
 
-def _drain(pending: Completions, deadline: float | None) -> Iterator[ObjectRef[Any]]:
+def _drain(pending: Completions, deadline: float | None, fetch: bool) -> Iterator[ObjectRef[Any]]:
     def take() -> ObjectRef[Any]:
         handle = pending.take(None if deadline is None else max(deadline - time.monotonic(), 0))
+        # Word of one that is ready may still be on its way.
+        while handle is None and wait(pending.remaining(), timeout=0, fetch_local=fetch)[0]:
+            handle = pending.take(_RECHECK_S)
         if handle is None:
             raise GetTimeoutError(f"{len(pending)} results were not ready in time. Nothing was cancelled.")
         return handle

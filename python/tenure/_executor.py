@@ -44,14 +44,15 @@ class _Report(NamedTuple):
     """What a call has left in its worker. It comes with the result, or inside the exception."""
 
     checkpoint: _checkpoints.Checkpoint | None
-    unfinished_on: int | None
-    """The worker's node, if `shutdown` must wait for that worker."""
+    node: int | None
+    """The worker's, since `shutdown` waits until it has flushed its files and let go of its locks."""
 
 
 _REPORT_ATTRIBUTE = "_tenure_report"
 _SESSION_POLL_S = 1.0
 _ENDS_OF_A_WORKER = (OutOfMemoryError, TaskTimeoutError, WorkerCrashedError)
-"""What such a call has changed has gone with its worker, so the last checkpoint stands."""
+"""What such a call has changed has gone with its worker, so the last checkpoint stands. A `TaskError` can
+be of these classes too, if the call has passed on its child's error."""
 
 
 class Executor(concurrent.futures.Executor):
@@ -272,7 +273,7 @@ class Executor(concurrent.futures.Executor):
     def _on_done(self, future: CallFuture[Any], outcome: Future[Any]) -> None:
         try:
             if (error := outcome.exception()) is not None:
-                if not isinstance(error, _ENDS_OF_A_WORKER):
+                if isinstance(error, TaskError) or not isinstance(error, _ENDS_OF_A_WORKER):
                     self._note(self._report_in(error))
                 raised = self._as_raised(error)
                 if not isinstance(error, TaskError) or isinstance(raised, BrokenProcessPool):
@@ -296,8 +297,8 @@ class Executor(concurrent.futures.Executor):
         return report
 
     def _note(self, report: _Report | None) -> None:
-        if report is not None and report.unfinished_on is not None:
-            self._unfinished_on.add(report.unfinished_on)
+        if report is not None and report.node is not None:
+            self._unfinished_on.add(report.node)
         if report is None or (new := report.checkpoint) is None:
             return
         try:
@@ -322,15 +323,14 @@ _with_reports: list[dict[str, object]] = []
 
 def _run(
     start: _pool.Start, state: State | None, load: Callable[[], Callable[[], object]]
-) -> tuple[Writable, _Report | None]:
+) -> tuple[Writable, _Report]:
     try:
         _pool.prepare(start, state)
         result = _call(lambda: load()())
     except Exception as error:
-        if (node := node_if_unfinished()) is not None:
-            _attach(_Report(None, node), error)
+        _attach(_Report(None, _own_node()), error)
         raise
-    return result, None if (node := node_if_unfinished()) is None else _Report(None, node)
+    return result, _Report(None, _own_node())
 
 
 def _run_in_turn(
@@ -351,11 +351,9 @@ def _run_in_turn(
         with tracker.watching(state, turn):
             result = _call(call)
     except Exception as error:  # What a call has changed before it raises lasts too.
-        _attach(
-            _Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, node_if_unfinished()), error
-        )
+        _attach(_Report(tracker.checkpoint(last) if tracker.has_run(turn) else None, _own_node()), error)
         raise
-    return result, _Report(tracker.checkpoint(last), node_if_unfinished())
+    return result, _Report(tracker.checkpoint(last), _own_node())
 
 
 def _attach(report: _Report, error: BaseException) -> None:
@@ -390,8 +388,11 @@ def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
 def node_if_unfinished() -> int | None:
     """This worker's node, if its exit will have anything to wait for."""
     has_calls = any(it._has_work() or it._unfinished_on for it in _all_executors())
-    is_unfinished = _pool.has_this_worker() and (has_calls or _pool.has_threads_or_finalizers())
-    return int(_session.client().node_id, 16) if is_unfinished else None
+    return _own_node() if has_calls or _pool.has_threads_or_finalizers() else None
+
+
+def _own_node() -> int | None:
+    return int(_session.client().node_id, 16) if _pool.has_this_worker() else None
 
 
 # The end of the process

@@ -25,7 +25,7 @@ def script_globals() -> dict[str, Any]:
     return _run_by_a_tool or getattr(sys.modules.get("__main__"), "__dict__", {})
 
 
-def install(definitions: Callable[[], Iterable[type | FunctionType]]) -> None:
+def finder_of(definitions: Callable[[], Iterable[type | FunctionType]]) -> Callable[[str], object]:
     """Of the definitions that have one name, the first counts. So no lambda is found, as in one process."""
 
     def find(name: str) -> object:
@@ -34,7 +34,11 @@ def install(definitions: Callable[[], Iterable[type | FunctionType]]) -> None:
                 return it
         raise AttributeError(f"This task's function and arguments do not mention the script's {name!r}.")
 
+    return find
+
+
+def install(definitions: Callable[[], Iterable[type | FunctionType]]) -> None:
     # The fork server's own names, such as `main`, would hide the script's.
     attributes = {name: it for name, it in vars(sys.modules["__main__"]).items() if name.startswith("__")}
     sys.modules["__main__"] = module = ModuleType("__main__")
-    vars(module).update(attributes, __getattr__=find)
+    vars(module).update(attributes, __getattr__=finder_of(definitions))

@@ -25,6 +25,7 @@ from weakref import WeakValueDictionary
 from tenure import (
     _classes,
     _inheritance,
+    _main_module,
     _modules,
     _native,
     _pickling,
@@ -170,6 +171,10 @@ class Copy:
 
     def note_initializer(self, state: State) -> None:
         self._of_initializer = {variable[:2] for variable in state.variables}
+
+    def definitions(self) -> list[type | FunctionType]:
+        """The latest come first, since a notebook may have defined a name again."""
+        return [it for it in reversed(self._holders.copy().values()) if isinstance(it, type | FunctionType)]
 
     def keys_by_id(self) -> dict[int, int]:
         return {id(holder): key for key, holder in self._holders.items()}
@@ -460,6 +465,8 @@ def make_namespace(attributes: dict[str, Any]) -> dict[str, Any]:
     main = ModuleType("__main__")
     # With this process's own spec, a child that is spawned does not run the script.
     vars(main).update(attributes, __spec__=sys.modules["__main__"].__spec__)
+    # `pickle` looks up the class of an argument here, which no code need have mentioned.
+    vars(main)["__getattr__"] = _main_module.finder_of(current.definitions)
     sys.modules["__main__"] = main
     return vars(main)
 

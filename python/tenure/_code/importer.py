@@ -69,7 +69,7 @@ class Importer:
         return names & {*self._places, *self._unsent} | {spec.name for spec in specs if spec and spec.loader}
 
     def find_spec(
-        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+        self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         top = name.partition(".")[0]
         if name == top and top not in self._places and self._client.is_open:
@@ -146,6 +146,11 @@ class Importer:
                 if entry not in sent and os.path.isdir(part):
                     parts.append(part)
         return spec
+
+    def iter_modules(self, prefix: str = "") -> list[tuple[str, bool]]:
+        """For `pkgutil`, which cannot see the modules that have yet to be fetched."""
+        found = unsent.drivers_modules()
+        return [(prefix + name, is_package) for name, is_package in found if self._may_be_local(name)]
 
     def note_start(self) -> None:
         self._first_path = frozenset(sys.path)

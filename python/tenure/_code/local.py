@@ -96,7 +96,7 @@ def module_names(paths: Iterable[str]) -> set[str]:
         for head, slash, _ in heads
         if slash or head.endswith(CODE_SUFFIXES)
     }
-    return {name for name in names if name.isidentifier()}
+    return {name for name in names if name and "." not in name}  # `import_module` takes `fx-model` too.
 
 
 def regular_module_names(paths: Iterable[str]) -> set[str]:

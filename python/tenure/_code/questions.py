@@ -5,6 +5,7 @@ import functools
 import io
 import json
 import os
+import pkgutil
 import posix
 import stat
 import sys
@@ -41,6 +42,7 @@ def answer(key: str, is_output: Callable[..., bool]) -> bytes:
     """The driver's side."""
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
+        "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
         "existing": lambda paths: list(filter(os.path.exists, paths)),
         "imported": _imported,
         "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),

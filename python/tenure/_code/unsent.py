@@ -15,6 +15,7 @@ import fcntl
 import functools
 import itertools
 import os
+import pkgutil
 import stat
 import sys
 import time
@@ -184,6 +185,36 @@ def _hook() -> None:
         sys.addaudithook(_on_audit_event)
         for name in ("access", "lstat", "stat"):
             setattr(os, name, _Lookup(getattr(os, name)))
+        vars(pkgutil)["get_importer"] = functools.partial(_get_importer, pkgutil.get_importer)
+
+
+def _get_importer(real: Callable[[Any], object], folder: Any) -> object:
+    """`iter_modules` takes a missing folder for an empty one, without listing it."""
+    frame = sys._getframe().f_back
+    if frame is not None and frame.f_code is pkgutil.iter_modules.__code__:
+        while frame is not None and frame.f_globals is vars(pkgutil):
+            frame = frame.f_back
+        if frame is not None and _is_of_the_job(frame) and (path := _text(folder)):
+            _check_modules_in(path)
+    return real(folder)
+
+
+def _check_modules_in(folder: str) -> None:
+    if _client is not None and (drivers := _drivers_folder(folder, "*")) is not None:
+        own = {it.name for it in pkgutil.iter_modules([folder])}
+        for name, _ in questions.ask(_client, "modules", drivers) or ():
+            if name not in own:
+                raise UnsentDataError(
+                    f"This task lists the modules in {folder}, where the driver would find {name}. "
+                    + _not_sent()
+                )
+
+
+def drivers_modules() -> Iterator[tuple[str, bool]]:
+    """Those on its import paths that this machine lacks, each with whether it is a package."""
+    for folder in dict.fromkeys(_others):
+        assert _client is not None
+        yield from questions.ask(_client, "modules", folder) or ()
 
 
 class _Lookup:

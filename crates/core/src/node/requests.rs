@@ -39,7 +39,9 @@ impl Node {
             }
             Request::EndGroup(group) => services.placement.end_group(group, &mut services.cx),
             Request::AwaitGroup { request, runner, group } => {
-                self.group_waits.push(GroupWait { process, request, runner, group })
+                self.group_waits.push(GroupWait { process, request, runner, group });
+                // A pool waits for its nodes one by one, and a tick for each would add up.
+                services.cx.send(runner, Message::IsGroupGone(group));
             }
             Request::Site(site) => owner.add_site(site),
             Request::Submit(call, caller) => {
