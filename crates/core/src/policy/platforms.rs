@@ -49,9 +49,9 @@ impl Platforms {
     }
 
     pub(super) fn on_draining(&mut self, node: NodeId, now: Time) {
-        if let Some((id, profile)) = self.nodes.get(&node) {
+        if let Some((id, profile)) = self.nodes.get(&node).cloned() {
             self.draining.insert(node);
-            self.left.push_back((now + PLATFORM_GRACE, *id, profile.clone()));
+            self.begin_grace(id, profile, now);
         }
     }
 
@@ -59,8 +59,12 @@ impl Platforms {
         self.draining.remove(&node);
         if let Some((id, profile)) = self.nodes.remove(&node) {
             self.kinds[id.index()].live_nodes -= 1;
-            self.left.push_back((now + PLATFORM_GRACE, id, profile));
+            self.begin_grace(id, profile, now);
         }
+    }
+
+    fn begin_grace(&mut self, id: PlatformId, profile: Arc<Profile>, now: Time) {
+        self.left.push_back((now + PLATFORM_GRACE, id, profile));
     }
 
     pub(super) fn expire(&mut self, now: Time) {
