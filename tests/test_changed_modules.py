@@ -580,7 +580,7 @@ def test_what_is_only_read_or_is_worked_out_by_a_module_is_not_sent(run):
         data.FRAME.groupby("kind").loss.sum(), data.FRAME.loc[1], str(data.FRAME), str(data.HERE)
         data.LOG.info("")
         data.norm.rvs(), data.BELL.rvs(), data.MATRIX @ data.MATRIX, data.Kind.A | data.Kind.B
-        assert not (steps := _inheritance.steps_to_repeat(lambda value, _: value)), steps
+        assert not (sent := _inheritance.of_this_process(lambda value: value)), sent
         """
     run(main=main, data=data)
 
@@ -663,7 +663,7 @@ def test_a_table_that_many_globals_lead_to_is_not_read_for_each(run):
     main = """
         import tenure, book
         assert sum(it.summary.size for it in tenure._modules.records["book"].marks.values()) < 1 << 30
-        assert not tenure._inheritance.steps_to_repeat(lambda value, _: value)
+        assert not tenure._inheritance.of_this_process(lambda value: value)
         """
     run(main=main, book=book)
 

@@ -23,7 +23,6 @@ from tenure import (
     _first_use,
     _globals,
     _heap,
-    _inheritance,
     _modules,
     _patches,
     _patching,
@@ -215,7 +214,7 @@ class Caller:
         if not self._is_task:
             draws = _task_imports.draws_of(filter(self.reach.may_import, records))
         changed = {it.name[0] for patches in (final, *earlier.values()) for it in patches}
-        users = _inheritance._with_dependents(changed, records) if changed else ()
+        users = _modules.with_dependents(changed) if changed else ()
         reached = (it for it in _heap.roots.copy() if it in users and self.reach.is_reached(it))
         first = {name: records[name].follows_a_change for name in reached}
         spared = tuple(sorted({*before.spared, *self._spared()}))

@@ -241,7 +241,7 @@ def _made_by_the_call(new: set[_Place]) -> set[_Place]:
     _modules.look(modules, is_thorough=True)
     changes = {(name, path): it for name in modules for path, it in _modules.records[name].changes.items()}
     return {place for place in new if place[0] not in modules} | (
-        new & {place for place, change in changes.items() if not change.is_by_imports}
+        new & {place for place, is_by_imports in changes.items() if not is_by_imports}
     )
 
 

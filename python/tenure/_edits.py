@@ -14,7 +14,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain, repeat
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -69,6 +69,9 @@ class Heap:
         self.objects: Objects = _heap.read(self.modules)
         self.originals: dict[int, _heap.Original] = {}
         """Those of the objects that the imports made."""
+        self.sends_generators = False
+        self.stand_in_for: Callable[[Any], object] = lambda _: None
+        """What is pickled in place of an object that travels by other means."""
         known = {key: found for key, (it, _) in self.objects.items() if (found := _heap.original_of(it))}
         self._add_originals(list(map(id, self.modules)), known)
         rest = (key for key in known if key not in self.originals)
@@ -81,6 +84,19 @@ class Heap:
             if (key := waiting.pop()) in known and key not in self.originals:
                 self.originals[key] = known[key]
                 waiting += map(id, _heap.parts_in_place(_heap.noted_state(known[key]), self.objects[key][1]))
+
+    def send_generators(self) -> bool:
+        """Those that are new or have been drawn from, as a fork has them. Returns whether there are any."""
+        own = (key for key, (it, _) in self.objects.items() if _heap.form_of(it) is Form.OWN)
+        drawn = {key: it for key in own if (it := _heap.position_of(self.objects[key][0])) is not None}
+        changed = [
+            key for key in drawn if key not in self.originals or _heap.positions.get(key) != drawn[key]
+        ]
+        for key in changed:
+            self.originals.pop(key, None)
+        vars(self).pop("difference", None)
+        self.sends_generators = True
+        return bool(changed)
 
     def original_of(self, value: object) -> _heap.Original | None:
         """A library's object may also hold one."""

@@ -12,8 +12,10 @@ import copyreg
 import functools
 import gc
 import io
+import random
 import sys
 import threading
+import zlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from enum import Enum, auto
@@ -183,6 +185,8 @@ settled: dict[int, State] = {}
 """In a worker, the noted states of the objects that it has patched."""
 kept: dict[int, object] | None = None
 """A worker that has patches keeps the originals alive, since an address may lead through a replaced one."""
+positions: dict[int, int] = {}
+"""Those of the random generators among the originals."""
 version = 0
 weight = 0
 """That of all the originals."""
@@ -488,6 +492,18 @@ def _serial_of(value: object) -> int:
     return serial_of(value) if is_needed else 0
 
 
+def position_of(value: Any) -> int | None:
+    """A checksum of a random generator's state. `None` for other objects, and for a library's global one."""
+    is_generator = issubclass(type(value), random.Random) or type(value).__name__ in (
+        "Generator",
+        "RandomState",
+    )
+    with contextlib.suppress(Exception):  # The system's has no state.
+        if is_generator and form_of(value) is Form.OWN and not _summaries.is_global_generator(value):
+            return zlib.crc32(cloudpickle.dumps(value))
+    return None
+
+
 def original_of(value: object) -> Original | None:
     known = originals.get(id(value))
     if known is None or known.kind is not type(value) or (known.serial and known.serial != serial_of(value)):
@@ -618,6 +634,8 @@ def _note_all(name: str, module: ModuleType) -> None:
             continue
         originals[id(value)] = original = Original(value, state, name, parent, step)
         settled.pop(id(value), None)
+        if form_of(value) is Form.OWN and (position := position_of(value)) is not None:
+            positions[id(value)] = position
         weight += state.weight()
         if kept is not None:
             kept[id(value)] = value

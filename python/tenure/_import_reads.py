@@ -20,13 +20,11 @@ _HARMLESS = {
 }
 
 
-def names_read_by(module: str, start: set[str] | None = None) -> set[str]:
-    """It works before the import has run. `start` has the names of one statement, instead of all."""
+def names_read_by(module: str) -> set[str]:
+    """It works before the import has run."""
     with contextlib.suppress(SyntaxError, ValueError):
         code = compile(_modules.records[module].source(), "<import>", "exec", dont_inherit=True)
-        return _follow(
-            _reach._names_loaded_at_once(code) if start is None else start, _links_of(module, code)
-        )
+        return _follow(_reach._names_loaded_at_once(code), _links_of(module, code))
     return set()
 
 

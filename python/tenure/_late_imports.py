@@ -1,7 +1,7 @@
 """A standard pool's worker has the caller's modules before any code runs. Ours imports them when it must.
 
 So while one of them is imported, what the initializer and the calls have changed in the others is taken back,
-and `from config import RATE` gets the rate that it got in the caller. `_replay` does the same for the
+and `from config import RATE` gets the rate that it got in the caller. `_patching` does the same for the
 caller's own changes. Afterwards, the options that the import has set in libraries are undone.
 """
 
@@ -18,7 +18,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
-from tenure import _inheritance, _modules, _open_files, _replay, _settings
+from tenure import _modules, _open_files, _settings
 
 _ABSENT: Any = object()
 _NOT_KEPT: Any = object()
@@ -54,6 +54,7 @@ class Imported(NamedTuple):
 def of_this_process(*, is_fork: bool) -> Imported | None:
     """A process that is spawned has only the modules that the top of the script imports."""
     records = _modules.records.copy()
+    _modules.look(records, is_thorough=True)
     names = records.keys() if is_fork else _imported_by_the_top(records)
     modules = {
         it: _modules.uses_of(it) for it in names if _modules.is_loaded(it) and not records[it].is_program
@@ -62,8 +63,8 @@ def of_this_process(*, is_fork: bool) -> Imported | None:
         return None
     files = _open_files.of_this_process()
     writers = {it for it in modules if files and records[it].may_empty_a_file}
-    writers = _inheritance._with_dependents(writers, records) if writers else writers
-    sources = (it.source() for it in (_inheritance._record_of_main(), *records.values()))
+    writers = _modules.with_dependents(writers) if writers else writers
+    sources = (it.source() for it in (_modules.record_of_main(), *records.values()))
     incomplete = (
         set(records) if any(re.search(_IMPORTS_AFRESH, it) for it in sources) else _incomplete(records)
     )
@@ -85,13 +86,12 @@ def _tables_read_by(modules: Iterable[str]) -> dict[_modules.Variable, set[str]]
 def _incomplete(records: dict[str, _modules.Record]) -> set[str]:
     """They were imported before tenure, or have been given something like a connection."""
     marks = [(name, (it.marks or {}).get(path)) for name, it in records.items() for path in list(it.changes)]
-    marks += [(at[0], it.mark) for record in records.values() for at, it in record.earlier.copy().items()]
     unwatched = {name for name, record in records.items() if len(record.snapshots) != 2}
     return unwatched | {name for name, mark in marks if mark is not None and not mark.summary.is_data}
 
 
 def _imported_by_the_top(records: dict[str, _modules.Record]) -> dict[str, None]:
-    found, waiting = dict[str, None](), [_inheritance._record_of_main()]
+    found, waiting = dict[str, None](), [_modules.record_of_main()]
     while waiting:
         record = waiting.pop()
         statements = re.findall(rb"(?m)^(?:import|from)\s(?:[^\n(]*\([^)]*\)|.*)", record.source())
@@ -131,7 +131,7 @@ class _LateImports(_modules.Finder):
 
     def adapt(self, spec: ModuleSpec) -> None:
         if spec.name in self._unsaved and hasattr(spec.loader, "exec_module"):
-            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
+            spec.loader = _modules.Loader(spec.loader, self.execute)  # type: ignore[assignment]
 
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         """Another thread would see the earlier values meanwhile, so with one nothing is taken back."""
@@ -219,7 +219,7 @@ class _LateImports(_modules.Finder):
                 waiting += saved.save()
 
 
-_replay.hide(_LateImports.execute)
+_modules.hide(_LateImports.execute)
 
 
 def _is_imported(name: str) -> bool:

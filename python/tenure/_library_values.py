@@ -19,7 +19,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _inheritance, _modules, _replay
+from tenure import _modules
 from tenure._wrappers import Cached
 
 _LEFT_OUT = {"__main__", "os", "pandas", "sys", "tenure"}
@@ -83,7 +83,7 @@ def inside(cached: object) -> list[tuple[_Path, object]]:
 @functools.lru_cache(maxsize=1)
 def _assigned_by_script(file: object) -> dict[_Path, bool]:
     with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
-        paths = _assigned_by(_inheritance._record_of_main().source())
+        paths = _assigned_by(_modules.record_of_main().source())
     return {it: paths[it] for it in paths if _CALL in it or it[0] not in _LEFT_OUT}
 
 
@@ -208,7 +208,7 @@ class _Setter(_modules.Finder):
 
     def adapt(self, spec: ModuleSpec) -> None:
         if spec.name in self._values and hasattr(spec.loader, "exec_module"):
-            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
+            spec.loader = _modules.Loader(spec.loader, self.execute)  # type: ignore[assignment]
 
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         loader.exec_module(module)
@@ -216,7 +216,7 @@ class _Setter(_modules.Finder):
             write(sys.modules[name], self._values.pop(name, []))
 
 
-_replay.hide(_Setter.execute)
+_modules.hide(_Setter.execute)
 
 
 _cleared: weakref.WeakSet[Callable[[], object]] = weakref.WeakSet()

@@ -4,26 +4,21 @@ What one has written travels all together or not at all. Otherwise a flag might 
 loaded, or a worker might fill the driver's table a second time.
 """
 
-import ast
-import contextlib
-import functools
 import io
 import logging
 import os
 import sys
-from collections import Counter
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
-from tenure import _import_reads, _sources
-from tenure._modules import Record, records
+from tenure import _sources
+from tenure._modules import records
 from tenure._reach import Reach, Variable, has_identity, uses_in
 
 _OF_THE_PROCESS = {"gethostname", "getpid", "mkdtemp", "mkstemp"}
 _OPENING = {"O_RDONLY", "O_RDWR", "O_WRONLY"}
 _UNIQUE = {"token_hex", "uuid1", "uuid4"}
-_NO_SETTINGS = {"Path", "abspath", "dirname", "join", "os", "pathlib", "socket", "str", "tempfile"}
 
 
 class Loader(NamedTuple):
@@ -80,59 +75,6 @@ def _is_for_one_process(function: FunctionType, values: list[object]) -> bool:
     if not (names & _OF_THE_PROCESS or makes_names or keeps_descriptor):
         return all(type(it) is bool for it in values)
     return all(issubclass(type(it), int | str | os.PathLike) or _is_a(it, "uuid", "UUID") for it in values)
-
-
-def is_made_for_one_process(variable: Variable, module: Record) -> bool:
-    """As by `PID = os.getpid()`. A table that was merely loaded through a temporary path is not."""
-    value = variable.read()
-    is_name = issubclass(type(value), int | str | os.PathLike) or _is_a(
-        value, "tempfile", "TemporaryDirectory"
-    )
-    if is_name and variable.path[0] in _made_for_one_process(module):
-        return True
-    sources = {"getpid"} if type(value) is int and value == os.getpid() else set()
-    sources |= {"gethostname"} if type(value) is str and value == os.uname().nodename else set()
-    return bool(sources) and not sources.isdisjoint(_names_behind(variable, module))
-
-
-@functools.lru_cache(maxsize=256)
-def _names_behind(variable: Variable, module: Record) -> set[str]:
-    """Those in the call that it was given the result of, and in all the functions that this may run."""
-    with contextlib.suppress(SyntaxError, ValueError):
-        for target, value in _assignments_in(ast.parse(module.source())):
-            if type(target) is ast.Name and (target.id,) == variable.path and type(value) is ast.Call:
-                called = getattr(value.func, "attr", None) or getattr(value.func, "id", "")
-                return _import_reads.names_read_by(variable.module, {str(called)})
-    return set()
-
-
-@functools.lru_cache(maxsize=256)
-def _made_for_one_process(module: Record) -> set[str]:
-    """Only those that nothing else goes into, since the worker's import may see other settings."""
-    found = set[str]()
-    with contextlib.suppress(SyntaxError, ValueError):
-        tree = ast.parse(module.source())
-        stores = Counter(it.id for it in _names_in(tree) if type(it.ctx) is ast.Store)
-        for target, value in _assignments_in(tree):
-            own = {*_OF_THE_PROCESS, *_OPENING, *found, "TemporaryDirectory", "__file__"}
-            names = {it.id for it in _names_in(value)}
-            attributes = {it.attr for it in ast.walk(value) if type(it) is ast.Attribute}
-            if (names | attributes) & own and names <= own | _NO_SETTINGS:
-                found.update(it.id for it in _names_in(target) if stores[it.id] == 1)
-    return found
-
-
-def _names_in(tree: ast.AST) -> list[ast.Name]:
-    return [it for it in ast.walk(tree) if type(it) is ast.Name]
-
-
-def _assignments_in(module: ast.Module) -> Iterator[tuple[ast.expr, ast.expr]]:
-    for statement in module.body:
-        match statement:
-            case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)):
-                yield from zip(targets, values, strict=False)
-            case ast.Assign([target], value) | ast.AnnAssign(target, _, ast.expr() as value):
-                yield target, value
 
 
 def _is_a(value: object, module: str, name: str) -> bool:

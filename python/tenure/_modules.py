@@ -1,9 +1,9 @@
 """What a program has done to its own modules since it imported them, as in `config.RATE = 0.05`.
 
-A forked worker would inherit that. `_inheritance` has a new worker repeat it, from the record kept here.
+This watches each import, and notes which variables have changed. `_heap` has the objects that imports made.
 
-This runs in every program that imports tenure. So it never fails an import, keeps nothing alive but copies of
-small data, and around an import looks only at the small values of the modules that the new one uses.
+It runs in every program that imports tenure. So it never fails an import, keeps nothing alive,
+and around an import looks only at the small values of the modules that the new one uses.
 """
 
 import contextlib
@@ -15,12 +15,12 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _command_line, _copies, _heap, _import_context, _open_files, _surroundings
+from tenure import _command_line, _heap, _import_context, _open_files, _surroundings
 from tenure._code import local
 from tenure._summaries import Summary, read_in_parts, reading_tables_once, serial_of, summary_of
 
@@ -48,32 +48,16 @@ class Mark(NamedTuple):
         return self.id == id(value) and self.serial == serial_of(value)
 
 
-class Change(NamedTuple):
-    is_in_place: bool
-    is_by_imports: bool
-    """Whether only the imports of other modules have changed the variable, as plugins do a registry."""
-
-
-class Version(NamedTuple):
-    """A value that the program gave a variable, and that later imports may have read."""
-
-    mark: Mark | None
-    is_in_place: bool
-    copies: list[object]
-    """Empty unless it is small data."""
-
-
 class Record:
     """Of one module."""
 
     def __init__(self, origin: str, package: str = "") -> None:
         self._origin, self._package = origin, package
         self._names: list[str] | None = None
-        self.earlier: dict[Variable, Version] = {}
-        """What the program changed between the previous import and this one."""
         self.marks: dict[Path, Mark] | None = None
         """As of the last look. `None` until its import has ended."""
-        self.changes: dict[Path, Change] = {}
+        self.changes: dict[Path, bool] = {}
+        """Each with whether only other modules' imports have changed it, as plugins do a registry."""
         self.changes_found: dict[Variable, Mark | None] = {}
         """The changed variables of the modules that it uses, as its import found them."""
         self.is_program = False
@@ -83,8 +67,6 @@ class Record:
         """Whether its import may have read what the program had changed in another."""
         self.names_read: set[str] | None = None
         """By its import. They are worked out only if it uses a module that has a large value."""
-        self.plugs_into: set[str] = set()
-        """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
         self.start_time: float | None = None
@@ -124,7 +106,6 @@ class Record:
 records: dict[str, Record] = {}
 """In the order in which the imports began."""
 changes_seen = _modules_seen = 0
-_since_last_import: dict[Variable, Version] = {}
 _large: dict[int, tuple[str, Summary]] = {}
 """By `id`, with a module that had the value. So a table is not read again for each module that imports it."""
 _importing = threading.local()
@@ -159,6 +140,26 @@ class Finder:
         rest = sys.meta_path[sys.meta_path.index(self) + 1 :] if self in sys.meta_path else []
         finders = itertools.takewhile(lambda finder: hasattr(finder, "find_spec"), rest)
         return next(filter(None, (finder.find_spec(name, path, target) for finder in finders)), None)
+
+
+class Loader:
+    """Has `execute` run the module, with the real loader and the module's name."""
+
+    def __init__(self, loader: Any, execute: Callable[[Any, ModuleType, str], None]) -> None:
+        self._loader, self._execute = loader, execute
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_loader"), name)
+
+    def exec_module(self, module: Any) -> None:
+        module.__loader__ = module.__spec__.loader = self._loader
+        self._execute(self._loader, module, module.__spec__.name)
+
+
+def hide(*functions: Any) -> None:
+    """`warnings` skips frames with such a name, so a module's `stacklevel=2` still means its importer."""
+    for function in functions:
+        function.__code__ = function.__code__.replace(co_filename=HIDDEN_FILE)
 
 
 class _Watcher(Finder):
@@ -223,7 +224,7 @@ class _UnfinishedSpec(ModuleSpec):
                 _note_end(self.name)
                 _heap.note_import(self.name)
                 if not any(type(local.spec_of(each)) is _UnfinishedSpec for each in list(records)):
-                    look(list(records), importer=self.name, is_thorough=True)
+                    look(list(records), is_by_imports=True, is_thorough=True)
 
 
 def _is_users(spec: ModuleSpec) -> bool:
@@ -283,12 +284,11 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             with contextlib.suppress(Exception):
                 # Also inside the large values that it has made or read, such as a registry.
                 made = set(itertools.islice(_large.copy(), large_before, None))
-                look(used - {name}, importer=name, inside=made | read)
+                look(used - {name}, is_by_imports=True, inside=made | read)
         patching.end()
 
 
-# `warnings` skips frames with such a name, so that a module's `stacklevel=2` still means its importer.
-_execute.__code__ = _execute.__code__.replace(co_filename=HIDDEN_FILE)
+hide(_execute, Loader.exec_module)
 
 
 def _sources_of(name: str) -> Iterator[bytes]:
@@ -313,10 +313,7 @@ def _add_record(spec: ModuleSpec) -> Record:
 def _note_start(name: str) -> None:
     if name in records:  # It is being reloaded.
         look([name])
-        _since_last_import.update(records.pop(name).earlier | _since_last_import)
-        for versions in (_since_last_import, *(record.earlier for record in list(records.values()))):
-            for variable in [it for it in versions if it[0] == name]:
-                del versions[variable]
+        del records[name]
     if (spec := local.spec_of(name)) is not None:
         _add_record(spec).snapshots.append(_import_context.snapshot())
         records[name].start_time = _command_line.file_time()
@@ -337,8 +334,6 @@ def _note_start(name: str) -> None:
             size = look([each], inside=read)
             _importing.spent_bytes += 0 if each in direct else size
             waiting += uses_of(each)
-    records[_importing.outermost].earlier |= _since_last_import
-    _since_last_import.clear()
     if not _importing.notes_files and any(records[it].may_empty_a_file for it in (name, *direct)):
         _importing.notes_files = True
         _importing.stack.enter_context(_open_files.noting())
@@ -354,7 +349,7 @@ def _look_for_inner_import(name: str, home: str) -> None:
         is_read = id(value) in read and (old := record.marks.get(path)) and old.is_of(value)
         if is_read and (new := _mark(home, value, {})) != old:
             record.marks[path] = new
-            _note_change((home, path), Change(is_in_place=True, is_by_imports=False), new, value)
+            _note_change(home, path, is_by_imports=False)
 
 
 def large_values_read_by(name: str, home: str) -> set[int]:
@@ -383,7 +378,7 @@ def _note_end(name: str, before_reload: Record | None = None) -> None:
         spent_bytes += marks[path].summary.size if is_new else 0
     record.marks = marks
     record.follows_a_change = any(
-        it.follows_a_change or not all(change.is_by_imports for change in it.changes.values())
+        it.follows_a_change or not all(it.changes.values())
         for it in filter(None, map(records.get, uses_of(name)))
     )
     for used in uses_of(name) if record.follows_a_change else ():
@@ -406,8 +401,8 @@ def _changes_read_through_others(name: str) -> set[Variable]:
     changed = {
         (module, path)
         for module, record in records.copy().items()
-        for path, change in record.changes.copy().items()
-        if not change.is_by_imports
+        for path, is_by_imports in record.changes.copy().items()
+        if not is_by_imports
     } - records[name].changes_found.keys()
     if not changed or _all_used_by(name).isdisjoint(module for module, _ in changed):
         return set()
@@ -426,6 +421,24 @@ def _all_used_by(name: str) -> set[str]:
     return found - {name}
 
 
+def with_dependents(changed: set[str]) -> set[str]:
+    """Their imports may have read the values of the time, or have made the changes."""
+    users: dict[str, list[str]] = {}
+    for name in records.copy():
+        for used in uses_of(name):
+            users.setdefault(used, []).append(name)
+    found, waiting = set(), list(changed)
+    while waiting:
+        if (name := waiting.pop()) not in found:
+            found.add(name)
+            waiting += users.get(name, [])
+    return found
+
+
+def record_of_main() -> Record:
+    return Record(getattr(sys.modules.get("__main__"), "__file__", None) or "")
+
+
 def uses_of(name: str) -> list[str]:
     """The local modules that it imports, and its package."""
     names = records[name].imported_names() if name in records else []
@@ -439,17 +452,13 @@ def uses_of(name: str) -> list[str]:
 def look(
     names: Iterable[str],
     *,
-    importer: str | None = None,
+    is_by_imports: bool = False,
     is_thorough: bool = False,
     inside: Container[int] = (),
 ) -> int:
-    """Only a thorough look sees inside all large values. Returns the size of the small ones.
-
-    Args:
-        importer: The module whose import has made the changes, unless the program has.
-    """
+    """Only a thorough look sees inside all large values. Returns the size of the small ones."""
     known: dict[int, Summary] = {}
-    size, is_by_imports = 0, importer is not None
+    size = 0
     for name in names:
         record = records.get(name)
         if record is None or (before := record.marks) is None or not is_loaded(name):
@@ -463,13 +472,8 @@ def look(
         record.marks = marks
         size += sum(mark.summary.size for mark in marks.values() if mark.summary.is_small)
         for path in () if marks == before else before | marks:
-            if (old := before.get(path)) != (new := marks.get(path)):
-                change = Change(
-                    old is not None and new is not None and old.is_of(values[path]), is_by_imports
-                )
-                _note_change((name, path), change, new, values.get(path))
-                if importer in records:
-                    records[importer].plugs_into.add(name)
+            if before.get(path) != marks.get(path):
+                _note_change(name, path, is_by_imports)
     return size
 
 
@@ -492,7 +496,7 @@ def compare_with_source(name: str) -> None:
         with contextlib.suppress(Exception):  # It is no literal.
             literal = ast.literal_eval(literals[path])
             if type(literal) is not type(value) or literal != value:
-                record.changes.setdefault(path, Change(is_in_place=True, is_by_imports=False))
+                record.changes.setdefault(path, False)
                 _heap.forget_value(name, path[0])
 
 
@@ -504,18 +508,10 @@ def _mark(name: str, value: object, known: dict[int, Summary]) -> Mark:
     return Mark(id(value), summary, serial_of(value))
 
 
-def _note_change(variable: Variable, change: Change, mark: Mark | None, value: object) -> None:
+def _note_change(name: str, path: Path, is_by_imports: bool) -> None:
     global changes_seen
-    changes, changes_seen = records[variable[0]].changes, changes_seen + 1
-    so_far = changes.get(variable[1], change)
-    changes[variable[1]] = Change(*(old and new for old, new in zip(so_far, change, strict=True)))
-    if not change.is_by_imports:
-        copies = []
-        if mark is not None and mark.summary.is_small and mark.summary.is_data:
-            with contextlib.suppress(Exception):
-                copies.append(_copies.copy_of(value, records))
-        is_in_place = change.is_in_place and _since_last_import.get(variable, change).is_in_place
-        _since_last_import[variable] = Version(mark, is_in_place, copies)
+    changes, changes_seen = records[name].changes, changes_seen + 1
+    changes[path] = is_by_imports and changes.get(path, True)
 
 
 def is_loaded(name: str) -> bool:
@@ -548,6 +544,14 @@ def _namespace(holder: Any) -> Any:
     if type(holder) is FunctionType:
         return vars(holder)
     return vars(type if issubclass(type(holder), type) else ModuleType)["__dict__"].__get__(holder)
+
+
+def entries_of(value: object) -> dict[Any, Any] | None:
+    """A dict, or the attributes of an object that has no other state."""
+    if isinstance(value, dict):
+        return value
+    is_plain = type(value).__basicsize__ <= Record.__basicsize__ or type(value).__name__ == "SimpleNamespace"
+    return vars(value) if is_plain and type(value).__dictoffset__ else None
 
 
 def _entries(holder: object) -> list[tuple[str, Any]]:

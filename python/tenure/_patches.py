@@ -17,13 +17,12 @@ from collections.abc import Callable, Iterator, Mapping
 from itertools import dropwhile
 from pathlib import PosixPath
 from types import CellType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
 from tenure import _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
 from tenure._edits import Difference, Edit, Heap, Left
-from tenure._inheritance import _Unusable
 from tenure._native import ObjectRef, checksum
 from tenure._reach import uses_in
 from tenure._summaries import Sink
@@ -48,6 +47,23 @@ class Patch(NamedTuple):
     callers_file: str
     modules: frozenset[str] = frozenset()
     """Those of the job's whose objects it refers to."""
+
+
+class _Unusable:
+    """Stands for a value that could not be sent. Calls that do not use it still work."""
+
+    def __init__(self, name: str, why: str, place: str) -> None:
+        vars(self)["_message"] = (
+            f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
+            f"Make that change in {place}."
+        )
+
+    def _refuse(self, *args: object, **kwargs: object) -> NoReturn:
+        raise RuntimeError(vars(self)["_message"])
+
+    __getattr__ = __setattr__ = __getitem__ = __setitem__ = __call__ = __enter__ = __exit__ = _refuse
+    __bool__ = __len__ = __iter__ = __next__ = __eq__ = __str__ = _refuse
+    __hash__ = object.__hash__
 
 
 class Refused(_Unusable):
@@ -234,7 +250,7 @@ class _Writer:
         return edit._replace(attributes=attributes, entries=entries)
 
     def _is_own(self, key: int, name: Any, value: object, is_entry: bool) -> bool:
-        if _pickling.is_generator(value):
+        if _pickling.is_generator(value) and not self.heap.sends_generators:
             return not self.difference.is_sent_by_address(value)
         if _is_a_wrapper(value) and type(name) is str and not self.difference.is_sent_by_address(value):
             return self._is_named_by_a_cached_function(name)
@@ -388,7 +404,7 @@ def _is_a_wrapper(value: object) -> bool:
 class _Pickler(_pickling._PicklerWithoutGenerators):
     def __init__(self, writer: _Writer, file: object, has_generators: bool) -> None:
         super().__init__(file, protocol=5)
-        self._writer, self._has_generators = writer, has_generators
+        self._writer, self._has_generators = writer, has_generators or writer.heap.sends_generators
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
         self.modules: set[str] = set()
@@ -411,6 +427,8 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         elif (shared := self._writer.shared.get(id(obj))) is not None:
             self.needs[shared[0].key] = shared[0]
             reference = "new", (shared[0].key, shared[1])
+        elif (stand_in := self._writer.heap.stand_in_for(obj)) is not None:
+            reference = "refused", stand_in
         return None if reference is None else pickle.dumps(reference)
 
     def reducer_override(self, obj: Any) -> Any:

@@ -32,10 +32,15 @@ _LARGEST_EARLIER_BYTES = 256 << 20
 
 found: dict[str, dict[Name, Patch]] = {}
 """By module, this process's own patches as its import began."""
+found_by_pools: dict[str, dict[Name, Patch]] = {}
+"""Those that are different with the random generators, which a pool's workers are given too."""
 _last_found: dict[Name, Patch] = {}
+_last_with_generators: dict[Name, Patch] = {}
 _changes_seen = _weight_read = 0
 _importing = threading.local()
 
+is_of_a_pool = False
+"""Then the patches count as this worker's own changes, since they may refer to its copy of the script."""
 final: Patches = ()
 earlier: dict[str, Patches] = {}
 """By module, what the caller's import found, if that differs."""
@@ -65,14 +70,20 @@ class Import:
         self._unseen: list[Name] = []
 
     def begin(self) -> None:
-        name = self._name
+        _importing.stack = [*self._outer, self._name]
+        if is_of_a_pool:
+            self._go_back()
         with contextlib.suppress(Exception):  # Another thread is changing a value.
-            _note_found(name, self._outer)
-        _importing.stack = [*self._outer, name]
+            _note_found(self._name, self._outer)
+        if not is_of_a_pool:
+            self._go_back()
+
+    def _go_back(self) -> None:
+        name = self._name
         target = earlier.get(name, _target() if self._outer else final)
         if name in _heap.roots or not (others := keys_of(target) ^ keys_of(_target())):
             return
-        if _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
+        if not is_of_a_pool and _late_imports._has_other_threads():  # They would see the earlier values.
             self._unseen = [it.name for it in (*_target(), *target) if it.key in others]
             return
         self._has_target = True
@@ -105,18 +116,27 @@ def _note_found(name: str, outer: list[str]) -> None:
     modules, weight = _importing.modules, _importing.weight
     is_wanted = weight < _LIGHT or not modules.keys().isdisjoint(_modules.uses_of(name))
     is_wanted = has_news or (is_wanted and _weight_read < _FREE_WEIGHT + _FREE_LOOKS * weight)
-    if is_wanted and not (_importing.has_looked or _loading or name in earlier):
+    if is_wanted and not (_importing.has_looked or _loading or (name in earlier and not is_of_a_pool)):
         _importing.has_looked, _weight_read = True, _weight_read + weight
         known = {it.key: it for it in _last_found.values() if it.data}  # Or each import would keep a copy.
         _last_found = {key: known.get(it.key, it) for key, it in _look(modules.values()).items()}
     _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
+    of_pools = {key: it for key, it in _last_with_generators.items() if key[0] in modules and key[0] != name}
+    found_by_pools.update(dict.fromkeys((*outer, name), of_pools))
 
 
 @_heap.without_collections()
 def _look(modules: Iterable[ModuleType]) -> dict[Name, Patch]:
+    global _last_with_generators
     compare_with_sources()
-    heap = Heap(modules)
+    patches = _earlier_patches(heap := Heap(modules))
+    others = _earlier_patches(heap) if heap.send_generators() else {}
+    _last_with_generators = {name: it for name, it in others.items() if it != patches.get(name)}
+    return patches
+
+
+def _earlier_patches(heap: Heap) -> dict[Name, Patch]:
     patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))
     # A handle would keep its value for good. An empty patch stands for the one that is sent.
     empty = {name: Patch(name, "", b"", [], (), "") for name, it in patches.items() if _has_handles(it)}
@@ -188,7 +208,7 @@ def _catch_up() -> None:
             undo = _undoing(steps)
             _apply_all(steps)
         _applied[patch.key] = patch, undo
-        if is_first and patch.key in keys_of(final):
+        if is_first and not is_of_a_pool and patch.key in keys_of(final):
             _settle(steps)
     if stale:
         _clear_dispatch_caches()

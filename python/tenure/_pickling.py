@@ -15,7 +15,7 @@ import random
 import sys
 import zlib
 from collections.abc import Callable
-from types import CodeType, FunctionType, ModuleType, NoneType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NewType, ParamSpec, TypeVar
 
 import cloudpickle
@@ -299,19 +299,6 @@ def measure(value: object, with_generators: bool) -> tuple[int, object]:
     data, buffers, handles = dump_value(value, pickler)
     checksums = checksum(data), *map(zlib.crc32, buffers), *(handle.hex() for handle in handles)
     return len(data) + sum(map(len, buffers)), checksums
-
-
-def is_token(value: object) -> bool:
-    """An object that equals only itself, and has no parts but numbers and strings."""
-    if type(value) is object:
-        return True
-    is_jobs = _classes.is_of_the_job(str(type(value).__module__)) and not isinstance(value, type)
-    is_jobs = is_jobs and not hasattr(type(value), "__del__")  # The end of a copy would run that.
-    if not is_jobs or type(value).__eq__ is not vars(object)["__eq__"] or hasattr(type(value), "__slots__"):
-        return False
-    return all(
-        type(it) in (bool, float, int, str, NoneType) for it in getattr(value, "__dict__", {}).values()
-    )
 
 
 def dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:

@@ -140,14 +140,12 @@ class Pool:
         self._end()
         self._initializer = self._script = self.start = None
 
-    def _pack_inherited(self, value: object, reducer: Reducer | None) -> object:
+    def _pack_inherited(self, value: object) -> object:
         """A function that the script has registered in a module shares its globals with the calls."""
         if self._script is None:
-            return Deferred(value, functools.partial(CallPickler, reducer=reducer))
+            return Deferred(value, CallPickler)
         mentions = _script.Mentions({}, [])
-        packed = Deferred(
-            value, functools.partial(_script.ArgumentPickler, self._script, mentions, reducer=reducer)
-        )
+        packed = Deferred(value, functools.partial(_script.ArgumentPickler, self._script, mentions))
         return functools.partial(_load_after, self._script.describe(mentions), packed)
 
     def _describe_initializer(self) -> tuple[State, int] | None:
@@ -157,10 +155,10 @@ class Pool:
 
     def _begin(self, initializer: Deferred | None) -> None:
         start = Start(Changes.of_this_process(), self._script is not None, self._inherits, initializer)
-        steps = (
-            _inheritance.steps_to_repeat(self._pack_inherited, is_fork=self._is_fork)
+        modules = (
+            _inheritance.of_this_process(self._pack_inherited, is_fork=self._is_fork)
             if self._inherits
-            else []
+            else None
         )
         settings = _settings.of_this_process() + _library_values.of_this_process() if self._inherits else []
         if self._inherits and (registered := _registrations.of_this_process()):
@@ -169,7 +167,7 @@ class Pool:
             settings += _settings.seed_of_this_process()
         is_watched = self._inherits and start.is_stateful
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
-        inheritance = Deferred((settings, steps, imported)) if settings or steps or imported else None
+        inheritance = Deferred((settings, modules, imported)) if settings or modules or imported else None
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
         if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
             start = start._replace(moving_imports=_call_settings.moving_imports())
@@ -180,7 +178,9 @@ class Pool:
             self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
-            inheritance is None or not (steps or imported) or inheritance.detach_if_small(_INLINE_START_BYTES)
+            inheritance is None
+            or not (modules or imported)
+            or inheritance.detach_if_small(_INLINE_START_BYTES)
         )
         self.start = start if initializer is None and is_small else put(start)
 
@@ -314,12 +314,15 @@ def _load_after(state: State, load: Any) -> object:
 
 def _inherit(
     settings: list[Callable[[], object]],
-    steps: list[_inheritance.Step],
+    modules: _inheritance.Inheritance | None,
     imported: _late_imports.Imported | None,
 ) -> None:
-    make_the_first_imports = _inheritance.repeat(steps)
+    _modules.watch()
+    if modules is not None:
+        _inheritance.enter(modules)
     begin_late_imports = _late_imports.watch(imported)
-    for make in (*settings, make_the_first_imports, *settings):  # Imports read settings, and may make others.
+    imports = [] if modules is None else [functools.partial(_inheritance.make_the_first_imports, modules)]
+    for make in (*settings, *imports, *settings):  # Imports read settings, and may make others.
         make()
     begin_late_imports()
 

@@ -323,6 +323,13 @@ def _can_be_sent(value: object) -> bool:
     return False
 
 
+def is_a_definition(value: object) -> bool:
+    """Whether it is a function or a class of the script's."""
+    if type(value) is FunctionType and not _wrappers.is_wrapper(value):
+        return value.__globals__.get("__name__") == "__main__"
+    return issubclass(type(value), _DEFINITIONS) and value.__module__ == "__main__" and _is_by_value(value)
+
+
 def _is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
         reduced = _classes.reduce(obj, False)

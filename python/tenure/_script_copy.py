@@ -24,7 +24,6 @@ from weakref import WeakValueDictionary
 
 from tenure import (
     _classes,
-    _inheritance,
     _modules,
     _native,
     _pickling,
@@ -354,7 +353,7 @@ def _overrules(own: Any, callers: Any, base: Any, seen: set[int]) -> bool:
         return all(_overrules(*parts, seen) for parts in zip(own, callers, base, strict=True))
     if isinstance(base, list | set | deque) and not len(own) == len(callers) == len(base):
         return len(own) != len(base) != len(callers)
-    if (attributes := _inheritance._entries_of(base)) is not None:
+    if (attributes := _modules.entries_of(base)) is not None:
         parts = (
             [vars(it).get(name, _MISSING) for it in (own, callers, base)]
             for name in attributes | vars(callers)

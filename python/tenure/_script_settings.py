@@ -12,7 +12,7 @@ from itertools import pairwise
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_reads, _inheritance, _reach
+from tenure import _import_reads, _modules, _reach
 
 _MISSING: Any = object()
 _MOST_ENTRIES = 1000
@@ -135,7 +135,7 @@ class Comparison:
         if id(own) in self._seen:
             return True
         self._seen.add(id(own))
-        mine, theirs, first = (_inheritance._entries_of(it) or {} for it in (own, callers, base))
+        mine, theirs, first = (_modules.entries_of(it) or {} for it in (own, callers, base))
         is_cache = isinstance(own, dict) and mine.keys() != first.keys()
         for key in {**mine, **theirs, **first}:
             parts = [it.get(key, _MISSING) for it in (mine, theirs, first)]
@@ -143,10 +143,10 @@ class Comparison:
                 if not self._compare(parts[0], parts[1], parts[2], (*path, key)):
                     self._of_the_worker.append(((*path, key), parts[0]))
             elif not (is_cache and (key in theirs) != (key in first)) and not self._is_same(*parts[1:]):
-                self._of_the_caller.append(Part(_inheritance._entries_of(own), theirs, key))
+                self._of_the_caller.append(Part(_modules.entries_of(own), theirs, key))
         return True
 
 
 def has_named_parts(value: object) -> bool:
-    entries = None if issubclass(type(value), type | ModuleType) else _inheritance._entries_of(value)
+    entries = None if issubclass(type(value), type | ModuleType) else _modules.entries_of(value)
     return entries is not None and len(entries) <= _MOST_ENTRIES

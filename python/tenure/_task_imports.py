@@ -19,11 +19,9 @@ from tenure import (
     _heap,
     _import_context,
     _import_reads,
-    _inheritance,
     _modules,
     _pickling,
     _reach,
-    _replay,
 )
 
 _SEEDING = {"seed", "set_state", "setstate"}
@@ -52,7 +50,7 @@ def _states_for(name: str, record: _modules.Record) -> dict[str, object]:
     records = _modules.records.copy()
     drawing = {it for it in records if _import_context.has_drawn(records[it].snapshots)}
     seeding = {it for it in drawing if not _SEEDING.isdisjoint(_import_reads.names_read_by(it))}
-    if not seeding and not re.search(rb"seed\w*\(", _inheritance._record_of_main().source()):
+    if not seeding and not re.search(rb"seed\w*\(", _modules.record_of_main().source()):
         return {}
     if seeding & {name, *_modules._all_used_by(name)} or _NEW_GENERATORS & _import_reads.names_read_by(name):
         return {}
@@ -71,14 +69,14 @@ def _draws_for_one_process(name: str, record: _modules.Record) -> bool:
         return True
     if any(map(_pickling.is_generator, list(values.values()))) or re.search(_USES_UP, record.source()):
         return True
-    sources = [it.source() for it in (_inheritance._record_of_main(), *_modules.records.copy().values())]
+    sources = [it.source() for it in (_modules.record_of_main(), *_modules.records.copy().values())]
     return any(f"{it}.pop".encode() in source for it in drawn for source in sources)
 
 
 def _may_be_a_name(value: object) -> bool:
     """Or a seed. A dict or an instance of the job's may have one."""
     is_holder = type(value) in (dict, SimpleNamespace) or type(value).__module__ in _modules.records
-    parts = (_inheritance._entries_of(value) or {}).values() if is_holder else [value]
+    parts = (_modules.entries_of(value) or {}).values() if is_holder else [value]
     return any(issubclass(type(it), numbers.Integral | str | os.PathLike) for it in parts)
 
 
@@ -98,7 +96,7 @@ class Drawing(_modules.Finder):
 
     def adapt(self, spec: ModuleSpec) -> None:
         if spec.name in self._draws and hasattr(spec.loader, "exec_module"):
-            spec.loader = _replay.Loader(spec.loader, self.execute)  # type: ignore[assignment]
+            spec.loader = _modules.Loader(spec.loader, self.execute)  # type: ignore[assignment]
 
     def execute(self, loader: Any, module: ModuleType, name: str) -> None:
         """A module that is imported again draws afresh."""
@@ -107,7 +105,7 @@ class Drawing(_modules.Finder):
         self._draws.pop(name, None)
 
 
-_replay.hide(Drawing.execute)
+_modules.hide(Drawing.execute)
 
 
 def refuse_if_read(name: str, unseen: list[tuple[str, str]]) -> None:

@@ -10,7 +10,7 @@ import sys
 from types import SimpleNamespace
 from typing import Any, cast
 
-from tenure import _changes, _globals, _inheritance, _modules, _pickling
+from tenure import _changes, _globals, _modules, _pickling
 from tenure._reach import Variable
 
 _MOST_SETTINGS = 1000
@@ -25,7 +25,7 @@ def of_the_driver(module: str) -> Digests:
         return []
     with caller._lock:
         reached = list(caller.reach.variables)
-    modules = _inheritance._with_dependents({module}, _modules.records.copy())
+    modules = _modules.with_dependents({module})
     wanted = (it for it in reached if it.module in modules and _is_as_imported(it) and not _is_sent(it))
     return [(*it, digest) for it in wanted if (digest := _digest_of(it, id(it.read()))) is not None]
 
