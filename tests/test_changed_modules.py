@@ -661,7 +661,7 @@ def test_a_table_that_many_globals_lead_to_is_not_read_for_each(run):
         globals().update({f"TRADE{number}": [MARKET] for number in range(200)})
         """
     main = """
-        import tenure, book
+        import tenure._inheritance, book
         assert sum(it.summary.size for it in tenure._modules.records["book"].marks.values()) < 1 << 30
         assert not tenure._inheritance.of_this_process(lambda value: value)
         """

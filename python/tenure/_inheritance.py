@@ -22,15 +22,18 @@ from tenure import (
     _patching,
     _pickling,
     _script,
+    _script_copy,
 )
-from tenure._edits import Heap
+from tenure._edits import Heap, Left
 from tenure._modules import Record
 from tenure._patches import Name, Patch
 from tenure._patching import Patches
-from tenure._reach import Reach
+from tenure._reach import Variable
+from tenure._script_copy import State
 
-Pack = Callable[[object], Any]
-"""Pickles a function or a class of the script's. What it returns arrives as the function that loads it."""
+Packed = tuple[State | None, Any]
+"""A function or a class of the script's: what it can reach, and a `Deferred` of itself."""
+Pack = Callable[[object], Packed]
 
 
 class Inheritance(NamedTuple):
@@ -40,10 +43,10 @@ class Inheritance(NamedTuple):
     programs: list[str]
     """The modules whose imports have used a pool, which no worker may repeat."""
     first: list[str]
-    """To import at once."""
-    definitions: list[Any]
+    """To import at once. A plugin may also have set up a library, which no patch shows."""
+    definitions: list[Packed]
     """The script's that the patches refer to, packed. They share their globals with the calls."""
-    subclasses: list[Any]
+    subclasses: list[Packed]
     """The script's, packed, for code that looks for them."""
 
 
@@ -61,16 +64,20 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
     """Unless `is_fork`, imports see the final environment and directory, as in a process that is spawned."""
     _modules.note_unwatched()
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
+    _modules.look(records, is_thorough=True)
     for record in records.values():
         record.is_program |= record.marks is None
     final, earlier, definitions = _patches_now(pack)
     imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
     contexts = _import_context.contexts_of(imports, lambda it: records[it].source(), is_fork=is_fork)
     subclasses = _subclasses(records)
-    if not (final or earlier or contexts or subclasses):
+    plugins = {name for name, record in records.items() if record.is_plugin}
+    if not (final or earlier or contexts or subclasses or plugins):
         return None
     bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
-    at_once = _modules.with_dependents(bases) | ({*earlier, *contexts} & _imported_by_threads(records))
+    at_once = (
+        plugins | _modules.with_dependents(bases) | ({*earlier, *contexts} & _imported_by_threads(records))
+    )
     programs = [name for name, record in records.items() if record.is_program]
     first = [name for name in records if name in at_once and name not in programs]
     packed = [pack(it) for it in subclasses if it.__module__ == "__main__"]
@@ -79,11 +86,16 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
 
 @_pickling.despite_threads
 @_heap.without_collections()
-def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Any]]:
+def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]:
     _patching.compare_with_sources()
-    heap, packed = Heap(_heap.loaded_roots().values()), list[Any]()
+    heap, packed = Heap(_heap.loaded_roots().values()), list[Packed]()
     heap.send_generators()
-    left, _ = _first_use.left_to_the_worker(heap, Reach(), is_task=False)
+    caller = _changes.caller or _changes.Caller(is_task=True)
+    with caller._lock:
+        if heap.difference.edits:
+            caller.reach.explore()
+        left = _first_use.left_to_a_pool(heap, caller.reach)
+    left = _with_plugins_own(heap, left)
     known = dict[int, tuple[object, _Definition]]()
 
     def stand_in_for(value: object) -> _Definition | None:
@@ -110,6 +122,16 @@ def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Any]]:
     keys = _patching.keys_of(final)
     earlier = {name: it for name, it in (earlier | before.earlier).items() if _patching.keys_of(it) != keys}
     return final, earlier, packed
+
+
+def _with_plugins_own(heap: Heap, left: Left) -> Left:
+    """What only imports have changed and cannot be sent, such as a connection. The worker's make it again."""
+    records = _modules.records.copy().items()
+    changed = (Variable(name, path) for name, it in records for path in it.changes.copy() if it.changes[path])
+    present = (it for it in changed if it.module in _heap.loaded_roots() and it.exists())
+    own = [it for it in present if _patches.size_of(heap, it.module, it.read()) == math.inf]
+    objects = {id(it.read()) for it in own} & heap.originals.keys()
+    return Left(left.objects | objects, left.places | {(id(it.holder()), it.path[-1]) for it in own})
 
 
 def _imported_by_threads(records: dict[str, Record]) -> set[str]:
@@ -140,14 +162,14 @@ def _subclasses(records: dict[str, Record]) -> list[type]:
 
 # The worker's side
 
-_definitions: list[Callable[[], object]] = []
+_definitions: list[Packed] = []
 _subclasses_kept: list[object] = []
 """A base refers to its subclasses only weakly."""
 
 
 def enter(inheritance: Inheritance) -> None:
     """From now on, imports are as the caller's were."""
-    _definitions.extend(map(functools.cache, inheritance.definitions))
+    _definitions.extend((state, functools.cache(load)) for state, load in inheritance.definitions)
     _import_context.of_the_caller.update(inheritance.contexts)
     _patching.is_of_a_pool = True
     _patching.enter(inheritance.final, inheritance.earlier, inheritance.programs)
@@ -157,8 +179,16 @@ def make_the_first_imports(inheritance: Inheritance) -> None:
     for name in inheritance.first:
         with contextlib.suppress(Exception, SystemExit):  # Then no call can use it either.
             importlib.import_module(name)
-    _subclasses_kept.extend(load() for load in inheritance.subclasses)
+    _subclasses_kept.extend(_load(*it) for it in inheritance.subclasses)
 
 
+@functools.cache
 def _definition_at(number: int) -> object:
-    return _definitions[number]()
+    _patching._catch_up()  # One of its globals may be an object that another patch gives to a module.
+    return _load(*_definitions[number])
+
+
+def _load(state: State | None, load: Callable[[], object]) -> object:
+    if state is not None:
+        _script_copy.current.complete(state)
+    return load()

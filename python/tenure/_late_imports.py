@@ -54,7 +54,6 @@ class Imported(NamedTuple):
 def of_this_process(*, is_fork: bool) -> Imported | None:
     """A process that is spawned has only the modules that the top of the script imports."""
     records = _modules.records.copy()
-    _modules.look(records, is_thorough=True)
     names = records.keys() if is_fork else _imported_by_the_top(records)
     modules = {
         it: _modules.uses_of(it) for it in names if _modules.is_loaded(it) and not records[it].is_program

@@ -67,6 +67,8 @@ class Record:
         """Whether its import may have read what the program had changed in another."""
         self.names_read: set[str] | None = None
         """By its import. They are worked out only if it uses a module that has a large value."""
+        self.is_plugin = False
+        """Whether its import has changed another module, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
         self.start_time: float | None = None
@@ -224,7 +226,7 @@ class _UnfinishedSpec(ModuleSpec):
                 _note_end(self.name)
                 _heap.note_import(self.name)
                 if not any(type(local.spec_of(each)) is _UnfinishedSpec for each in list(records)):
-                    look(list(records), is_by_imports=True, is_thorough=True)
+                    look(list(records), importer=self.name, is_thorough=True)
 
 
 def _is_users(spec: ModuleSpec) -> bool:
@@ -284,7 +286,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
             with contextlib.suppress(Exception):
                 # Also inside the large values that it has made or read, such as a registry.
                 made = set(itertools.islice(_large.copy(), large_before, None))
-                look(used - {name}, is_by_imports=True, inside=made | read)
+                look(used - {name}, importer=name, inside=made | read)
         patching.end()
 
 
@@ -452,11 +454,15 @@ def uses_of(name: str) -> list[str]:
 def look(
     names: Iterable[str],
     *,
-    is_by_imports: bool = False,
+    importer: str | None = None,
     is_thorough: bool = False,
     inside: Container[int] = (),
 ) -> int:
-    """Only a thorough look sees inside all large values. Returns the size of the small ones."""
+    """Only a thorough look sees inside all large values. Returns the size of the small ones.
+
+    Args:
+        importer: The module whose import has made the changes, unless the program has.
+    """
     known: dict[int, Summary] = {}
     size = 0
     for name in names:
@@ -473,7 +479,9 @@ def look(
         size += sum(mark.summary.size for mark in marks.values() if mark.summary.is_small)
         for path in () if marks == before else before | marks:
             if before.get(path) != marks.get(path):
-                _note_change(name, path, is_by_imports)
+                _note_change(name, path, is_by_imports=importer is not None)
+                if importer in records:
+                    records[importer].is_plugin = True
     return size
 
 

@@ -140,13 +140,13 @@ class Pool:
         self._end()
         self._initializer = self._script = self.start = None
 
-    def _pack_inherited(self, value: object) -> object:
+    def _pack_inherited(self, value: object) -> _inheritance.Packed:
         """A function that the script has registered in a module shares its globals with the calls."""
         if self._script is None:
-            return Deferred(value, CallPickler)
+            return None, Deferred(value, CallPickler)
         mentions = _script.Mentions({}, [])
         packed = Deferred(value, functools.partial(_script.ArgumentPickler, self._script, mentions))
-        return functools.partial(_load_after, self._script.describe(mentions), packed)
+        return self._script.describe(mentions), packed
 
     def _describe_initializer(self) -> tuple[State, int] | None:
         if self._script is None or self._initializer is None:
@@ -305,11 +305,6 @@ def _become_a_child_process() -> None:
     never_ready, _ = os.pipe()  # A worker does not outlive its parent.
     internals = vars(multiprocessing.process)
     internals["_parent_process"] = internals["_ParentProcess"]("MainProcess", os.getppid(), never_ready)
-
-
-def _load_after(state: State, load: Any) -> object:
-    _script_copy.current.complete(state)
-    return load()
 
 
 def _inherit(
