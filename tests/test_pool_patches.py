@@ -58,7 +58,11 @@ PROJECTS = {
             BELL.random_state = OLD
             def read(): return make().random(), normal(), NEW.normal(), BELL.rvs(), OLD.rand()
             """,
-        "book": "from dice import OLD, read as others\nSHOCK = OLD.rand()\ndef read(): return SHOCK, others(), OLD.rand()",
+        "book": """
+            from dice import OLD, read as others
+            SHOCK = OLD.rand()
+            def read(): return SHOCK, others(), OLD.rand()
+            """,
         "main": """
             import tenure, dice
             dice.OLD.seed(2)
@@ -199,14 +203,64 @@ PROJECTS = {
         "registry": """
             import mimetypes
             NAMES, SOURCES, MAIN = [], {}, 0
-            def read(): return NAMES, SOURCES["a"].total_changes, MAIN.total_changes, mimetypes.guess_type("a.crv")
+            def read():
+                return NAMES, SOURCES["a"].total_changes, MAIN.total_changes, mimetypes.guess_type("a.crv")
             """,
         "swap": """
             import mimetypes, sqlite3, registry
             registry.NAMES.append("swap"), mimetypes.add_type("a/b", ".crv")
             registry.SOURCES["a"], registry.MAIN = (sqlite3.connect(":memory:") for _ in range(2))
             """,
-        "main": "import tenure, registry, swap\nregistry.NAMES.append('own')\nprint(in_a_pool(registry.read))",
+        "main": "import tenure, registry, swap\nregistry.NAMES += 'b'\nprint(in_a_pool(registry.read))",
+    },
+    "W104: an import has made a default, a closure and a sample of a large value": {
+        "data": "PRICES = None",
+        "book": """
+            import data, numpy as np
+            SAMPLE = np.random.default_rng(0).choice(data.PRICES, 2).tolist()
+            last = (lambda price: lambda: price)(data.PRICES[-1])
+            def read(total=data.PRICES.sum()): return total, last(), SAMPLE, data.PRICES.sum()
+            """,
+        "main": """
+            import numpy as np, tenure, data
+            data.PRICES = np.arange(100_000)
+            import book
+            data.PRICES[:] = 0
+            print(in_a_pool(book.read))
+            """,
+    },
+    "W181: a changed object is also in a slot, under a tuple key and in a large list": {
+        "market": """
+            class Trade: __slots__ = ("curve",)
+            CURVE, TRADE = [0], Trade()
+            TRADE.curve, KEYED, ROWS = CURVE, {(1, 2): CURVE}, [[CURVE] for _ in range(11_000)]
+            def read():
+                CURVE.append(2)
+                return TRADE.curve, KEYED, ROWS[-1]
+            """,
+        "main": """
+            import tenure, market
+            market.CURVE[0] = market.KEYED["new"] = 1
+            market.ROWS.append([market.CURVE])
+            print(in_a_pool(market.read))
+            """,
+    },
+    "W248 and W256: a new factory, a wrapper, and a patch that has ended": {
+        "rates": """
+            import collections
+            LOSS = collections.defaultdict(int)
+            def rate(): return 0
+            def fee(): return 0
+            """,
+        "book": "from rates import fee",
+        "main": """
+            import functools, tenure, rates
+            from unittest import mock
+            rates.LOSS.default_factory, rates.rate = lambda: 1, functools.wraps(rates.rate)(lambda: 2)
+            with mock.patch("rates.fee", lambda: 3): import book
+            def read(): return rates.LOSS["junior"], rates.rate(), book.fee(), rates.fee()
+            print(in_a_pool(read))
+            """,
     },
     "a subclass of the script's has an instance in a module": {
         "models": "import enum\nclass Base:\n def twice(self): return 2 * self.value()\nACTIVE = KIND = None",
@@ -272,3 +326,16 @@ def test_a_dask_graph_has_a_setting_in_a_closure(run):
         assert dask.delayed(config.get)().compute(scheduler=tenure.dask.get) == 2
         """
     run(main=main, config=PROJECTS["settings in a closure, a default and a library's object"]["config"])
+
+
+@pytest.mark.xfail(reason="W311", raises=AssertionError, strict=True)
+def test_a_task_sees_what_the_scripts_function_in_a_module_assigns(run):
+    main = """
+        import tenure, hooks
+        tenure.init(num_cpus=1)
+        SHOCK = 0
+        def stress(): global SHOCK; SHOCK = 5
+        hooks.HOOK = stress
+        assert tenure.get(tenure.remote(lambda: (hooks.HOOK(), SHOCK)[1]).remote()) == 5
+        """
+    run(main=main, hooks="HOOK = None")

@@ -538,7 +538,7 @@ STILL_DIFFERENT = {
     "bug",
     [
         it
-        if it in ("W82", "W82-error", "W136")
+        if it in ("W82", "W82-error", "W104", "W136", "W181")
         else pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0], strict=True))
         for it in STILL_DIFFERENT
     ],

@@ -8,7 +8,7 @@ A change travelled only if a search through the names in the tasks' code came to
 
 ## Fix
 
-Every change travels, as a patch to the objects that the imports made. This replaces the packing of whole variables for tasks. Pools still have their own way.
+Every change travels, as a patch to the objects that the imports made. This replaces the packing of whole variables for tasks. [Pools have them too](R41-patches-for-pools.md).
 
 | File | What it does |
 |---|---|

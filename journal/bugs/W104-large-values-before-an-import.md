@@ -1,4 +1,4 @@
-# W104: a worker's import saw another state of a large value than the caller's did (open in narrow cases)
+# W104: a worker's import saw another state of a large value than the caller's did
 
 ## How it showed
 
@@ -44,3 +44,7 @@ have read the large value, or something made of it, are sent. The test is "keeps
 
 A second attack found three more: an object that is also a default argument, a buffer from `empty_like`, and draws that every worker then shared. These stay the worker's own, as before the fix,
 so they are made from the large value's last state. The tests are in `makes_what_the_callers_did_of`. The fix stays, since a total of that value is far more common.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). Each import has the values of its time, so this is fixed, up to [R41's limit](R41-routes-to-a-modules-setting.md#still-missed) of 256 MiB.

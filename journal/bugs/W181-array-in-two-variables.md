@@ -1,4 +1,4 @@
-# W181: in a pool, a changed array that is also inside a dict becomes two (partly open)
+# W181: in a pool, a changed array that is also inside a dict becomes two
 
 ## How it showed
 
@@ -33,3 +33,7 @@ Now all places are linked or none. And the curve was compared once for each trad
 The tests are "thousands of trades" and "a piece of it". Frames and arrays in dicts and tuples were right.
 
 A second reviewer tried dataclasses with dates, enums and decimals, which were linked. A frame beside its own `copy()`, and an object beside its own `Timestamp` or array, were not: the variable has a piece of it too. They were not before the fix either.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). The object is changed in place, wherever it is held, so this is fixed.

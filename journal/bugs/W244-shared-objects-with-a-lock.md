@@ -35,4 +35,8 @@ None.
 
 ## With patches
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. An object with a lock now reaches tasks, with a new lock. One with a connection or a generator is still made afresh, since a client that a driver has merely used looks the same. Pools are as before.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. An object with a lock now reaches tasks, with a new lock. One with a connection or a generator is still made afresh, since a client that a driver has merely used looks the same.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). An object with a lock reaches them. One with a connection is still made afresh.

@@ -1,4 +1,4 @@
-# W245: in a pool, a changed curve is parted from the trades that share it (open)
+# W245: in a pool, a changed curve is parted from the trades that share it
 
 ## How it showed
 
@@ -25,3 +25,7 @@ None.
 
 Late imports, large arrays and classes with their own pickling were tried. A trade whose `__setstate__` looks its curve up in `CURVES` was loaded before the worker had the new `CURVES`, and so had the old rate, with no error. It is right without the fix, so the fix was undone. A pool's start with 400,000 records also took 6.8 s for 4.3 s, in one run.
 "trades that look their curve up as they are loaded" in `tests/test_risk_programs.py` now guards against that.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). The shared curve is changed in place, so this is fixed.

@@ -1,4 +1,4 @@
-# W248: workers miss a new `default_factory` (open)
+# W248: workers miss a new `default_factory`
 
 ## How it showed
 
@@ -27,4 +27,8 @@ A factory that counts in its closure looked new, and was replaced by a copy. Tha
 
 ## With patches
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now have the new factory. Pools are as before.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now have the new factory.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). They have the new factory, so this is fixed.

@@ -51,4 +51,8 @@ Neither bug is clearly the likelier, and the fix made right programs wrong.
 
 ## With patches
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now run a wrapper that can be pickled, unless a cached set-up may install it again, and an import has the patches of its time. A mock with `autospec`, a wrapper that cannot be pickled, and pools are as before.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now run a wrapper that can be pickled, unless a cached set-up may install it again, and an import has the patches of its time. A mock with `autospec` and a wrapper that cannot be pickled are as before.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). They now do as tasks do.

@@ -28,4 +28,8 @@ None.
 
 ## With patches
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. In a task, such a function now reads the data that the task has under the same names (`Borrowing` in `_globals.py`). What it assigns itself stays its own. Pools are as before.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. In a task, such a function now reads the data that the task has under the same names (`Borrowing` in `_globals.py`). What it assigns itself stays its own.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). In a pool the function is one object. What is left is the task's half: `function_in_a_module_assigns` in `tests/test_pool_patches.py`.

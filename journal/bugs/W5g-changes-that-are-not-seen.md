@@ -61,4 +61,8 @@ A library's flag that the script assigns now reaches tasks. That stays, as [W224
 
 ## With patches
 
-[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now see changes inside a closure, a function's defaults and the libraries' objects that can be pickled. Pools are as before.
+[Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now see changes inside a closure, a function's defaults and the libraries' objects that can be pickled.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). They see the changes that tasks see.

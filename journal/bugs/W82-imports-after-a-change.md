@@ -58,3 +58,7 @@ No fix is left for the label. One is left to try for the error: to repeat the im
 ## With patches
 
 [Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. For tasks, no module is sent whole any more. Each import has the values of its time, so `W82` and `W82-error` pass. `W82-run` stays open, since it needs the opposite of `W82`.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). Their imports have the values of their time.

@@ -82,3 +82,7 @@ Of 38 programs with `mpmath`, it mended set-ups that are noted in a dict or in a
 | `if mp.prec < 100:` calls the set-up, and then registers a file type | The task had the number, and so skipped the registration. |
 
 A library's state can be sent safely only by code that knows the library. That is left to try for each further library, and mends the bug for no other.
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). A global flag that the first call's code sets stays behind, as for tasks. A flag in a dict or an instance still travels.

@@ -71,7 +71,7 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
     imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
     contexts = _import_context.contexts_of(imports, lambda it: records[it].source(), is_fork=is_fork)
     subclasses = _subclasses(records)
-    plugins = {name for name, record in records.items() if record.is_plugin}
+    plugins = _plugins(records)
     if not (final or earlier or contexts or subclasses or plugins):
         return None
     bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
@@ -122,6 +122,15 @@ def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]
     keys = _patching.keys_of(final)
     earlier = {name: it for name, it in (earlier | before.earlier).items() if _patching.keys_of(it) != keys}
     return final, earlier, packed
+
+
+def _plugins(records: dict[str, Record]) -> set[str]:
+    """With the earlier users of what they change, since that cannot be taken back for a late import."""
+    found = {name for name, record in records.items() if record.plugs_into}
+    order = {name: number for number, name in enumerate(records)}
+    for home, last in {home: name for name, it in records.items() for home in it.plugs_into}.items():
+        found |= {it for it in _modules.with_dependents({home}) if order.get(it, 0) < order[last]}
+    return found
 
 
 def _with_plugins_own(heap: Heap, left: Left) -> Left:

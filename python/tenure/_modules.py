@@ -67,8 +67,8 @@ class Record:
         """Whether its import may have read what the program had changed in another."""
         self.names_read: set[str] | None = None
         """By its import. They are worked out only if it uses a module that has a large value."""
-        self.is_plugin = False
-        """Whether its import has changed another module, with the imports inside it."""
+        self.plugs_into: set[str] = set()
+        """The modules that its import has changed, with the imports inside it."""
         self.snapshots: list[_import_context.Snapshot] = []
         """As its import began, and as it ended."""
         self.start_time: float | None = None
@@ -481,7 +481,7 @@ def look(
             if before.get(path) != marks.get(path):
                 _note_change(name, path, is_by_imports=importer is not None)
                 if importer in records:
-                    records[importer].is_plugin = True
+                    records[importer].plugs_into.add(name)
     return size
 
 

@@ -52,10 +52,10 @@ class Patch(NamedTuple):
 class _Unusable:
     """Stands for a value that could not be sent. Calls that do not use it still work."""
 
-    def __init__(self, name: str, why: str, place: str) -> None:
+    def __init__(self, name: str, why: str) -> None:
         vars(self)["_message"] = (
             f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
-            f"Make that change in {place}."
+            "Make that change in the task, or in the pool's initializer."
         )
 
     def _refuse(self, *args: object, **kwargs: object) -> NoReturn:
@@ -83,7 +83,7 @@ class Refusal(NamedTuple):
     why: str
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Refused, (self.name, self.why, "the task")
+        return Refused, (self.name, self.why)
 
 
 class _CannotBeSentError(Exception):

@@ -283,7 +283,7 @@ def _unpickle(patch: Patch, absent: set[str]) -> tuple[Steps, dict[int, object]]
                 return what
             if (module := what[0] if how == "named" else what[0][1]) in absent:
                 why = f"it has an object of {module}, and the code of no task mentions either by name"
-                return Refused(".".join(patch.name), why, "the task")
+                return Refused(".".join(patch.name), why)
             return _resolve(what) if how == "original" else super().find_class(*what)
 
         def find_class(self, module: str, name: str) -> Any:
@@ -299,7 +299,7 @@ def _unpickle(patch: Patch, absent: set[str]) -> tuple[Steps, dict[int, object]]
 
 def _refusing(name: Name, why: str) -> Steps:
     """Every module's variable that has the same object raises when it is used."""
-    refused, home = Refused(".".join(name), why, "the task"), _heap.roots.get(name[0])
+    refused, home = Refused(".".join(name), why), _heap.roots.get(name[0])
     if home is None:
         return []
     own = vars(home).get(name[1])

@@ -316,8 +316,11 @@ def _inherit(
     if modules is not None:
         _inheritance.enter(modules)
     begin_late_imports = _late_imports.watch(imported)
-    imports = [] if modules is None else [functools.partial(_inheritance.make_the_first_imports, modules)]
-    for make in (*settings, *imports, *settings):  # Imports read settings, and may make others.
+    for make in settings:
+        make()
+    if modules is not None:
+        _inheritance.make_the_first_imports(modules)
+    for make in settings:  # Imports read settings, and may make others.
         make()
     begin_late_imports()
 

@@ -326,7 +326,7 @@ def _can_be_sent(value: object) -> bool:
 def is_a_definition(value: object) -> bool:
     """Whether it is a function or a class of the script's."""
     if type(value) is FunctionType and not _wrappers.is_wrapper(value):
-        return value.__globals__.get("__name__") == "__main__"
+        return value.__globals__.get("__name__") == "__main__" and _is_by_value(value)
     return issubclass(type(value), _DEFINITIONS) and value.__module__ == "__main__" and _is_by_value(value)
 
 
