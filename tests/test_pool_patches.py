@@ -323,7 +323,7 @@ def test_a_dask_graph_has_a_setting_in_a_closure(run):
         import dask, tenure.dask, config
         tenure.init(num_cpus=1)
         config.put(2)
-        assert dask.delayed(config.get)().compute(scheduler=tenure.dask.get) == 2
+        assert dask.delayed(config.read)().compute(scheduler=tenure.dask.get)[0] == 2
         """
     run(main=main, config=PROJECTS["settings in a closure, a default and a library's object"]["config"])
 
