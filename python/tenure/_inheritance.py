@@ -40,8 +40,8 @@ class Inheritance(NamedTuple):
     final: Patches
     earlier: dict[str, Patches]
     contexts: dict[str, _import_context.Context]
-    programs: list[str]
-    """The modules whose imports have used a pool, which no worker may repeat."""
+    spared: list[str]
+    """The modules that are not imported for the sake of a patch, as one whose import has used a pool."""
     first: list[str]
     """To import at once. A plugin may also have set up a library, which no patch shows."""
     definitions: list[Packed]
@@ -78,10 +78,11 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
     at_once = (
         plugins | _modules.with_dependents(bases) | ({*earlier, *contexts} & _imported_by_threads(records))
     )
-    programs = [name for name, record in records.items() if record.is_program]
-    first = [name for name in records if name in at_once and name not in programs]
+    spared = [name for name, record in records.items() if record.is_program]
+    first = [name for name in records if name in at_once and name not in spared]
+    spared += _changes.inherited.spared if _changes.inherited else ()
     packed = [pack(it) for it in subclasses if it.__module__ == "__main__"]
-    return Inheritance(final, earlier, contexts, programs, first, definitions, packed)
+    return Inheritance(final, earlier, contexts, spared, first, definitions, packed)
 
 
 @_pickling.despite_threads
@@ -181,7 +182,7 @@ def enter(inheritance: Inheritance) -> None:
     _definitions.extend((state, functools.cache(load)) for state, load in inheritance.definitions)
     _import_context.of_the_caller.update(inheritance.contexts)
     _patching.is_of_a_pool = True
-    _patching.enter(inheritance.final, inheritance.earlier, inheritance.programs)
+    _patching.enter(inheritance.final, inheritance.earlier, inheritance.spared)
 
 
 def make_the_first_imports(inheritance: Inheritance) -> None:
