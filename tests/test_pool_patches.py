@@ -28,26 +28,46 @@ PROJECTS = {
             print(in_a_pool(config.read))
             """,
     },
-    "a set-up under a global flag is made in the worker": {
-        "kinds": """
-            import mimetypes
-            IS_READY = False
-            def read():
-                global IS_READY
-                if not IS_READY: mimetypes.add_type("a/b", ".crv"); IS_READY = True
-                return mimetypes.guess_type("a.crv")[0]
-            """,
-        "main": "import tenure, kinds\nkinds.read()\nprint(in_a_pool(kinds.read))",
-    },
-    "a flag that only the script's own call sets travels": {
+    "flags that the call's own code may set, and a name with the process id": {
         "config": """
-            IS_STRESSED = False
-            def stress():
-                global IS_STRESSED
-                if not IS_STRESSED: IS_STRESSED = True
-            def read(): return IS_STRESSED
+            import os
+            IS_STRESSED, RUN = False, None
+            def read(stress=False):
+                global IS_STRESSED, RUN
+                if stress and not IS_STRESSED: IS_STRESSED = read.is_stressed = True
+                if RUN is None: RUN = f"run-{os.getpid()}"
+                return IS_STRESSED, read.is_stressed, RUN
+            read.is_stressed = False
             """,
-        "main": "import tenure, config\nconfig.stress()\nprint(in_a_pool(config.read))",
+        "main": "import tenure, config\nprint(config.read(stress=True) == in_a_pool(config.read))",
+    },
+    "the script's own function connects if a module has no client": {
+        "db": "CLIENT, CLIENTS = None, {}",
+        "paths": "import db\nSCRATCH = db.SCRATCH.name",
+        "main": """
+            import socket, tempfile, tenure, db
+            class Client:
+                def __init__(self): self.line = socket.socket()
+            def connect():
+                if db.CLIENT is None: db.CLIENT = Client()
+                if "a" not in db.CLIENTS: db.CLIENTS["a"] = Client()
+                return db.CLIENT.line.family, db.CLIENTS["a"].line.family, os.listdir(paths.SCRATCH)
+            db.SCRATCH = tempfile.TemporaryDirectory()
+            connect()
+            import paths
+            print(in_a_pool(connect))
+            """,
+    },
+    "a call drops a file that an import has opened": {
+        "report": """
+            import os, pathlib
+            RATE, OUT = 0, open(f"{__file__}.{os.getpid()}", "w")
+            def write():
+                global OUT
+                name, _, OUT = OUT.name, OUT.write(str(RATE)), None
+                return pathlib.Path(name).read_text()
+            """,
+        "main": "import tenure, report\nreport.RATE = 1\nprint(in_a_pool(report.write))",
     },
     "generators are seeded in place, before and after an import that draws": {
         "dice": """
@@ -294,6 +314,16 @@ def test_an_unseeded_generator_that_the_caller_has_not_used_is_each_workers_own(
         """
     dice = "import random\nSTATE = {'dice': random.Random()}\ndef draw(): return STATE['dice'].random()"
     run(main=main, dice=dice)
+
+
+def test_a_write_to_a_modules_shared_memory_is_not_lost_in_silence(run):
+    main = """
+        import numpy as np, pytest, tenure, data
+        data.LOSSES = np.memmap(data.__file__ + ".losses", mode="w+", shape=3)
+        with pytest.raises(ValueError, match="read-only"):
+            in_a_pool(data.write)
+        """
+    run(main=main, data="LOSSES = None\ndef write(): LOSSES[0] = 1")
 
 
 def test_tasks_and_pools_pass_the_changes_on_to_each_other(run):

@@ -106,4 +106,4 @@ Runtimes that carry no state always repeat it. Today's behaviour stays, also for
 
 ## With patches for pools
 
-[Pools now get patches too](R41-patches-for-pools.md). A global flag that the first call's code sets stays behind, as for tasks. A flag in a dict or an instance still travels.
+[Pools now get patches too](R41-patches-for-pools.md). A singleton without data now stays behind. A global flag still travels to a pool, since [leaving it broke right programs](R41-patches-for-pools.md#tried-and-undone).

@@ -69,7 +69,7 @@ class Heap:
         self.objects: Objects = _heap.read(self.modules)
         self.originals: dict[int, _heap.Original] = {}
         """Those of the objects that the imports made."""
-        self.sends_generators = False
+        self.is_for_a_pool = False
         self.stand_in_for: Callable[[Any], object] = lambda _: None
         """What is pickled in place of an object that travels by other means."""
         known = {key: found for key, (it, _) in self.objects.items() if (found := _heap.original_of(it))}
@@ -85,20 +85,19 @@ class Heap:
                 self.originals[key] = known[key]
                 waiting += map(id, _heap.parts_in_place(_heap.noted_state(known[key]), self.objects[key][1]))
 
-    def send_generators(self) -> bool:
-        """Those that are new or have been drawn from, as a fork has them. Returns whether there are any."""
-        own = (key for key, (it, _) in self.objects.items() if _heap.form_of(it) is Form.OWN)
-        drawn = {key: it for key in own if (it := _heap.position_of(self.objects[key][0])) is not None}
-        changed = [
-            key for key in drawn if key not in self.originals or _heap.positions.get(key) != drawn[key]
-        ]
-        for key in changed:
-            self.originals.pop(key, None)
+    def serve_a_pool(self) -> bool:
+        """Its workers get the generators that have been drawn from. Returns whether the patches may differ."""
+        own = [key for key, (it, _) in self.objects.items() if _heap.form_of(it) is Form.OWN]
+        for key in own:
+            if _heap.position_of(self.objects[key][0]) not in (None, _heap.positions.get(key)):
+                self.originals.pop(key, None)
         vars(self).pop("difference", None)
-        self.sends_generators = True
-        return bool(changed)
+        # One of the script's functions may be the initializer, and connect only if a module has not.
+        self.functions += (it for _, it in _modules.variables_of("__main__") if type(it) is FunctionType)
+        self.is_for_a_pool = True
+        return not all(it in self.originals for it in own)
 
-    def original_of(self, value: object) -> _heap.Original | None:
+, value: object) -> _heap.Original | None:
         """A library's object may also hold one."""
         if id(value) in self.objects:
             return self.originals.get(id(value))

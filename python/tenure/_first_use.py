@@ -58,17 +58,6 @@ def left_to_the_worker(heap: Heap, reach: Reach, is_task: bool) -> tuple[Left, l
     return Left(frozenset(objects), frozenset(places)), tables
 
 
-def left_to_a_pool(heap: Heap, reach: Reach) -> Left:
-    """Only the notes of set-ups. A later call may read a log or a cache that the first one only adds to."""
-    left, _ = left_to_the_worker(heap, Reach(), is_task=False)
-    changed = _changed_among(heap, heap.difference, reach)
-    flags = set[Variable]()
-    for loader in list(_loaders.among(reach, changed)):
-        if loader.is_for_one_process and all(type(it.read()) is bool for it in loader.written & changed):
-            flags |= loader.written & changed
-    return left._replace(places=left.places | {(id(it.holder()), it.path[-1]) for it in flags})
-
-
 def _is_data(heap: Heap, value: object) -> bool:
     return not is_definition(value) and id(value) in heap.originals
 

@@ -1,7 +1,8 @@
 """A pool's workers begin with their caller's modules as they were at its first call, as after a fork.
 
 The changes are the `_patches` that tasks get. They are sent only once, and a later call may run any code, so
-none is left out for its cost or its name. Unlike a task's worker, a pool's gets the random generators too.
+none is left out for its cost or its name. Unlike a task's worker, a pool's also gets the random generators
+and scratch names.
 """
 
 import contextlib
@@ -28,11 +29,12 @@ from tenure._edits import Heap, Left
 from tenure._modules import Record
 from tenure._patches import Name, Patch
 from tenure._patching import Patches
-from tenure._reach import Variable
+from tenure._reach import Reach, Variable
 from tenure._script_copy import State
+from tenure._writable import writes_to_shared_memory
 
 Packed = tuple[State | None, Any]
-"""A function or a class of the script's: what it can reach, and a `Deferred` of itself."""
+"""What a value can reach of the script's state, and a `Deferred` of that value."""
 Pack = Callable[[object], Packed]
 
 
@@ -44,17 +46,18 @@ class Inheritance(NamedTuple):
     """The modules that are not imported for the sake of a patch, as one whose import has used a pool."""
     first: list[str]
     """To import at once. A plugin may also have set up a library, which no patch shows."""
-    definitions: list[Packed]
-    """The script's that the patches refer to, packed. They share their globals with the calls."""
+    parts: list[Packed]
+    """What the patches refer to, and is packed as a call is. So the script's functions share their globals
+    with the calls, and a copy of shared memory is read-only."""
     subclasses: list[Packed]
     """The script's, packed, for code that looks for them."""
 
 
-class _Definition(NamedTuple):
+class _Part(NamedTuple):
     number: int
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _definition_at, (self.number,)
+        return _part_at, (self.number,)
 
 
 # The caller's side
@@ -67,7 +70,7 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
     _modules.look(records, is_thorough=True)
     for record in records.values():
         record.is_program |= record.marks is None
-    final, earlier, definitions = _patches_now(pack)
+    final, earlier, parts = _patches_now(pack)
     imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
     contexts = _import_context.contexts_of(imports, lambda it: records[it].source(), is_fork=is_fork)
     subclasses = _subclasses(records)
@@ -82,7 +85,7 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
     first = [name for name in records if name in at_once and name not in spared]
     spared += _changes.inherited.spared if _changes.inherited else ()
     packed = [pack(it) for it in subclasses if it.__module__ == "__main__"]
-    return Inheritance(final, earlier, contexts, spared, first, definitions, packed)
+    return Inheritance(final, earlier, contexts, spared, first, parts, packed)
 
 
 @_pickling.despite_threads
@@ -90,28 +93,23 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
 def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]:
     _patching.compare_with_sources()
     heap, packed = Heap(_heap.loaded_roots().values()), list[Packed]()
-    heap.send_generators()
-    caller = _changes.caller or _changes.Caller(is_task=True)
-    with caller._lock:
-        if heap.difference.edits:
-            caller.reach.explore()
-        left = _first_use.left_to_a_pool(heap, caller.reach)
-    left = _with_plugins_own(heap, left)
-    known = dict[int, tuple[object, _Definition]]()
+    heap.serve_a_pool()
+    left = _left_to_the_worker(heap)
+    known = dict[int, tuple[object, _Part]]()
 
-    def stand_in_for(value: object) -> _Definition | None:
-        if id(value) not in known and _script.is_a_definition(value):
+    def stand_in_for(value: object) -> _Part | None:
+        if id(value) not in known and (_script.is_a_definition(value) or writes_to_shared_memory(value)):
             packed.append(pack(value))
-            known[id(value)] = value, _Definition(len(packed) - 1)
+            known[id(value)] = value, _Part(len(packed) - 1)
         return known[id(value)][1] if id(value) in known else None
 
     def patches() -> dict[Name, Patch]:
         return _patches.patches_of(heap, left, {}, lambda *_: math.inf, None, len(_patching.final))
 
-    by_value = own = patches()
-    if any(b"__main__" in it.data for it in by_value.values()):
-        heap.stand_in_for = stand_in_for
-        own = patches()
+    without_stand_ins, heap.stand_in_for = heap.stand_in_for, stand_in_for
+    own = patches()
+    heap.stand_in_for = without_stand_ins
+    by_value = patches() if packed and any(_patching.found.values()) else own
     before = _changes.inherited or _changes.Changes(0, (), {}, {}, {})
     final, earlier = (*before.final, *own.values()), dict[str, Patches]()
     for module in _heap.loaded_roots():
@@ -134,14 +132,19 @@ def _plugins(records: dict[str, Record]) -> set[str]:
     return found
 
 
-def _with_plugins_own(heap: Heap, left: Left) -> Left:
-    """What only imports have changed and cannot be sent, such as a connection. The worker's make it again."""
+def _left_to_the_worker(heap: Heap) -> Left:
+    """A decorator's notes, and a plugin's changes that cannot be sent, which its import makes again.
+
+    A flag in a variable or in a function's attribute travels, since it may as well be a setting.
+    """
+    left, _ = _first_use.left_to_the_worker(heap, Reach(), is_task=False)
+    notes = left.objects - set(map(id, heap.functions))
     records = _modules.records.copy().items()
     changed = (Variable(name, path) for name, it in records for path in it.changes.copy() if it.changes[path])
     present = (it for it in changed if it.module in _heap.loaded_roots() and it.exists())
     own = [it for it in present if _patches.size_of(heap, it.module, it.read()) == math.inf]
     objects = {id(it.read()) for it in own} & heap.originals.keys()
-    return Left(left.objects | objects, left.places | {(id(it.holder()), it.path[-1]) for it in own})
+    return Left(notes | objects, left.places | {(id(it.holder()), it.path[-1]) for it in own})
 
 
 def _imported_by_threads(records: dict[str, Record]) -> set[str]:
@@ -172,14 +175,14 @@ def _subclasses(records: dict[str, Record]) -> list[type]:
 
 # The worker's side
 
-_definitions: list[Packed] = []
+_parts: list[Packed] = []
 _subclasses_kept: list[object] = []
 """A base refers to its subclasses only weakly."""
 
 
 def enter(inheritance: Inheritance) -> None:
     """From now on, imports are as the caller's were."""
-    _definitions.extend((state, functools.cache(load)) for state, load in inheritance.definitions)
+    _parts.extend((state, functools.cache(load)) for state, load in inheritance.parts)
     _import_context.of_the_caller.update(inheritance.contexts)
     _patching.is_of_a_pool = True
     _patching.enter(inheritance.final, inheritance.earlier, inheritance.spared)
@@ -193,9 +196,9 @@ def make_the_first_imports(inheritance: Inheritance) -> None:
 
 
 @functools.cache
-def _definition_at(number: int) -> object:
+def _part_at(number: int) -> object:
     _patching._catch_up()  # One of its globals may be an object that another patch gives to a module.
-    return _load(*_definitions[number])
+    return _load(*_parts[number])
 
 
 def _load(state: State | None, load: Callable[[], object]) -> object:

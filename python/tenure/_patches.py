@@ -250,14 +250,14 @@ class _Writer:
         return edit._replace(attributes=attributes, entries=entries)
 
     def _is_own(self, key: int, name: Any, value: object, is_entry: bool) -> bool:
-        if _pickling.is_generator(value) and not self.heap.sends_generators:
+        if _pickling.is_generator(value) and not self.heap.is_for_a_pool:
             return not self.difference.is_sent_by_address(value)
         if _is_a_wrapper(value) and type(name) is str and not self.difference.is_sent_by_address(value):
             return self._is_named_by_a_cached_function(name)
         is_local = _has_this_process_id(value) or (
             _heap.form_of(value) is _heap.Form.OWN and _loaders.is_output_or_input(value)
         )
-        return is_local and self._is_made_on_first_use(key, name, is_entry)
+        return is_local and not self.heap.is_for_a_pool and self._is_made_on_first_use(key, name, is_entry)
 
     def _is_named_by_a_cached_function(self, name: str) -> bool:
         """A worker's cache is empty, so it runs that set-up again, and would have two wrappers."""
@@ -318,8 +318,8 @@ class _Writer:
 
     def _functions_naming(self, names: set[Any]) -> Iterator[FunctionType]:
         for it in self.heap.functions if names else ():
-            is_of_a_module = it.__globals__.get("__name__") != "__main__"
-            if is_of_a_module and it.__name__ != "__init__" and not names.isdisjoint(it.__code__.co_names):
+            may_run_there = self.heap.is_for_a_pool or it.__globals__.get("__name__") != "__main__"
+            if may_run_there and it.__name__ != "__init__" and not names.isdisjoint(it.__code__.co_names):
                 yield it
 
     def _is_assigned(self, key: int, name: str) -> bool:
@@ -404,7 +404,7 @@ def _is_a_wrapper(value: object) -> bool:
 class _Pickler(_pickling._PicklerWithoutGenerators):
     def __init__(self, writer: _Writer, file: object, has_generators: bool) -> None:
         super().__init__(file, protocol=5)
-        self._writer, self._has_generators = writer, has_generators or writer.heap.sends_generators
+        self._writer, self._has_generators = writer, has_generators or writer.heap.is_for_a_pool
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
         self.modules: set[str] = set()
@@ -444,7 +444,8 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         kind = type(obj)
         if id(kind) in _LOCKS:
             return _LOCKS[id(kind)], ()
-        if _heap.module_of(kind).partition(".")[0] in ("tempfile", "threading") or kind is io.TextIOWrapper:
+        own = ("threading",) if self._writer.heap.is_for_a_pool else ("tempfile", "threading")
+        if _heap.module_of(kind).partition(".")[0] in own or kind is io.TextIOWrapper:
             raise pickle.PicklingError(f"each process has its own {kind.__name__}")
         if kind is CellType:
             contents = _heap.state_of(obj).attributes

@@ -35,9 +35,9 @@ _LARGEST_EARLIER_BYTES = 256 << 20
 found: dict[str, dict[Name, Patch]] = {}
 """By module, this process's own patches as its import began."""
 found_by_pools: dict[str, dict[Name, Patch]] = {}
-"""Those that are different with the random generators, which a pool's workers are given too."""
+"""Those that differ for a pool, whose workers also get random generators and scratch names."""
 _last_found: dict[Name, Patch] = {}
-_last_with_generators: dict[Name, Patch] = {}
+_last_of_pools: dict[Name, Patch] = {}
 _changes_seen = _weight_read = 0
 _importing = threading.local()
 
@@ -137,17 +137,17 @@ def _note_found(name: str, outer: list[str]) -> None:
         _last_found = {key: known.get(it.key, it) for key, it in _look(modules.values()).items()}
     _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
-    of_pools = {key: it for key, it in _last_with_generators.items() if key[0] in modules and key[0] != name}
+    of_pools = {key: it for key, it in _last_of_pools.items() if key[0] in modules and key[0] != name}
     found_by_pools.update(dict.fromkeys((*outer, name), of_pools))
 
 
 @_heap.without_collections()
 def _look(modules: Iterable[ModuleType]) -> dict[Name, Patch]:
-    global _last_with_generators
+    global _last_of_pools
     compare_with_sources()
     patches = _earlier_patches(heap := Heap(modules))
-    others = _earlier_patches(heap) if heap.send_generators() else {}
-    _last_with_generators = {name: it for name, it in others.items() if it != patches.get(name)}
+    others = _earlier_patches(heap) if heap.serve_a_pool() else {}
+    _last_of_pools = {name: it for name, it in others.items() if it != patches.get(name)}
     return patches
 
 
@@ -246,6 +246,14 @@ def _catch_up() -> None:
         _apply_all(_replacing(_holders_in(_with_stand_ins.copy()), _deferred.arrived))
         _clear_dispatch_caches()
         _modules.look({module for module, _ in stale})
+    if is_of_a_pool:
+        _let_go_of_originals()
+
+
+def _let_go_of_originals() -> None:
+    """Once no address is left to follow. A file that a call drops is to be closed, and a table freed."""
+    if _heap.kept and all(it.key in _loaded for each in (final, *earlier.values()) for it in each):
+        _heap.kept = {key: it for key, it in _heap.kept.copy().items() if type(it) is FunctionType}
 
 
 def _keep_promises() -> bool:
