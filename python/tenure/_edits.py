@@ -86,7 +86,7 @@ class Heap:
                 waiting += map(id, _heap.parts_in_place(_heap.noted_state(known[key]), self.objects[key][1]))
 
     def serve_a_pool(self) -> bool:
-        """Its workers get the generators that have been drawn from. Returns whether the patches may differ."""
+        """Its workers get the generators that have been drawn from. True if the patches may differ."""
         own = [key for key, (it, _) in self.objects.items() if _heap.form_of(it) is Form.OWN]
         for key in own:
             if _heap.position_of(self.objects[key][0]) not in (None, _heap.positions.get(key)):
@@ -97,7 +97,7 @@ class Heap:
         self.is_for_a_pool = True
         return not all(it in self.originals for it in own)
 
-, value: object) -> _heap.Original | None:
+    def original_of(self, value: object) -> _heap.Original | None:
         """A library's object may also hold one."""
         if id(value) in self.objects:
             return self.originals.get(id(value))
