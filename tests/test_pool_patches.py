@@ -53,8 +53,8 @@ PROJECTS = {
                 if "a" not in db.CLIENTS: db.CLIENTS["a"] = Client()
                 return db.CLIENT.line.family, db.CLIENTS["a"].line.family, os.listdir(paths.SCRATCH)
             db.SCRATCH = tempfile.TemporaryDirectory()
-            connect()
             import paths
+            connect()
             print(in_a_pool(connect))
             """,
     },
@@ -369,3 +369,15 @@ def test_a_task_sees_what_the_scripts_function_in_a_module_assigns(run):
         assert tenure.get(tenure.remote(lambda: (hooks.HOOK(), SHOCK)[1]).remote()) == 5
         """
     run(main=main, hooks="HOOK = None")
+
+
+@pytest.mark.xfail(reason="R41", raises=AssertionError, strict=True)
+def test_a_tasks_late_import_does_not_see_a_plugin_that_came_after_it(run):
+    main = """
+        import importlib, tenure, registry, book, swap
+        tenure.init(num_cpus=1)
+        def read(): return [importlib.import_module(it.lower()) for it in ("SWAP", "BOOK")][1].NAMES
+        assert tenure.get(tenure.remote(read).remote()) == []
+        """
+    book, swap = "import registry\nNAMES = list(registry.NAMES)", "import registry\nregistry.NAMES.append(1)"
+    run(main=main, registry="NAMES = []", book=book, swap=swap)

@@ -112,10 +112,11 @@ def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]
     by_value = patches() if packed and any(_patching.found.values()) else own
     before = _changes.inherited or _changes.Changes(0, (), {}, {}, {})
     final, earlier = (*before.final, *own.values()), dict[str, Patches]()
+    never_sent = _changes._names_of(left)
     for module in _heap.loaded_roots():
         found = _patching.found.get(module, {}) | _patching.found_by_pools.get(module, {})
         same = {name for name, it in found.items() if not it.data or it == by_value.get(name)}
-        current = same | _changes._names_of(left)
+        current = same | never_sent
         then = (own.get(name) if name in current else found.get(name) for name in found | own)
         earlier[module] = (*before.final, *filter(None, then))
     keys = _patching.keys_of(final)

@@ -1,0 +1,70 @@
+# R41 in pools: workers missed changes to modules that tasks had (open)
+
+Found by a tester's matrix of 157 programs. In an Executor, 38 of them were silently wrong: a setting in a closure, a default or a library's object was missed, and one object became two.
+
+## Cause
+
+The Executor and Dask still pickled each changed variable by itself, and saw only the changes that a summary of it showed.
+
+## Fix
+
+They get [the patches that tasks get](R41-routes-to-a-modules-setting.md#fix), once, at the pool's first call (`_inheritance.py`). The packing of variables, `_replay.py`, `_links.py` and `_copies.py` are deleted:
+about 1,050 lines out, for 370 in. joblib's workers have never had changes to modules, as loky's do not, and that stays.
+
+A pool stands in for a fork, so it differs from tasks in these ways:
+
+- Nothing is left out or refused for its cost, or because no code names it.
+- A generator that has been made, seeded or drawn from travels, and so do flags and scratch names. An untouched generator is each worker's own.
+- The script's functions and classes in a module are those of the calls, with the same globals. A copy of shared memory is read-only.
+- Plugins are imported at once, as before, since one may also have set up a library. What one has added and cannot be sent is left to that import.
+- An import has the values of its time also beside a thread, as before.
+- A worker's own tasks and pools get all its changes as its own.
+
+This fixes [W104](W104-large-values-before-an-import.md), [W181](W181-array-in-two-variables.md), [W245](W245-curve-that-trades-share.md) and [W248](W248-factory-of-a-defaultdict.md), and the pools' part of W82, W244, W256 and W311.
+
+| Of the matrix's 314 runs | Wrong as tasks | Wrong in a pool | Errors |
+|---|---|---|---|
+| Before | 11 | 38 | 20 |
+| Now | 11 | 12 | 18 |
+
+No right run became wrong or an error.
+
+## Tests
+
+`tests/test_pool_patches.py` compares programs with a pool that forks. Seven older cases lost their marks.
+Two tests in `tests/test_changed_modules.py` asserted that `steps_to_repeat` sends nothing. They now assert that of `of_this_process`, which replaces it.
+
+## Cost
+
+A pool's first call reads all the modules' objects, and so does each Dask graph. Whole programs, on a busy machine, in three runs each:
+
+| | Before | Now |
+|---|---|---|
+| Two pools beside 100,000 instances that an import has made | 10 to 23 s | 14 to 25 s |
+| The script has put 100,000 instances of its own class into a module | 6 to 14 s | 9 to 18 s |
+| An array of 80 MB has changed | 4 to 7 s | 4 to 6 s |
+
+A value that cannot be pickled, and that no function makes on first use, now raises where a call uses it. It used to be `None`, which was right for a client that calls could do without.
+While a patch is still to be loaded, a worker keeps alive what its calls drop from the modules, so a dropped file stays open.
+
+## Tried and undone
+
+**Leaving a global flag to the worker, as tasks do.** It mends `if not DONE: set_up(); DONE = True`. But `if stress and not IS_STRESSED: IS_STRESSED = True` looks the same, is right today, and became wrong.
+
+**Comparing what is inside a thread-local, a `ContextVar`, a queue and a weak dictionary**, for tasks and pools. It mended eight more runs of the matrix, and broke each of the three ordinary programs that were tried:
+
+| The program | Today | With it |
+|---|---|---|
+| A thread-local notes that a library is set up | Right | The set-up is skipped, with no error |
+| A `ContextVar` has each call's number, for a log | One worker for 12 calls | 12 workers |
+| A queue has lines that wait to be written | Each is written once | The driver's are written twice |
+
+Each keeps a process's own business in the same place as the matrix keeps a setting. The weak dictionary was not tried by itself.
+
+## Left
+
+- The matrix's other wrong runs, which tasks share but for the global flag: those four holders, a database in memory, a cached function's results, a cache that is keyed by `id`,
+  what `__getstate__` drops, and a set-up under a flag in a dict ([W5g](W5g-changes-that-are-not-seen.md), [W86](W86-effects-that-ran-once.md)).
+- `_late_imports.py` stays, and with it W96. It takes back what the initializer and calls have changed, and the noted objects have only checksums of arrays and frames to go back to.
+  W107 and W133 are about the script's own globals, and W105 about the environment, so patches do not touch them.
+- A plugin's import changes its registry in the worker too, and no patch takes that back. Pools import the registry's earlier users first. Tasks do so only for those that their code names (`plugin_that_came_after_it`).
