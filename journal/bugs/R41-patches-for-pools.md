@@ -20,7 +20,7 @@ A pool stands in for a fork, so it differs from tasks in these ways:
 - An import has the values of its time also beside a thread, as before.
 - A worker's own tasks and pools get all its changes as its own.
 
-This fixes [W104](W104-large-values-before-an-import.md), [W181](W181-array-in-two-variables.md), [W245](W245-curve-that-trades-share.md) and [W248](W248-factory-of-a-defaultdict.md), and the pools' part of W82, W244, W256 and W311.
+This fixes [W104](W104-large-values-before-an-import.md), [W181](W181-array-in-two-variables.md), [W245](W245-curve-that-trades-share.md) and [W248](W248-factory-of-a-defaultdict.md), and the pools' part of W82, W244, W256, W311 and R47 (`calls_a_generic_function`).
 
 | Of the matrix's 314 runs | Wrong as tasks | Wrong in a pool | Errors |
 |---|---|---|---|
@@ -31,7 +31,7 @@ No right run became wrong or an error.
 
 ## Tests
 
-`tests/test_pool_patches.py` compares programs with a pool that forks. Seven older cases lost their marks.
+`tests/test_pool_patches.py` compares programs with a pool that forks. Eight older cases lost their marks.
 Two tests in `tests/test_changed_modules.py` asserted that `steps_to_repeat` sends nothing. They now assert that of `of_this_process`, which replaces it.
 
 ## Cost
