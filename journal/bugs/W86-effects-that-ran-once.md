@@ -103,3 +103,7 @@ For a native library there is no fix. These two leave the same Python objects be
 | Begins a report, to which the driver then adds rows | Right | The rows are lost |
 
 Runtimes that carry no state always repeat it. Today's behaviour stays, also for [W106](W106-set-ups-in-other-forms.md), [W258](W258-set-ups-behind-a-late-import.md) and [W224](W224-a-librarys-flag.md).
+
+## With patches for pools
+
+[Pools now get patches too](R41-patches-for-pools.md). A singleton without data now stays behind. A global flag still travels to a pool, since [leaving it broke right programs](R41-patches-for-pools.md#tried-and-undone).

@@ -34,10 +34,15 @@ _LARGEST_EARLIER_BYTES = 256 << 20
 
 found: dict[str, dict[Name, Patch]] = {}
 """By module, this process's own patches as its import began."""
+found_by_pools: dict[str, dict[Name, Patch]] = {}
+"""Those that differ for a pool, whose workers also get random generators and scratch names."""
 _last_found: dict[Name, Patch] = {}
+_last_of_pools: dict[Name, Patch] = {}
 _changes_seen = _weight_read = 0
 _importing = threading.local()
 
+is_of_a_pool = False
+"""Then the patches count as this worker's own changes, since they may refer to its copy of the script."""
 final: Patches = ()
 earlier: dict[str, Patches] = {}
 """By module, what the caller's import found, if that differs."""
@@ -77,15 +82,21 @@ class Import:
         """What puts back the holders of its objects' stand-ins, to which it would add those objects again."""
 
     def begin(self) -> None:
-        name = self._name
-        _refuse_if_a_set_is_iterated(name)
+        _refuse_if_a_set_is_iterated(self._name)
+        _importing.stack = [*self._outer, self._name]
+        if is_of_a_pool:
+            self._go_back()
         with contextlib.suppress(Exception):  # Another thread is changing a value.
-            _note_found(name, self._outer)
-        _importing.stack = [*self._outer, name]
+            _note_found(self._name, self._outer)
+        if not is_of_a_pool:
+            self._go_back()
+
+    def _go_back(self) -> None:
+        name = self._name
         target = earlier.get(name, _target() if self._outer else final)
         if name in _heap.roots or not (others := keys_of(target) ^ keys_of(_target())):
             return
-        if _late_imports._has_other_threads():  # They would see the earlier values meanwhile.
+        if not is_of_a_pool and _late_imports._has_other_threads():  # They would see the earlier values.
             self._unseen = [it.name for it in (*_target(), *target) if it.key in others]
             self._registries = _undoing([it for key in _waiting_for(name) for it in _loaded[key][0]])
             return
@@ -120,18 +131,27 @@ def _note_found(name: str, outer: list[str]) -> None:
     modules, weight = _importing.modules, _importing.weight
     is_wanted = weight < _LIGHT or not modules.keys().isdisjoint(_modules.uses_of(name))
     is_wanted = has_news or (is_wanted and _weight_read < _FREE_WEIGHT + _FREE_LOOKS * weight)
-    if is_wanted and not (_importing.has_looked or _loading or name in earlier):
+    if is_wanted and not (_importing.has_looked or _loading or (name in earlier and not is_of_a_pool)):
         _importing.has_looked, _weight_read = True, _weight_read + weight
         known = {it.key: it for it in _last_found.values() if it.data}  # Or each import would keep a copy.
         _last_found = {key: known.get(it.key, it) for key, it in _look(modules.values()).items()}
     _last_found = {key: it for key, it in _last_found.items() if key[0] in modules and key[0] != name}
     found.update(dict.fromkeys((*outer, name), _last_found))
+    of_pools = {key: it for key, it in _last_of_pools.items() if key[0] in modules and key[0] != name}
+    found_by_pools.update(dict.fromkeys((*outer, name), of_pools))
 
 
 @_heap.without_collections()
 def _look(modules: Iterable[ModuleType]) -> dict[Name, Patch]:
+    global _last_of_pools
     compare_with_sources()
-    heap = Heap(modules)
+    patches = _earlier_patches(heap := Heap(modules))
+    others = _earlier_patches(heap) if heap.serve_a_pool() else {}
+    _last_of_pools = {name: it for name, it in others.items() if it != patches.get(name)}
+    return patches
+
+
+def _earlier_patches(heap: Heap) -> dict[Name, Patch]:
     patches = _patches.patches_of(heap, Left(), {}, lambda *_: _LARGEST_EARLIER_BYTES, None, len(final))
     # A handle would keep its value for good. An empty patch stands for the one that is sent.
     empty = {name: Patch(name, "", b"", [], (), "") for name, it in patches.items() if _has_handles(it)}
@@ -222,7 +242,7 @@ def _catch_up() -> None:
         _applied[patch.key] = patch, undo
         if patch.key in _with_stand_ins:  # A loop keeps its place in a refilled dict only if it has no gaps.
             _apply_all(_undoing(steps))
-        if is_first and patch.key in keys_of(final):
+        if is_first and not is_of_a_pool and patch.key in keys_of(final):
             _settle(steps)
     for key in _misfits.keys() & _applied.keys():
         _replace_misfits(_applied[key][0], _misfits[key])
@@ -230,6 +250,14 @@ def _catch_up() -> None:
         _apply_all(_replacing(_holders_in(_with_stand_ins.copy()), _deferred.arrived))
         _clear_dispatch_caches()
         _modules.look({module for module, _ in stale})
+    if is_of_a_pool:
+        _let_go_of_originals()
+
+
+def _let_go_of_originals() -> None:
+    """Once no address is left to follow. A file that a call drops is to be closed, and a table freed."""
+    if _heap.kept and all(it.key in _loaded for each in (final, *earlier.values()) for it in each):
+        _heap.kept = {key: it for key, it in _heap.kept.copy().items() if type(it) is FunctionType}
 
 
 def _keep_promises() -> bool:
@@ -400,7 +428,7 @@ def _find(how: str, what: Any) -> object:
 
 def _refusing(name: Name, why: str) -> Steps:
     """Every module's variable that has the same object raises when it is used."""
-    refused, home = Refused(".".join(name), why, "the task"), _heap.roots.get(name[0])
+    refused, home = Refused(".".join(name), why), _heap.roots.get(name[0])
     if home is None:
         return []
     own = vars(home).get(name[1])
