@@ -1,4 +1,4 @@
-# R45: an assignment in a library does not travel from a notebook or an alias (open)
+# R45: an assignment in a library does not travel from a notebook or an alias
 
 Found by a tester, in the review of e9aff426.
 
@@ -15,8 +15,14 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-The second half is fixed with [R18](R18-interrupted-worker.md): the worker runs no more tasks. For the first, none has been tried yet. The tester's notes propose one.
+The second half is fixed with [R18](R18-interrupted-worker.md): the worker runs no more tasks.
+
+For the first, assignments are now looked for in every cell that a notebook has run, and in a script under a profiler. They are followed through an alias and through `import *`.
+The value that is sent is always the library's present one, so a name that is taken wrongly costs only a worker.
+A script that is read from standard input has no source, so it is still as in [W5g](W5g-changes-that-are-not-seen.md).
+
+The cost: a notebook's first call after each cell parses all its cells again.
 
 ## Tests
 
-The 3 cases of R45 in `tests/bugs/open.txt`, from `test_client.py`. `pytest --runxfail tests/bugs -k "has_assigned_in_a_library or repeats_a_cache_clear"` runs those and their controls.
+They are in `test_client.py`. `pytest tests/bugs -k "has_assigned_in_a_library or repeats_a_cache_clear"` runs those and their controls.

@@ -20,6 +20,8 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _modules
+from tenure._main_module import script_globals
+from tenure._sources import sources_of_the_script
 from tenure._wrappers import Cached
 
 _LEFT_OUT = {"__main__", "os", "pandas", "sys", "tenure"}
@@ -54,7 +56,8 @@ def of_this_process() -> list[Callable[[], object]]:
 def now() -> Values:
     """Every call asks, and most scripts assign nothing."""
     values: Values = {}
-    assigned = _assigned_by_script(getattr(sys.modules.get("__main__"), "__file__", None))
+    script = script_globals()
+    assigned = _assigned_by_script(script.get("__file__"), len(script.get("_ih", ())))
     for path, is_only_reset in assigned.items():
         module, rest = place = _split(path)
         is_own = module == "__main__" or module in _modules.records
@@ -75,15 +78,16 @@ def read(place: Place) -> object:
 
 def inside(cached: object) -> list[tuple[_Path, object]]:
     """What the script has assigned in the result of one of its own cached functions."""
-    own = getattr(sys.modules.get("__main__"), "__dict__", {})
+    own = script_globals()
     paths = ((path, it) for (module, path), it in now().items() if module == "__main__")
-    return [(path[2:], it) for path, it in paths if own.get(path[0]) is cached and path[1] == _CALL]
+    return [(path[2:], it) for path, it in paths if own.get(str(path[0])) is cached and path[1] == _CALL]
 
 
 @functools.lru_cache(maxsize=1)
-def _assigned_by_script(file: object) -> dict[_Path, bool]:
+def _assigned_by_script(file: object, cells: int) -> dict[_Path, bool]:
+    """The arguments only key the cache. A notebook has more cells after each that it runs."""
     with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
-        paths = _assigned_by(_modules.record_of_main().source())
+        paths = _assigned_by(sources_of_the_script())
     return {it: paths[it] for it in paths if _CALL in it or it[0] not in _LEFT_OUT}
 
 
@@ -101,7 +105,7 @@ def _names_read_by(source: bytes) -> set[str]:
     return attributes | {it.name for it in nodes if isinstance(it, ast.alias)}
 
 
-def _outside_functions(source: bytes, other_than: str | None = None) -> list[ast.AST]:
+def _outside_functions(source: str | bytes, other_than: str | None = None) -> list[ast.AST]:
     try:
         nodes: list[ast.AST] = [ast.parse(source)]
     except (SyntaxError, ValueError, RecursionError):
@@ -112,17 +116,15 @@ def _outside_functions(source: bytes, other_than: str | None = None) -> list[ast
     return nodes
 
 
-def _assigned_by(source: bytes) -> dict[_Path, bool]:
+def _assigned_by(sources: list[str | bytes]) -> dict[_Path, bool]:
     """Each with whether it is only ever given `False`.
 
     A function's are left out. A worker may run it too, and a flag would tell it that its work is done.
     """
-    nodes = _outside_functions(source, other_than="main")
+    nodes = [it for source in sources for it in _outside_functions(source, other_than="main")]
     imported = dict(name for node in nodes for name in _names_bound_by(node))
     for node in (it for it in nodes if isinstance(it, ast.Assign)):
-        if isinstance(name := node.targets[0], ast.Name) and _CALL in (
-            path := _path_of(node.value, imported)
-        ):
+        if isinstance(name := node.targets[0], ast.Name) and (path := _path_of(node.value, imported)):
             imported.setdefault(name.id, path)
     targets = (
         it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store
@@ -142,7 +144,10 @@ def _names_bound_by(node: ast.AST) -> Iterator[tuple[str, _Path]]:
             parts = tuple(it.name.split("."))
             yield (it.asname, parts) if it.asname else (parts[0], parts[:1])
     elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
-        yield from ((it.asname or it.name, (*node.module.split("."), it.name)) for it in node.names)
+        names = {it.asname or it.name: it.name for it in node.names}
+        if names.pop("*", None) and (module := sys.modules.get(node.module)) is not None:
+            names = {it: it for it in getattr(module, "__all__", None) or list(vars(module)) if it[:1] != "_"}
+        yield from ((name, (*node.module.split("."), it)) for name, it in names.items())
     elif isinstance(node, ast.FunctionDef) and node.decorator_list:
         yield node.name, ("__main__", node.name)
 

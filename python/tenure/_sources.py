@@ -3,11 +3,11 @@
 import ast
 import contextlib
 import functools
-import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from tenure import _modules
+from tenure._main_module import script_globals
 from tenure._reach import Variable, has_identity
 
 _EMPTY = {"None", "0", "[]", "{}", "dict()", "list()", "set()"}
@@ -21,7 +21,7 @@ def parse(source: str | bytes) -> ast.Module:
 
 def script_sets(variable: Variable, getters: Iterable[str] = ()) -> bool:
     """As in `config.CURVE = curve` or `config.curve()[0] = 1`. A reset or a `+=` does not count."""
-    namespace, holder, name = _namespace_of_the_script(), variable.holder(), variable.path[-1]
+    namespace, holder, name = script_globals(), variable.holder(), variable.path[-1]
     names = {key for key, it in namespace.copy().items() if it is holder}
     names.add(holder.__name__.rpartition(".")[2])
     spellings = {(it, name) for it in names}
@@ -35,7 +35,7 @@ def script_sets(variable: Variable, getters: Iterable[str] = ()) -> bool:
     # Any other name means something of the script's own.
     aliases = namespace.copy() if has_identity(value) and not is_a_file else namespace.keys() & {name}
     spellings.update(("", it) for it in aliases if namespace.get(it) is value)
-    return any(not spellings.isdisjoint(_set_in(source)) for source in _sources_of_the_script())
+    return any(not spellings.isdisjoint(_set_in(source)) for source in sources_of_the_script())
 
 
 @functools.lru_cache(maxsize=256)
@@ -48,16 +48,12 @@ def getters_of(name: str, module: _modules.Record) -> set[str]:
 
 def script_calls(name: str) -> bool:
     """A reset, as in `start(0)`, does not count."""
-    return any(name in _called_in(source) for source in _sources_of_the_script())
+    return any(name in _called_in(source) for source in sources_of_the_script())
 
 
-def _namespace_of_the_script() -> dict[str, object]:
-    return getattr(sys.modules.get("__main__"), "__dict__", {})
-
-
-def _sources_of_the_script() -> list[str | bytes]:
+def sources_of_the_script() -> list[str | bytes]:
     """A notebook has one for each cell that has run."""
-    namespace = _namespace_of_the_script()
+    namespace = script_globals()
     cells = namespace.get("_ih")
     return list(cells) if type(cells) is list else [_source_at(str(namespace.get("__file__")))]
 
