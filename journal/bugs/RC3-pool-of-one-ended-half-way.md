@@ -1,0 +1,31 @@
+# RC3: a drain or a crowded node ends the worker of an open `Executor(1)`, and its rows are written twice (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+An initializer registered a finalizer that writes a list of rows, and each call added a row. After a drain, the file had 0 1 2 0 1 2 3 4 5. It had the same **with no fault**, when another job
+ran a recursion 30 tasks deep on that node between two calls.
+
+A call started a thread, and a later call set the flag that stops it. With `tenure drain` between the two, neither the command nor the executor's `shutdown` returned.
+
+It breaks N5, N7, D8, F1, F3, O2.
+
+## Cause
+
+Files and lines are those of 2abdb65e.
+
+`finish_workers` (crates/core/src/runner/lives.rs:228) and `surplus` (crates/core/src/runner/pool.rs:275) end an idle worker as if its pool had ended, so it runs its finalizers and waits for its threads.
+The next worker is given the state from before that. The flag is set only there, and `_wait_for_workers` (python/tenure/_executor.py) waits for the old one.
+
+## Proposed fix
+
+Keep the only worker of an open pool while it has threads or finalizers: never retire it, and have a drain wait for the pool as it does for an owner, and say so.
+If it must go, the next call should raise `BrokenProcessPool`, and `shutdown` should not wait for it.
+
+## Tests
+
+In `tests/bugs/test_moves_and_departures.py`:
+
+- `test_a_pool_of_one_writes_its_buffered_rows_once`
+- `test_a_pool_of_one_shuts_down_though_its_node_drains_before_a_call_stops_its_thread`

@@ -1,0 +1,26 @@
+# RC5: a drain loses what a child task has printed (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+A task's child printed a line on a draining node while the driver was paused for 2 s. The job ended well. The line never reached the driver, `tenure logs` lacked it, and nothing said so.
+
+It breaks D35, O10.
+
+## Cause
+
+Files and lines are those of 2abdb65e.
+
+A draining node waits for a farewell only from its submitters (crates/core/src/runner/mod.rs:277). The driver is not one if only tasks have submitted there. The line is still on its way
+when the node closes its links (crates/link/src/network.rs:276), and the log goes with the node. By reading, warnings take the same path.
+
+## Proposed fix
+
+Also part from each live driver to which the node has sent output or warnings.
+
+## Tests
+
+In `tests/bugs/test_moves_and_departures.py`:
+
+- `test_what_a_child_prints_on_a_draining_node_reaches_a_driver_that_was_paused`

@@ -1,0 +1,26 @@
+# RC7: a standby of the old version hides why the leader refuses (open)
+
+Found by a tester, in the review of 2abdb65e.
+
+## How it showed
+
+One of two heads still had the older version, and stood by. `tenure status` of that version failed after 9 s with "it stands by, and no head that leads answers; check that etcd is up", and a node
+of that version waited with the same warning. Neither gave the versions, though the leader had refused with both. It is the same with an old secret.
+
+It breaks O4, D33.
+
+## Cause
+
+Files and lines are those of 2abdb65e.
+
+`Search::next` (crates/link/src/search.rs:71) reports one failure, and ranks a standby above a mismatch.
+
+## Proposed fix
+
+Keep waiting as for a standby, but add any other head's mismatch to the message.
+
+## Tests
+
+In `tests/bugs/test_moves_and_departures.py`:
+
+- `test_a_refusal_says_why_though_a_standby_still_has_the_old_secret`
