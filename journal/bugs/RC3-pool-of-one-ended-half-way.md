@@ -9,6 +9,8 @@ ran a recursion 30 tasks deep on that node between two calls.
 
 A call started a thread, and a later call set the flag that stops it. With `tenure drain` between the two, neither the command nor the executor's `shutdown` returned.
 
+The doubled rows after a drain are a regression: 94359da6, from before the fix of R59, writes each row once.
+
 It breaks N5, N7, D8, F1, F3, O2.
 
 ## Cause
