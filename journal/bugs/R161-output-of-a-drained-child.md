@@ -1,4 +1,4 @@
-# RC5: a drain loses what a child task has printed (open)
+# R161: a drain loses what a child task has printed (open)
 
 Found by a tester, in the review of 2abdb65e.
 

@@ -1,4 +1,4 @@
-# RC4: under `timeout`, a node stops with no drain (open)
+# R160: under `timeout`, a node stops with no drain (open)
 
 Found by a tester, in the review of 2abdb65e.
 

@@ -1,4 +1,4 @@
-# RC7: a standby of the old version hides why the leader refuses (open)
+# R163: a standby of the old version hides why the leader refuses (open)
 
 Found by a tester, in the review of 2abdb65e.
 

@@ -1,4 +1,4 @@
-# RC2: a checkpoint leaves out a call's finalizer, and what its thread changes (open)
+# R158: a checkpoint leaves out a call's finalizer, and what its thread changes (open)
 
 Found by a tester, in the review of 2abdb65e.
 

@@ -1,4 +1,4 @@
-# RC1: a new worker of an `Executor(1)` runs the initializer again, and empties its file (open)
+# R157: a new worker of an `Executor(1)` runs the initializer again, and empties its file (open)
 
 Found by a tester, in the review of 2abdb65e.
 

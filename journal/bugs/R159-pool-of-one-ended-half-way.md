@@ -1,4 +1,4 @@
-# RC3: a drain or a crowded node ends the worker of an open `Executor(1)`, and its rows are written twice (open)
+# R159: a drain or a crowded node ends the worker of an open `Executor(1)`, and its rows are written twice (open)
 
 Found by a tester, in the review of 2abdb65e.
 

@@ -1,4 +1,4 @@
-# RC6: with no head, a drain waits for a job that has ended (open)
+# R162: with no head, a drain waits for a job that has ended (open)
 
 Found by a tester, in the review of 2abdb65e.
 
