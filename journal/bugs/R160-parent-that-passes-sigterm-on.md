@@ -17,9 +17,16 @@ Files and lines are those of 2abdb65e.
 
 `is_second` (crates/cli/src/serve.rs:82) counts every SIGTERM, whoever sent it.
 
-## Proposed fix
+## Fix
 
-Read the sender from `siginfo`. Count one SIGTERM from the node's parent, with its copy to the group, as passed on and not as a second.
+We believe that none exists, since two cases look the same to the node and need opposite answers. In each it gets one SIGTERM from its parent and one from another process.
+
+| Who sent them | What must happen |
+|---|---|
+| A shutdown, and `timeout`, which passes its own on | The node goes on draining. |
+| `systemctl stop`, and an operator who has tired of waiting | The node stops at once, as promised. |
+
+Time does not tell them apart either: [R91's first fix](R91-one-shutdown-two-signals.md#review) tried that, and was undone. No value is wrong or lost for good.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R161: a drain loses what a child task has printed (open)
+# R161: a drain loses what a child task has printed
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -15,9 +15,11 @@ Files and lines are those of 2abdb65e.
 A draining node waits for a farewell only from its submitters (crates/core/src/runner/mod.rs:277). The driver is not one if only tasks have submitted there. The line is still on its way
 when the node closes its links (crates/link/src/network.rs:276), and the log goes with the node. By reading, warnings take the same path.
 
-## Proposed fix
+## Fix
 
-Also part from each live driver to which the node has sent output or warnings.
+A draining node also waits for a farewell from each driver to which it has sent output or a warning. The link keeps the order, so that driver has them all by then.
+
+The cost: a silent driver holds up the drain of a node on which only its tasks' children have printed, as it does that of the nodes which it has used itself.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R162: with no head, a drain waits for a job that has ended (open)
+# R162: with no head, a drain waits for a job that has ended
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,9 +16,11 @@ Files and lines are those of 2abdb65e.
 The node waits for `Farewell` from every submitter (crates/core/src/runner/mod.rs:277), and only a verdict lets one off. A driver that leaves tells the head, and not the nodes that it has used
 (crates/core/src/node/mod.rs:244).
 
-## Proposed fix
+## Fix
 
-A member that leaves should tell the nodes to which it has submitted, and they should no longer count it as a submitter.
+A member that leaves says `Farewell` to every node that it has sent tasks to, and those no longer wait for it. A driver that is killed while there is no head still holds a drain up, as in [K21](K21-driver-that-dies-with-no-head.md).
+
+The cost: one message to each such node as a job ends.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# R163: a standby of the old version hides why the leader refuses (open)
+# R163: a standby of the old version hides why the leader refuses
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -15,9 +15,9 @@ Files and lines are those of 2abdb65e.
 
 `Search::next` (crates/link/src/search.rs:71) reports one failure, and ranks a standby above a mismatch.
 
-## Proposed fix
+## Fix
 
-Keep waiting as for a standby, but add any other head's mismatch to the message.
+The search still waits as for a standby, and its message now has any other head's refusal too.
 
 ## Tests
 

@@ -273,6 +273,11 @@ impl Placement {
         }
     }
 
+    /// This node is leaving. With no head, those that it has used would otherwise wait for it when they drain.
+    pub fn say_farewell(&self, cx: &mut Context) {
+        self.defined.keys().for_each(|&node| cx.send(node, Message::Farewell));
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.draining.contains(&node)
     }

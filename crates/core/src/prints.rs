@@ -5,7 +5,7 @@
 //! driver is told how much it missed once it has caught up. Warnings that come by the task share the window.
 
 use crate::context::Context;
-use crate::{JobId, Map, Message, Printed, ProcessId, Reply, Warning};
+use crate::{JobId, Map, Message, NodeId, Printed, ProcessId, Reply, Warning};
 
 const WINDOW_BYTES: u64 = 64 << 20;
 /// Confirmation is asked for this often, so a job that prints little costs no more messages.
@@ -48,6 +48,11 @@ impl Prints {
         if let lines @ 1.. = std::mem::take(&mut flow.dropped_lines) {
             cx.send(job.driver(), Message::Warn(Warning::OutputDropped { lines }));
         }
+    }
+
+    /// Those to which this node has sent anything.
+    pub fn drivers(&self) -> impl Iterator<Item = NodeId> {
+        self.by_job.keys().map(|job| job.driver())
     }
 
     pub fn forget(&mut self, job: JobId) {

@@ -54,6 +54,8 @@ pub enum DialError {
     OtherVersions { theirs: Versions, ours: Versions },
     #[error(transparent)]
     Rebuffed(#[from] Rebuff),
+    #[error("it stands by, and another head, which may be the leader, refuses: {0}")]
+    StandsByBeside(Box<Self>),
 }
 
 impl DialError {
@@ -69,7 +71,7 @@ impl DialError {
     }
 
     pub(crate) fn is_standby(&self) -> bool {
-        matches!(self, Self::Rebuffed(Rebuff::StandsBy))
+        matches!(self, Self::Rebuffed(Rebuff::StandsBy) | Self::StandsByBeside(_))
     }
 }
 

@@ -66,10 +66,14 @@ impl Search {
             head.backoff.lengthen();
             self.dial(index);
         }
-        let failures = self.heads.iter_mut().filter_map(|head| head.failure.take());
-        Err(failures
-            .max_by_key(|it| (it.is_standby(), it.is_mismatch()))
-            .expect("there is at least one head"))
+        let mut failures: Vec<_> = self.heads.iter_mut().filter_map(|head| head.failure.take()).collect();
+        failures.sort_by_key(|it| (it.is_standby(), it.is_mismatch()));
+        let most_telling = failures.pop().expect("there is at least one head");
+        // The standby may yet lead, so the caller is to wait as for that.
+        Err(match failures.into_iter().rfind(DialError::is_mismatch).filter(|_| most_telling.is_standby()) {
+            Some(mismatch) => DialError::StandsByBeside(mismatch.into()),
+            None => most_telling,
+        })
     }
 
     fn dial(&mut self, index: usize) {

@@ -192,7 +192,10 @@ impl Node {
             Message::WasOnlyCutOff => services.placement.outages.excuse(from),
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
-            Message::Farewell => self.runner.on_farewell(from),
+            Message::Farewell => {
+                services.prints.forget(JobId::of_driver(from));
+                self.runner.on_farewell(from)
+            }
             Message::Offer(copy) => self.on_offer(from, copy),
             Message::Adopt(location) => services.store.adopt(&location, &mut services.cx),
             Message::Adopted(copy) => self.on_adopted(from, copy),

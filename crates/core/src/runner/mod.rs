@@ -208,8 +208,11 @@ impl Runner {
         self.templates.keys().copied()
     }
 
+    /// It answers `Parting`, or the submitter is leaving. Either way it sends no more attempts.
     pub fn on_farewell(&mut self, submitter: NodeId) {
-        self.service.dismiss(submitter);
+        if !self.service.dismiss(submitter) {
+            self.templates.remove(&submitter);
+        }
     }
 
     /// A paused driver may read an outcome just before it hears its verdict, and accept it. So the handles inside must
@@ -274,7 +277,8 @@ impl Runner {
         self.slots.demand.set_backfill(self.dispatch.backfill(&self.slots, &self.pool));
         self.slots.demand.report(&mut services.cx);
         if self.slots.is_empty() {
-            self.service.part(self.templates.keys().copied(), &mut services.cx);
+            self.service
+                .part(self.templates.keys().copied().chain(services.prints.drivers()), &mut services.cx);
         }
         wake
     }

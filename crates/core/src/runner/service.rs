@@ -2,6 +2,7 @@
 //!
 //! News of a node's leaving goes through the head, and could overtake its last outcomes. Their tasks would
 //! then run again. So a draining runner is done only when each submitter has said that it has them all.
+//! The same goes for each driver that has been sent what a task has printed.
 
 use crate::context::Context;
 use crate::{Message, NodeId, Set};
@@ -19,14 +20,15 @@ impl Service {
     /// Call it once every attempt has ended.
     pub fn part(&mut self, submitters: impl Iterator<Item = NodeId>, cx: &mut Context) {
         if *self == Self::Finishing {
-            *self = Self::Parting(submitters.inspect(|&node| cx.send(node, Message::Parting)).collect());
+            let awaited: Set<_> = submitters.collect();
+            awaited.iter().for_each(|&node| cx.send(node, Message::Parting));
+            *self = Self::Parting(awaited);
         }
     }
 
-    pub fn dismiss(&mut self, submitter: NodeId) {
-        if let Self::Parting(awaited) = self {
-            awaited.remove(&submitter);
-        }
+    /// Returns whether it was awaited.
+    pub fn dismiss(&mut self, submitter: NodeId) -> bool {
+        if let Self::Parting(awaited) = self { awaited.remove(&submitter) } else { false }
     }
 
     pub fn has_ended(&self) -> bool {
