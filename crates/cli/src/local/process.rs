@@ -27,20 +27,26 @@ impl Process {
         Ok(Self::look_up(pid)?.0)
     }
 
-    /// This user's processes whose arguments begin with these, and then a path directly in `folder`. One with other mounts
-    /// may mean another folder by that path, and is left out.
+    /// This user's processes whose arguments begin with these, and then a path directly in `folder`. One with other mounts or
+    /// another root may mean another folder by that path, and is then left out.
     pub(super) fn find(arguments: &[&str], folder: &Path) -> Vec<Self> {
-        let mounts = |process: &Path| fs::read_link(process.join("ns/mnt")).ok();
-        let (our_mounts, user) = (mounts("/proc/self".as_ref()), rustix::process::geteuid().as_raw());
+        // The folder itself may have been removed.
+        let parent = folder.parent().and_then(|it| it.strip_prefix("/").ok()).unwrap_or(folder);
+        let view = |process: &Path| {
+            let parent = fs::metadata(process.join("root").join(parent)).ok();
+            (fs::read_link(process.join("ns/mnt")).ok(), parent.map(|it| (it.dev(), it.ino())))
+        };
+        let (our_view, user) = (view("/proc/self".as_ref()), rustix::process::geteuid().as_raw());
         let examine = |entry: fs::DirEntry| {
             let found = Self::identify(entry.file_name().to_str()?.parse().ok()?).ok()?;
-            if entry.metadata().ok()?.uid() != user || mounts(&entry.path()) != our_mounts {
+            if entry.metadata().ok()?.uid() != user {
                 return None;
             }
             let command = fs::read(entry.path().join("cmdline")).ok()?;
             let mut words = command.split(|&byte| byte == 0).skip(1).map(OsStr::from_bytes);
             let is_match = arguments.iter().all(|&it| words.next() == Some(it.as_ref()))
-                && Path::new(words.next()?).parent() == Some(folder);
+                && Path::new(words.next()?).parent() == Some(folder)
+                && view(&entry.path()) == our_view;
             is_match.then_some(found)
         };
         fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(examine).collect()
