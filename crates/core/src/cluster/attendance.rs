@@ -594,7 +594,14 @@ impl Life {
         self.silence(listened) + witnessed >= PROBE_INDIRECTLY_AFTER
             && self.stamps.last().is_none_or(|last| listened - last.0 >= PROBE_INTERVAL)
             && self.elsewhere.is_none_or(|said| listened - said >= UNHEARD_AFTER)
+            && !self.may_be_of_another_cluster()
             && listened - self.heard.max(restarted).max(self.elsewhere.unwrap_or_default()) < LONGEST_CUT
+    }
+
+    /// It has never called, and had another head after any takeover would have been over. That head may be away just now.
+    fn may_be_of_another_cluster(&self) -> bool {
+        matches!(self.contact, Contact::Awaited(_))
+            && self.elsewhere.is_some_and(|said| said >= VERDICT_AFTER)
     }
 
     fn end_grace_period(&mut self) {
