@@ -22,3 +22,9 @@ Two clusters that share a prefix by mistake now have the head of the larger, whe
 ## Tests
 
 `test_a_head_that_most_members_cannot_talk_to_gives_way` in `tests/bugs/test_stopping.py`.
+
+## Review
+
+Beside a leader with four members, a standby of another build had one, four or five nodes. Only with five did it take the lead, and it then kept it. It does so
+though the leader is well and has jobs, which the table of upgrades now says. A build from before this fix neither writes nor reads a count, so between it and a later
+one the lead stays where it is.

@@ -31,3 +31,8 @@ Up to three more messages as a job ends. A driver that crashes while there is no
 ## Tests
 
 `test_jobs_that_end_well_while_there_is_no_head_are_cleared_away_once_it_is_back` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+Four jobs ended with no head and no `shutdown`: having run nothing, after 75 idle seconds, 10 s into the outage, and before a head with an empty folder. All were
+cleared away within 2 s of its start. A job that has used no node now takes 0.5 s longer to end if a node that it tells is paused. That was left.

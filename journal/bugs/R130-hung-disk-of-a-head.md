@@ -29,3 +29,7 @@ While its disk is behind, a head announces lines that it has not saved. If it th
 ## Tests
 
 `test_a_head_whose_disk_hangs_still_says_that_a_node_has_died` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+Short jobs came and went while syncs took 0.5 s, 1.2 s, 3 s or for ever. None failed, a silent node had its verdict within 8 s, and SIGTERM ended the head. Nothing was found.

@@ -22,3 +22,7 @@ Files and lines are those of fb957a63.
 ## Tests
 
 `test_the_cluster_of_up_does_not_keep_its_callers_descriptors` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+The change was read, and nothing was found.

@@ -22,3 +22,7 @@ A head that listens on every interface writes its machine's hostname and its por
 ## Tests
 
 `test_etcds_key_says_which_head_leads` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+The change was read, and nothing was found.

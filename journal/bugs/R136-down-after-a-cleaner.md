@@ -22,3 +22,8 @@ has the same result from another trigger.
 ## Tests
 
 `test_down_stops_the_cluster_of_up_after_a_cleaner_has_emptied_the_temporary_folder` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+Found and mended, a regression: a chroot has its host's mount namespace, so `down` in one with a temporary folder of its own stopped the host's cluster, and `up` was refused.
+A process now counts only if that path leads it to the same folder. The test is `down_in_a_chroot` in `tests/bugs/test_neighbouring_clusters.py`.

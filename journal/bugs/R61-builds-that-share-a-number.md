@@ -33,3 +33,9 @@ Builds that differ in a comment are refused too. Each import of the package read
 `the_handshake_shows_a_checksum_of_the_pins` in `crates/link/tests/protocol.rs`, and
 `a_driver_that_cannot_read_the_nodes_gets_none_declared_dead` in `crates/sim/tests/heads/violations.rs`.
 The tester's `driver_of_another_build` needs `OTHER_BUILD`.
+
+## Review
+
+Accepted, as they should be: a copy of the package, a tree of links to it, `-OO`, and an editor's or a patch's files in it. The source tree and the wheel have the same modules.
+Refused, though earlier builds ran them: an install with `.pyc` files alone, a checkout with CRLF line ends, and one with a module left over from another
+version. A dangling link named like a module fails the import, with an error that names no file. These were left. Only one patch version of Python was at hand.

@@ -32,3 +32,16 @@ so a head with a copied folder may put off its verdicts for 5 minutes. A node th
 
 `copy_of_a_running_clusters_folder` in `tests/bugs/test_machines.py`, `no_verdict_on_a_node_that_has_another_head` in
 `tests/bugs/test_heads_and_builds.py`, and `crates/sim/tests/heads/rivals.rs`.
+
+## Review
+
+Under load, heads were killed, paused, cut off, emptied and restored from an old copy, and so was etcd's data. No value was wrong or lost, new jobs ran within 2 s,
+and a node that hung just after each change had its verdict in about 7 s at most.
+
+Found and mended: while the first cluster's head was being restarted, its nodes could not say that they had one, so the copy's members probed them. The first head
+then counted those members, and gave no verdict for 5 minutes. Now no member probes a node that has never called this head, and that had another head once
+this one had led for 6 s. If its own head stays away for 6 s, it gets a verdict from the copy, whose members never talk to it.
+The test is `a_copy_of_its_folder` in `tests/bugs/test_neighbouring_clusters.py`.
+
+Left, as part of the cost: a head without etcd is replaced, and later restarts on its folder. A job that reaches it waits, and is told that no live node fits,
+though `status` and `cluster_resources()` there list the nodes as alive. Stop that head, as its log says.

@@ -23,3 +23,7 @@ whose locks are local to each machine, another machine's cluster is still not se
 ## Tests
 
 `old_folder_does_not_stop` and `down_in_a_container` in `tests/bugs/test_machines.py`.
+
+## Review
+
+An old folder was restored under load: see [R62](R62-copied-head-folder.md#review). Nothing was found.
