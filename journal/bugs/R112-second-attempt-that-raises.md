@@ -1,4 +1,4 @@
-# R112: A task fails for good if its second attempt raises because of the first
+# R112: A task fails for good if its second attempt raises because of the first (open)
 
 Found by a tester, in the review of fb957a63.
 
@@ -28,3 +28,12 @@ Backup attempts, which a task asks for, are as before.
 
 After a node's silence, a task that really raises runs once more, and its error waits for the first attempt, or up to 8 s for a dead node.
 A first attempt that holds its lock through a longer silence still fails the task.
+
+## Review
+
+The wait for the other attempt had no limit. If the first attempt hung after its node's pause, and the second raised, the task never ended. It used to raise, or to succeed on a retry.
+
+- **Mended:** an attempt that does nothing at all for 20 s is now stopped, as a repeat that hangs is.
+- **Open, and a regression:** the task still never ends if that attempt polls for ever, or hangs and has `backup=False`. A time limit on the wait would bring this bug back for every long task.
+
+The tests are `although_its_first_hangs` in `tests/bugs/test_mirrors_and_hangups.py`. A pool of one worker still counted a call once when both of its attempts raised.

@@ -79,7 +79,7 @@ pub(super) fn on_ended(
                 && repeats::has_overlapped(books, seq, is_spoiled, &services.cx) =>
         {
             discard(books, runner, ended, &outcome, &mut services.cx);
-            repeats::run_alone(books, seq, services);
+            repeats::on_raised_in_overlap(books, seq, services);
         }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>

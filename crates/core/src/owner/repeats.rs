@@ -12,7 +12,7 @@
 //! no other. Otherwise the task runs once more, after the others have ended or have long been silent.
 //!
 //! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job
-//! unless it stays busy and holds a lock that the next run needs.
+//! unless it stays busy, and either holds a lock that the next run needs or has overlapped an attempt that raised.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -164,8 +164,17 @@ pub(super) fn has_overlapped(books: &Books, seq: TaskSeq, is_spoiled: bool, cx: 
     !is_racing && (is_spoiled || nodes_at_work(books, seq, cx).next().is_some())
 }
 
+/// The other attempts' outputs are spoiled, so one that hangs is stopped. Otherwise the task would wait for it for ever.
+pub(super) fn on_raised_in_overlap(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let how = Stop::IfStalled { for_ms: STALL_PATIENCE.as_millis() as u32 };
+    for &(node, attempt) in &books.tasks.run(seq).attempts {
+        services.cx.send(node, Message::Stop { attempt, how });
+    }
+    run_alone(books, seq, services);
+}
+
 /// Runs the task again once no other attempt of it is at work. That uses up no retry.
-pub(super) fn run_alone(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+fn run_alone(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let nodes: Vec<_> = nodes_at_work(books, seq, &services.cx).collect();
     if nodes.is_empty() {
         return starting::restart(books, seq);
