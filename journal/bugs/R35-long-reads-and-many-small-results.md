@@ -16,8 +16,13 @@ Files and lines are those of e9aff426.
 ## Fix
 
 - A process reads again the values that it could not read, for as long as each round gets some. Only then does it tell the node, and ask for all again. That covers a task's inputs too.
-- After its first 1,024 outputs, a task writes those of over 1 KiB into the store, and no longer carries them in its last message.
+- Once its outputs carry 1 GiB, a task writes further ones of over 1 KiB into the store, and no longer carries them in its last message.
 
 ## Tests
 
 They are in `test_values.py`, and were expected failures. `pytest tests/bugs -k "one_disk_read_in_500 or together_exceed_2_gib"` runs those and their controls.
+
+## Review
+
+The limit was at first 1,024 outputs. A task with 8,000 outputs of 5 kB, on a store of 8 MiB, then did not finish in a minute, where it had taken 0.5 s. A running task's outputs cannot be spilled, so
+by reading, each that finds the store full waits 200 ms (`HOLD_BACK`) before it goes to disk. The limit is now in bytes (`many_small_outputs` in `tests/bugs/test_mirrors_and_hangups.py`). Outputs beyond it can still meet that wait.

@@ -245,6 +245,11 @@ impl Session {
 }
 
 impl Unsent {
+    /// How much of the value travels in the request.
+    pub fn carried_bytes(&self) -> u64 {
+        if let Payload::Bytes(blob) = &self.sealed.payload { blob.len() as u64 } else { 0 }
+    }
+
     pub fn add_doubt(&mut self, doubt: Option<Box<str>>) {
         self.sealed.doubt = self.sealed.doubt.take().or(doubt);
     }

@@ -46,7 +46,7 @@ struct Previous {
 }
 
 /// One request has all that a task's outputs carry, and the channel takes none of over 2 GiB.
-const MOST_CARRIED_OUTPUTS: usize = 1024;
+const CARRIED_BYTES_IN_ALL: u64 = 1 << 30;
 
 /// What a task was given and returned, kept so that dropping it can wait until the channel is corked.
 type Litter<'py> = SmallVec<[Bound<'py, PyAny>; 4]>;
@@ -242,13 +242,17 @@ fn execute<'py>(
 
     let encode = if function.template.verify { Encoded::inspected } else { Encoded::new };
     let mut sealed = SmallVec::<[Unsent; 1]>::new();
+    let mut bytes_so_far = 0;
     for output in function.outputs(&returned) {
         let encoded = encode(&output?).map_err(|error| {
             errors::unpicklable(py, &format!("what {} returned", function.template.name), error)
         })?;
-        let carried_bytes = if sealed.len() < MOST_CARRIED_OUTPUTS { CARRIED_BYTES } else { INLINE_BYTES };
+        let carried_bytes = if bytes_so_far < CARRIED_BYTES_IN_ALL { CARRIED_BYTES } else { INLINE_BYTES };
         match session.seal(py, encoded, carried_bytes)? {
-            Ok(unsent) => sealed.push(unsent),
+            Ok(unsent) => {
+                bytes_so_far += unsent.carried_bytes();
+                sealed.push(unsent);
+            }
             Err(full) => return Ok(Err(full)),
         }
     }
