@@ -24,3 +24,12 @@ A node that has had only SIGHUP dies of it after the drain, so that a supervisor
 ## Tests
 
 `test_a_node_drains_when_a_shutdown_ends_its_login_session` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+Two regressions were found and mended. Their tests are in `tests/bugs/test_mirrors_and_hangups.py`.
+
+- A task that sent SIGHUP to its own subprocess during a drain was killed, and ran again. The worker now notes that signal as it notes SIGTERM.
+- A task's forked child inherited the handler, so SIGHUP did not end it while it was in native code. The child now gets the default back.
+
+By reading, a drain still repeats a task whose subprocess is hung up by the closing of its terminal, or exits with 129 of its own accord. Nothing was found with SIGHUP to every process under a task that has a process pool.

@@ -50,7 +50,9 @@ _IMPORT_POLL_S = 0.01
 _SHUTDOWN_SPREAD_S = 1
 """A shutdown may signal a worker before its node, which blames the task for a death until it drains."""
 
-_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM, -signal.SIGHUP, 128 + signal.SIGHUP)
+_SHUTDOWN_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
+
+_TERMINATED = [code for number in _SHUTDOWN_SIGNALS for code in (-number, 128 + number)]
 """The return codes of a process that a shutdown has ended, and of a shell whose command it has."""
 
 
@@ -180,7 +182,7 @@ def _report_terminated_subprocesses(worker: Worker) -> None:
 
     def on_kill(event: str, args: tuple[Any, ...]) -> None:
         nonlocal has_signalled
-        if args[1] == signal.SIGTERM:
+        if args[1] in _SHUTDOWN_SIGNALS:
             has_signalled = Worker.turn_of_thread()
             terminated.append(abs(args[0]))
 
@@ -226,21 +228,23 @@ class _Observed:
 
 
 def _let_children_be_terminated() -> None:
-    """A forked child would inherit the handler that survives SIGTERM, and `multiprocessing` could not end it.
+    """A forked child would inherit the handlers that survive a shutdown, and its task could not end it.
 
-    The signal is blocked across the fork, or one that was sent at once would still meet that handler.
+    The signals are blocked across the fork, or one that was sent at once would still meet its handler.
     """
-    survive, forking = signal.getsignal(signal.SIGTERM), threading.local()
+    handlers = {number: signal.getsignal(number) for number in _SHUTDOWN_SIGNALS}
+    forking = threading.local()
 
     def block() -> None:
-        forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SHUTDOWN_SIGNALS)
 
     def unblock() -> None:
         signal.pthread_sigmask(signal.SIG_SETMASK, forking.mask)
 
     def restore() -> None:
-        if signal.getsignal(signal.SIGTERM) is survive:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        for number, survive in handlers.items():
+            if callable(survive) and signal.getsignal(number) is survive:  # `nohup` covers children too.
+                signal.signal(number, signal.SIG_DFL)
         unblock()
 
     os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=restore)
