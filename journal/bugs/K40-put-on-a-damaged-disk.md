@@ -27,7 +27,7 @@ and a doubted result whose only copy is the owner's. It uses the messages of [se
 
 - A value has no mirror while that is on its way, or while no other node has room. Closing that gap would make a `put` wait for the network, or fail.
 - A value that nothing holds has none, nor has a pack of recipes. Losing a result by those takes a second fault. A value that is held again after that gets none either.
-- `owners_disks` used to lose about 100 reads in a run. Seed 41077 lost one, of a `put` made 8 s before the damage. Why that had no mirror has not been traced. The judge does not excuse it.
+- `owners_disks` used to lose about 100 reads in a run. Seed 41077 lost one, of a `put` made 8 s before the damage. It was probably the first gap above: see the review. The judge does not excuse it.
 - With a driver and a node on one disk of 200 MiB, 55 `put`s of 4 MB fitted in one run and 56 in another. 56 did before. That has not been traced either.
 - Damage is found only by a read, so a mirror may be dropped, or be damaged too, while the owner's copy is already bad.
 
@@ -60,3 +60,31 @@ so they can take room that a task's files, or another node on the same disk, wou
 On a very busy machine, in one run each, with a store of 64 MB and two nodes on loopback: 100 `put`s of 4 MB took 1.4 s instead of 0.9 s, and 40,000 of 4 kB took 4.0 s instead of 1.7 s.
 
 While a repair waits for room, others that need room on that node may wait 3 s behind it.
+
+## Review
+
+**Found, and open: mirrors fill a node's disk, and its tasks then cannot write their files.** This is a regression, and needs no fault. After 30 `put`s of 4 MB, a task could not write
+100 MB to a disk of 150 MiB (`leave_a_nodes_disk` in `tests/bugs/test_mirrors_and_hangups.py`). A node declines a mirror only once its disk has refused a write. It should decline, and drop
+mirrors, while the disk has less than a reserve free. The core does not know that figure.
+
+**Seed 41077.** The value was made 8 s before the damage, but it most likely went to disk only as the damage struck. This is inferred from the record, which does not name spills:
+
+- It was the eighth of 20 `put`s of 5 MiB. The store had room for the last 18, and then spilled nothing for 7 s.
+- Exactly six values were spilled between two samples, 0.8 s before the damage and 0.9 s after. Oldest first, it was the sixth.
+- A quarter of that store is four values, so the fifth and sixth did not linger, and their mirrors had to be read from the disk.
+
+On real processes with those sizes, a node that was paused for 0.7 s around such a burst left the first four values readable after damage, and the rest lost. With no pause none was lost.
+
+Nothing was found when two nodes shared a disk that mirrors had filled and one needed room for results, or in draining a node with the mirrors of 60,000 small `put`s. If their driver is paused, that drain now waits for its verdict: 19 s instead of none.
+
+Behind a link of 20 Mbit/s, calls with an argument of 200 kB took 0.3 to 0.8 s instead of 0.08 s while a mirror of 140 MB was on its way. Once dropped, that value was reclaimed within 14 s.
+
+The changed tests, judged by reading, by somebody who did not change them:
+
+| Test | Verdict |
+|---|---|
+| The four with `with_only_copy_spilled` | As strict. The first still requires the error, which shows that the shared setting leaves no sound mirror. |
+| `a_task_whose_input_has_rotted_fails` | As strict. |
+| `what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes` | As strict about the owner's one spill. It does not pin which of its three timings has a mirror. |
+| `faulty_driver`, with `get`, `future` or a `put` | As strict or more. |
+| `faulty_driver`, with `task` | Weaker. A mirror's download may use up a `-once` fault, and the 5 s of `read-error` may pass before the node has joined. The task's own download may then meet no fault, and the test would not notice. |

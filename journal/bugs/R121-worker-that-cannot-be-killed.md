@@ -26,3 +26,7 @@ A node that stops still waits for such a worker.
 ## Tests
 
 `test_tasks_finish_elsewhere_when_their_workers_are_stuck_on_their_nodes_disk` and `test_a_time_limit_ends_a_task_that_is_stuck_on_a_disk`, in `tests/bugs/test_core_under_faults.py`.
+
+## Review
+
+Nothing was found with a written-off worker that had inputs, borrowed handles, a `put` and a child. The disk was thawed after its job had ended, and after its node had been declared dead and had rejoined. The node lived, ran tasks, and emptied its store.

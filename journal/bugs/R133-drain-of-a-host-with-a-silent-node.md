@@ -23,3 +23,7 @@ So the command also fails, until the head forgets that node, if it cannot reach 
 ## Tests
 
 `test_draining_a_host_does_not_succeed_while_one_of_its_nodes_will_take_tasks_again` in `tests/bugs/test_operators_procedures.py`.
+
+## Review
+
+Nothing was found. The command succeeded for a host whose node had rejoined after a verdict, and for one whose node had been killed and restarted on the same port.

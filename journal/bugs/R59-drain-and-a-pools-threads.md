@@ -48,3 +48,8 @@ A third has been mended since: a drain that runs out of time now exits with 1. `
 
 Nothing was found with open thread pools, process pools, joblib pools or executors; with threads that submit tasks, read results, import the driver's modules or print; with no head; or with a fork server that was stopped or killed.
 A pool's finalizers ran beside another job's paused driver, its `shutdown` waited for a draining worker's thread, and what that worker owned stayed readable.
+
+## Review of the exit status
+
+`test_a_node_leaves_nothing` is as strict as before, in the judgement of somebody who did not change it. It still requires one exact status for each ending, and its checks of what is left behind are unchanged.
+Its task never finishes, so the 0 that it used to require reported a drain that had not happened.

@@ -27,3 +27,7 @@ with it and leaves no checkpoint, so the later calls are still submitted, but ra
 
 The case is as strict as it was. It still compares the exact count of steps with those that had begun before the cancel, and it fails for the bug. With one worker it passed only because the later calls raised.
 What is given up is that no case now shows a cancelled task's `Executor(1)`.
+
+## Review of the fix
+
+Nothing was found with a cancelled task whose `finally` submits children with no, one or several results.
