@@ -59,8 +59,6 @@ class Changes(NamedTuple):
     """The modules to import before a task can start threads, and whether each had followed a change."""
     spared: tuple[str, ...] = ()
     """The modules that a worker does not import for the sake of a patch."""
-    before_threads: tuple[str, ...] = ()
-    """Those of them that a task's code may import."""
 
 
 inherited: Changes | None = None
@@ -222,9 +220,7 @@ class Caller:
             for patch in new:
                 _count_version(patch)
             if not any(it.name in unmentioned and _is_too_costly(it.name) for it in new):
-                plugged = {name for name, it in patches.items() if it.modules - {name[0]}}
                 self._unmentioned = unmentioned
-                self._is_holding_back |= bool(unmentioned & plugged)
                 return patches, refused
 
     def _reader(self, heap: Heap) -> Callable[[Name, list[int]], bool]:
@@ -259,7 +255,7 @@ class Caller:
                 unread |= patch.modules - {name[0]}
             else:
                 read.update(patch.modules, *(it.modules for it in patch.needs))
-        return unread - read
+        return {it for it in unread - read if not self.reach.may_import(it)}
 
     def _publish(self) -> None:
         before, records = inherited or Changes(0, (), {}, {}, {}), _modules.records.copy()
@@ -272,16 +268,15 @@ class Caller:
         reached = (it for it in _heap.roots.copy() if it in users and self.reach.is_reached(it))
         first = {name: records[name].follows_a_change for name in reached}
         spared = tuple(sorted({*before.spared, *self._spared()}))
-        late = tuple(sorted({*before.before_threads, *filter(self.reach.may_import, spared)}))
         if (final, earlier, draws) == (before.final, before.earlier, before.draws):
             group = before.group
         else:
             of_imports = sorted((name, sorted(it.key for it in each)) for name, each in earlier.items())
-            group = int(checksum(repr((sorted(keys), of_imports, draws, spared, late)).encode())[:16], 16)
+            group = int(checksum(repr((sorted(keys), of_imports, draws, spared)).encode())[:16], 16)
         if not group:
             self.changes = None
         elif self.changes is None or (self.changes.group, self.changes.first) != (group, first):
-            self.changes = Changes(group, final, earlier, draws, first, spared, late)
+            self.changes = Changes(group, final, earlier, draws, first, spared)
 
 
 caller: Caller | None = None
@@ -382,7 +377,7 @@ def enter_group(*fields: object) -> None:
             )
         _modules.watch()
         _task_imports.Drawing(changes.draws).go_first()
-        _patching.enter(changes.final, changes.earlier, changes.spared, changes.before_threads)
+        _patching.enter(changes.final, changes.earlier, changes.spared)
         _globals.forget_imports()
         inherited = changes
     for name in changes.first:

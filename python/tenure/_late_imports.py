@@ -238,10 +238,6 @@ def _being_iterated(holders: list[Any]) -> set[int]:
     }
 
 
-def is_iterated(sets: list[Any]) -> bool:
-    return bool(sets) and any(type(it) is type(iter(set())) for it in gc.get_referrers(*sets))
-
-
 def _has_few_containers(table: object) -> bool:
     """Each is saved apart, which would take seconds in every worker for a table of rows."""
     found = [table]

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
-from tenure import _deferred, _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
+from tenure import _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
 from tenure._edits import Difference, Edit, Heap, Left
 from tenure._native import ObjectRef, checksum
 from tenure._reach import uses_in
@@ -408,7 +408,6 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
         self.modules: set[str] = set()
-        self._shapes: dict[int, tuple[type, tuple[str, int]]] = {}
 
     def persistent_id(self, obj: Any) -> bytes | None:
         if id(type(obj)) in _heap._SIMPLE:
@@ -418,27 +417,19 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             reference = "refused", refusal
         elif self._writer.difference.is_sent_by_address(obj) and id(obj) not in self._writer.copied:
             self.note_model(obj)
-            reference = "original", (address := _address_of(_heap.originals[id(obj)])), *self._shapes_of(obj)
+            reference = "original", (address := _address_of(_heap.originals[id(obj)]))
             self.modules.add(address[0][1])
         elif (name := _name_in_an_unfinished_import(obj)) is not None:
-            reference = "named", name, *self._shapes_of(obj)
+            reference = "named", name
             self.modules.add(name[0])
         elif type(obj) is dict and _is_namespace(obj):
-            reference = "namespace", obj["__name__"], *self._shapes_of(obj)
-            self.modules.add(obj["__name__"])
+            reference = "namespace", obj["__name__"]
         elif (shared := self._writer.shared.get(id(obj))) is not None:
             self.needs[shared[0].key] = shared[0]
             reference = "new", (shared[0].key, shared[1])
         elif (stand_in := self._writer.heap.stand_in_for(obj)) is not None:
             reference = "refused", stand_in
         return None if reference is None else pickle.dumps(reference)
-
-    def _shapes_of(self, value: Any) -> Iterator[tuple[str, int]]:
-        """For a stand-in: its own, and its instances'."""
-        for kind in (type(value), value) if issubclass(type(value), type) else (type(value),):
-            if id(kind) not in self._shapes:
-                self._shapes[id(kind)] = kind, (*_deferred.shape_of(kind),)
-            yield self._shapes[id(kind)][1]
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -464,14 +455,12 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         _quoted.note(function)
         make, arguments, state, *rest = self._dynamic_function_reduce(function)
         if is_of_a_module:
-            make = _deferred.make_function
-            arguments = function.__code__, function.__globals__, function.__closure__
+            make, arguments = _make_function, (function.__code__, function.__globals__, function.__closure__)
             state[1].update(__globals__={}, __closure__=None)
         elif is_scripts:
             self._script.update(arguments[1])
             arguments = arguments[0], self._script, *arguments[2:]
-        is_mentioned = self._writer.room == math.inf  # Or workers would import a plugin for its lambda.
-        if _pickling.reach is not None and (is_mentioned or not is_of_a_module):
+        if _pickling.reach is not None:
             _pickling.reach.note(function, is_by_value=True)
         return make, arguments, state, *rest
 
@@ -479,6 +468,10 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
 def _is_namespace(value: dict[Any, Any]) -> bool:
     name = value.get("__name__")
     return type(name) is str and name in _heap.roots and vars(_heap.roots[name]) is value
+
+
+def _make_function(code: Any, namespace: dict[str, Any], closure: Any) -> FunctionType:
+    return FunctionType(code, namespace, None, None, closure)
 
 
 def _fill_cell(cell: CellType, state: dict[str, object]) -> None:

@@ -5,7 +5,6 @@ as each of its imports begins.
 """
 
 import contextlib
-import functools
 import importlib
 import io
 import operator
@@ -16,7 +15,7 @@ from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
 from typing import Any, cast
 
-from tenure import _deferred, _edits, _globals, _heap, _late_imports, _modules, _patches, _task_imports
+from tenure import _edits, _globals, _heap, _late_imports, _modules, _patches, _task_imports
 from tenure._edits import Edit, Heap, Left
 from tenure._heap import ABSENT, Form, State
 from tenure._patches import Address, Name, Patch, Refused
@@ -47,9 +46,7 @@ final: Patches = ()
 earlier: dict[str, Patches] = {}
 """By module, what the caller's import found, if that differs."""
 spared: set[str] = set()
-"""The modules that only unread variables refer to. Their objects are `_deferred`."""
-_before_threads: set[str] = set()
-"""Those that a task may import by name. Beside a thread, an import cannot have the patches of its time."""
+"""The modules that only unread variables refer to. An import may take a lock, or submit tasks without end."""
 _targets: list[Patches] = []
 """Those of the imports that are under way."""
 _applied: dict[str, tuple[Patch, Steps]] = {}
@@ -58,12 +55,8 @@ _suspended: dict[str, Steps] = {}
 """What tasks had made of a patch's objects when it was undone."""
 _loaded: dict[str, tuple[Steps, dict[int, object]]] = {}
 _loading: set[str] = set()
-_stand_ins: dict[bytes, object] = {}
-"""By reference, so that one object stays one."""
 _misfits: dict[str, dict[int, object]] = {}
 """By a patch's key, the `id` of each array that has another shape here, and the caller's array."""
-_with_stand_ins: set[str] = set()
-"""The keys of the patches that may have some."""
 
 
 # Around an import
@@ -78,11 +71,8 @@ class Import:
         self._outer = list(vars(_importing).setdefault("stack", []))
         self._has_target = False
         self._unseen: list[Name] = []
-        self._registries: Steps = []
-        """What puts back the holders of its objects' stand-ins, to which it would add those objects again."""
 
     def begin(self) -> None:
-        _refuse_if_a_set_is_iterated(self._name)
         _importing.stack = [*self._outer, self._name]
         if is_of_a_pool:
             self._go_back()
@@ -98,7 +88,6 @@ class Import:
             return
         if not is_of_a_pool and _late_imports._has_other_threads():  # They would see the earlier values.
             self._unseen = [it.name for it in (*_target(), *target) if it.key in others]
-            self._registries = _undoing([it for key in _waiting_for(name) for it in _loaded[key][0]])
             return
         self._has_target = True
         _targets.append(target)
@@ -117,7 +106,6 @@ class Import:
         _importing.stack = self._outer
         if self._has_target:
             _targets.pop()
-        _apply_all(self._registries)
         _catch_up()
 
 
@@ -171,18 +159,12 @@ def compare_with_sources() -> None:
 # The worker's side
 
 
-def enter(
-    patches: Patches,
-    of_imports: dict[str, Patches],
-    unneeded: Iterable[str],
-    before_threads: Iterable[str] = (),
-) -> None:
+def enter(patches: Patches, of_imports: dict[str, Patches], unneeded: Iterable[str]) -> None:
     """Once for each worker, before any task has run."""
     global final
     final = patches
     earlier.update(of_imports)
     spared.update(unneeded)
-    _before_threads.update(before_threads)
     if patches or of_imports:
         _heap.kept = {key: it for key, (it, _) in _heap.read(_heap.loaded_roots().values()).items()}
     if handles := [it for each in (patches, *of_imports.values()) for patch in each for it in patch.handles]:
@@ -190,13 +172,6 @@ def enter(
 
         _session.client().note_group_handles(handles)
     _catch_up()
-
-
-def prepare_for_threads() -> None:
-    for promise in [it for it in _deferred.promises if it.module in _before_threads]:
-        _before_threads.discard(promise.module)
-        with contextlib.suppress(Exception, SystemExit):  # A task that uses the stand-in gets that error.
-            promise.keep()
 
 
 def keys_of(patches: Patches) -> set[str]:
@@ -240,14 +215,11 @@ def _catch_up() -> None:
             undo = _undoing(steps)
             _apply_all(steps)
         _applied[patch.key] = patch, undo
-        if patch.key in _with_stand_ins:  # A loop keeps its place in a refilled dict only if it has no gaps.
-            _apply_all(_undoing(steps))
         if is_first and not is_of_a_pool and patch.key in keys_of(final):
             _settle(steps)
     for key in _misfits.keys() & _applied.keys():
         _replace_misfits(_applied[key][0], _misfits[key])
-    if _keep_promises() or stale:
-        _apply_all(_replacing(_holders_in(_with_stand_ins.copy()), _deferred.arrived))
+    if stale:
         _clear_dispatch_caches()
         _modules.look({module for module, _ in stale})
     if is_of_a_pool:
@@ -258,23 +230,6 @@ def _let_go_of_originals() -> None:
     """Once no address is left to follow. A file that a call drops is to be closed, and a table freed."""
     if _heap.kept and all(it.key in _loaded for each in (final, *earlier.values()) for it in each):
         _heap.kept = {key: it for key, it in _heap.kept.copy().items() if type(it) is FunctionType}
-
-
-def _keep_promises() -> bool:
-    """Those whose modules have been imported. True if there were any."""
-    for promise in [it for it in _deferred.promises if it.module in _heap.roots and not _loading]:
-        with contextlib.suppress(Exception):  # A task that uses the stand-in gets that error.
-            promise.keep()
-    count = len(_deferred.promises)
-    _deferred.promises[:] = [it for it in _deferred.promises if not it.is_kept]
-    return count != len(_deferred.promises)
-
-
-def _holders_in(keys: Iterable[str]) -> list[Any]:
-    """All that these patches have changed or made."""
-    loaded = [_loaded[key] for key in keys if key in _loaded]
-    found = (it for steps, memo in loaded for it in (*(own for own, _ in steps), *memo.values()))
-    return list(filter(_is_open, map(_deferred.arrived, found)))
 
 
 def _is_open(value: object) -> bool:
@@ -305,22 +260,6 @@ def _replace_misfits(patch: Patch, arrays: dict[int, object]) -> None:
         steps = _replacing((it for it, _ in holders), lambda it: arrays.get(id(it), it))
     _applied[patch.key][1][:0] = _undoing(steps)
     _apply_all(steps)
-
-
-def _waiting_for(module: str) -> list[str]:
-    """The keys of the applied patches that may have stand-ins for its objects."""
-    applied = (it for key, (it, _) in _applied.copy().items() if key in _with_stand_ins)
-    return [it.key for it in applied if module in it.modules and module not in _heap.roots]
-
-
-def _refuse_if_a_set_is_iterated(module: str) -> None:
-    """An object has another place in a set than its stand-in had, so the loop would skip or repeat items."""
-    for key in _waiting_for(module):
-        if _late_imports.is_iterated([it for it in _holders_in([key]) if issubclass(type(it), set)]):
-            raise RuntimeError(
-                f"This worker cannot import {module} during a loop over {'.'.join(_applied[key][0].name)}, "
-                f"a set that has objects of that module. Import {module} in the task's own code."
-            )
 
 
 def _has_opaque_edits(patch: Patch) -> bool:
@@ -365,10 +304,8 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
     if patch.key not in _loaded:
         _loading.add(patch.key)
         try:
-            needed = _before_threads if _late_imports._has_other_threads() else set()
-            if absent := (spared & patch.modules) - needed - sys.modules.keys():
-                _with_stand_ins.add(patch.key)
-                with contextlib.suppress(Exception), _deferred.storing():  # A reducer may need a real class.
+            if absent := (spared & patch.modules) - sys.modules.keys():
+                with contextlib.suppress(Exception):  # A copy of an instance needs its class.
                     _loaded[patch.key] = _unpickle(patch, absent)
             if patch.key not in _loaded:
                 _loaded[patch.key] = _unpickle(patch, set())
@@ -382,29 +319,25 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
 def _unpickle(patch: Patch, absent: set[str]) -> tuple[Steps, dict[int, object]]:
     """The objects of the `absent` modules become stand-ins."""
 
-    class Unpickler(_deferred.Unpickler if absent else pickle.Unpickler):  # type: ignore[misc]
+    class Unpickler(pickle.Unpickler):
         def persistent_load(self, reference: bytes) -> object:
-            how, what, *shapes = pickle.loads(reference)
+            how, what = pickle.loads(reference)
             if how == "new":
-                shared = _load(next(it for it in patch.needs if it.key == what[0]))[1][what[1]]
-                _with_stand_ins.update([patch.key] if what[0] in _with_stand_ins else [])
-                return _deferred.arrived(shared)
+                return _load(next(it for it in patch.needs if it.key == what[0]))[1][what[1]]
+            if how == "namespace":
+                return vars(importlib.import_module(what))
             if how == "refused":
                 return what
-            module = what if how == "namespace" else what[0] if how == "named" else what[0][1]
-            if module not in absent:
-                return _find(how, what)
-            if reference not in _stand_ins:
-                own, *instances = map(_deferred.Shape._make, shapes)
-                promise = _deferred.Promise(module, functools.partial(_find, how, what), *instances)
-                _stand_ins[reference] = _deferred.stand_in(own, promise)
-            return _stand_ins[reference]
+            if (module := what[0] if how == "named" else what[0][1]) in absent:
+                why = f"it has an object of {module}, and the code of no task mentions either by name"
+                return Refused(".".join(patch.name), why)
+            return _resolve(what) if how == "original" else super().find_class(*what)
 
         def find_class(self, module: str, name: str) -> Any:
             return patch.handles.__getitem__ if name == "handle_at" else super().find_class(module, name)
 
     unpickler = Unpickler(io.BytesIO(patch.data))
-    steps = [(_deferred.real(own), Edit(*edit)) for own, *edit in unpickler.load()]
+    steps = [(own, Edit(*edit)) for own, *edit in unpickler.load()]
     for _, edit in steps:
         for values in (edit.attributes, edit.entries):
             _globals.move_paths(values, patch.callers_file, patch.name[0])
@@ -418,12 +351,6 @@ def _is_a_misfit(own: Any, edit: Edit) -> bool:
     if edit.contents is None or type(own) is not getattr(sys.modules.get("numpy"), "ndarray", None):
         return False
     return bool((own.shape, own.dtype) != (edit.contents[0].shape, edit.contents[0].dtype))
-
-
-def _find(how: str, what: Any) -> object:
-    if how == "named":
-        return operator.attrgetter(what[1])(importlib.import_module(what[0]))
-    return vars(importlib.import_module(what)) if how == "namespace" else _resolve(what)
 
 
 def _refusing(name: Name, why: str) -> Steps:
@@ -515,8 +442,7 @@ def _apply(own: Any, edit: Edit) -> None:
             elif (namespace := _heap.namespace_of(own)) is not None:
                 namespace.pop(name) if it is ABSENT else namespace.update({name: it})
     if edit.items is not None or edit.entries or edit.deleted_keys or edit.order:
-        with _deferred.storing():
-            _apply_to_collection(own, edit)
+        _apply_to_collection(own, edit)
     if edit.contents is not None:
         _fill(own, edit.contents[0])
 

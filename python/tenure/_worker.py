@@ -28,7 +28,6 @@ from tenure import (
     _loaded,
     _main_module,
     _output,
-    _patching,
     _pool,
     _session,
     _signals,
@@ -257,8 +256,6 @@ def _trace_descent_of_threads() -> None:
 
     @functools.wraps(start)
     def start_for_this_task(thread: threading.Thread) -> None:
-        if not thread.name.startswith("tenure-"):
-            _patching.prepare_for_threads()
         turn, run = Worker.turn_of_thread(), thread.run
 
         def run_for_this_task() -> None:

@@ -143,3 +143,15 @@ def test_a_view_of_a_changed_array_is_not_stale(site, size):
         report(run(lambda: case.HEAD.tolist(), timeout=80))
         """
     assert site.start(program).read(180) in ([5], "error")
+
+
+@pytest.mark.parametrize("answer", ["library", "subclasses"])
+def test_a_task_that_reads_no_registry_and_imports_nothing_has_a_plugins_other_effects(site, answer):
+    """So there is no later moment at which a worker could import the plugin."""
+    registry = f"import importlib, mimetypes, registry\n{REGISTRY}def main(): return {ANSWERS[answer]}"
+    site.write("home/job/registry.py", registry)
+    site.write("home/job/usd.py", PLUGIN)
+    site.add_nodes()
+    driver = site.start("import registry, usd\nreport([run(registry.main, timeout=80), registry.main()])")
+    tasks, own = driver.read(180)
+    assert tasks == own, driver.output()
