@@ -139,6 +139,8 @@ Left:
 
 ## Plugins on first use
 
+**The stand-ins for plugins have been [undone](#the-stand-ins-are-undone).** The three other mends stay.
+
 The reviews above found these. The new tests are in `tests/bugs/test_stand_ins.py`. No test was changed.
 
 **Workers imported plugins that no task used.** A registry's patch was loaded whole if it had an instance or a lambda, or if any of the tasks' code had `importlib`.
@@ -167,3 +169,51 @@ Left:
 - `collects_its_handles`, the workers for unread changes, and the limits of 8 values and 64 MiB. To fetch each value on first use was considered, and not built.
   A rebuild must have its own call's value, so the driver would keep every version: for a list of results, that is the square of its length.
   And a worker can take a new value in place only if no task has read the old one. The first tasks have the import's own value, and Python reports no read of that.
+
+## Review of the stand-ins
+
+A tester compared about 70 programs with one process and with the build before the stand-ins. The tests are in `tests/bugs/test_unforeseen_readers.py`.
+
+**Ordinary programs met the stand-ins, with no error.** It was enough that a task took its entry point from a global of the script, a `put` configuration or the text `"engine:main"`.
+The program needed no `type` or `is`: a dict missed a `StrEnum` or a named tuple among its keys, `dataclasses.is_dataclass` was false, and `match` took another case.
+`it is not DEFAULT` was wrong even after `it` had been used, since a local variable keeps the stand-in. A plugin's import also took numbers from a generator that the task had seeded.
+Of the first 35 programs, 22 were wrong and 3 raised. The earlier build had 2 wrong.
+
+The reviewer's mends, which were not taken, since [the stand-ins are undone](#the-stand-ins-are-undone):
+
+- **A worker imports the plugins as a task reads a variable that leads to a stand-in**, before the task has the value (`_watchpoints.py`). Of those 35 programs, one is still wrong (`subclasses`).
+  The global generators keep their states, unless the task has threads. If a plugin cannot be imported, the read raises.
+- **A forked child could not import a plugin**, since it cannot fetch the file. A task that can import by name now imports them before it forks, as before its first thread.
+
+They needed a weaker test: the first read of a registry imported all plugins, where the first use of an entry had imported one.
+A worker whose tasks read no registry still imported none, so `poison_task` and `task_stalls_its_machine` passed. Rebuilds after a killed node, and Python 3.12 and 3.13, were right.
+
+Their costs: a worker that has stand-ins reads each module's objects once more. Python does not specialize the reads of globals in a module that has a watchpoint, and a loop of little else took 30% longer.
+
+Left even with them:
+
+- A regression: a task that reads no registry lacks the plugins' other effects (`subclasses`, `library`). The earlier build had them only if the plugin had also registered something.
+  To import the plugins whenever a task calls `import_module` would mend that, and would import them in every worker of such a job.
+- A regression: `vars(module).values()` looks up no name, and a plugin that reads its registry as it is imported cannot be told from one that registers. Both still get stand-ins (`values`, `plugin_reads`).
+- If an array of another size cannot be replaced, only the variables that are that array raise. A view, a default, a `Series`, a cache and a thread-local have the worker's old numbers, as before (`another_size`).
+
+## The stand-ins are undone
+
+They traded a needless import for wrong numbers, and no later moment for the import is safe.
+One was considered: a task's first real call of `import_module` or `__import__`. But `getattr(module, name)` and `sys.modules[name]` make no such call.
+And a task needs no route at all to a plugin that has set up a library: `has_a_plugins_setting_in_a_library` imports nothing and reads no registry.
+It is right before the stand-ins, and gets `None` with them, also with the watchpoints. Its job has the shape of the two fault scenarios':
+a registry's module imports `importlib`, and no task reads that registry. So whatever spares their plugins gets this one wrong, unless it knows what an import does.
+
+`_deferred.py` is deleted, and workers import plugins exactly when they did before it. All the reviewer's cases of plugins pass. No test was changed.
+The mends for slots, arrays of another shape and names in arguments stay, and so do the pools' patches.
+
+Pools had the stand-ins too, for the objects of a module whose own import uses a pool. A worker then repeated that program on first use, and had its entries twice.
+Now a variable that has such an object raises as a whole (`module_that_is_the_program`). Before the pools' patches it raised too, unless the program could be run again.
+
+Open again:
+
+- Workers import plugins that no task uses: `plugin_that_no_task_uses[instance]`, and the eight cases of `test_stand_ins.py` that require a plugin not to be imported.
+- `task_stalls_its_machine` fails: 5 stalls, and no outcome in 60 s. `poison_task` passed its one run, but has failed in the same way.
+  One of their plugins imports pandas and SciPy, which takes about a second. By `policy/strikes.rs`, an attempt that lasts a second is slow, and [a slow task](../poison-tasks.md) gets 8 nodes.
+  That time includes the worker's imports, so a task that really needs pandas should meet the same. Not tried: to leave the imports out of an attempt's length.

@@ -305,6 +305,8 @@ def _load(patch: Patch) -> tuple[Steps, dict[int, object]]:
         _loading.add(patch.key)
         try:
             if absent := (spared & patch.modules) - sys.modules.keys():
+                if is_of_a_pool:  # Its calls may read any variable, and `type` does not ask a stand-in.
+                    raise ImportError(f"it has an object of {min(absent)}, which no worker may import")
                 with contextlib.suppress(Exception):  # A copy of an instance needs its class.
                     _loaded[patch.key] = _unpickle(patch, absent)
             if patch.key not in _loaded:

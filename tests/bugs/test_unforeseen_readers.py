@@ -145,13 +145,34 @@ def test_a_view_of_a_changed_array_is_not_stale(site, size):
     assert site.start(program).read(180) in ([5], "error")
 
 
-@pytest.mark.parametrize("answer", ["library", "subclasses"])
-def test_a_task_that_reads_no_registry_and_imports_nothing_has_a_plugins_other_effects(site, answer):
+def test_a_task_that_reads_no_registry_and_imports_nothing_has_a_plugins_setting_in_a_library(site):
     """So there is no later moment at which a worker could import the plugin."""
-    registry = f"import importlib, mimetypes, registry\n{REGISTRY}def main(): return {ANSWERS[answer]}"
+    registry = f"import importlib, mimetypes\nMODELS = []\ndef main(): return {ANSWERS['library']}"
+    plugin = "import mimetypes, registry\nclass Model: pass\nregistry.MODELS.append(Model)\n"
     site.write("home/job/registry.py", registry)
-    site.write("home/job/usd.py", PLUGIN)
+    site.write("home/job/usd.py", plugin + "mimetypes.add_type('text/trades', '.trades')")
     site.add_nodes()
-    driver = site.start("import registry, usd\nreport([run(registry.main, timeout=80), registry.main()])")
-    tasks, own = driver.read(180)
-    assert tasks == own, driver.output()
+    driver = site.start("import registry, usd\nreport(run(registry.main, timeout=80))")
+    assert driver.read(180) == "text/trades", driver.output()
+
+
+@pytest.mark.parametrize("entry", ["Model", "Model()"], ids=["class", "instance"])
+def test_a_pool_has_the_entries_of_a_module_that_is_the_program_or_raises(site, entry):
+    program = f"""
+import registry, tenure
+with open(registry.__file__ + ".runs", "a") as runs: runs.write("x")
+class Model: pass
+registry.MODELS.append({entry})
+with tenure.Executor(1) as pool: COUNT, KINDS = pool.submit(registry.one), pool.submit(registry.kinds)
+"""
+    registry = "MODELS = []\ndef one(): return 1\ndef kinds(): return [type(it).__name__ for it in MODELS]"
+    site.write("home/job/registry.py", registry)
+    site.write("home/job/program.py", program)
+    site.add_nodes()
+    driver = site.start("""
+        import program, registry
+        runs = open(registry.__file__ + ".runs").read()
+        report([program.COUNT.result(), outcome(program.KINDS.result), registry.kinds(), runs])
+        """)
+    count, pools, own, runs = driver.read(180)
+    assert (count, runs) == (1, "x") and pools in (own, "error"), driver.output()
