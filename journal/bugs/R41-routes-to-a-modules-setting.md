@@ -209,7 +209,8 @@ a registry's module imports `importlib`, and no task reads that registry. So wha
 The mends for slots, arrays of another shape and names in arguments stay, and so do the pools' patches.
 
 Pools had the stand-ins too, for the objects of a module whose own import uses a pool. A worker then repeated that program on first use, and had its entries twice.
-Now a variable that has such an object raises as a whole (`module_that_is_the_program`). Before the pools' patches it raised too, unless the program could be run again.
+Now a variable that has such an object raises as a whole (`module_that_is_the_program`). Before the pools' patches, workers repeated the program too, without end on a cluster.
+The price is an error where that repetition was harmless.
 
 Open again:
 

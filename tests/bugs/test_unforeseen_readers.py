@@ -163,7 +163,8 @@ import registry, tenure
 with open(registry.__file__ + ".runs", "a") as runs: runs.write("x")
 class Model: pass
 registry.MODELS.append({entry})
-with tenure.Executor(1) as pool: COUNT, KINDS = pool.submit(registry.one), pool.submit(registry.kinds)
+if open(runs.name).read() == "x":  # Or a worker that repeated this would start others without end.
+    with tenure.Executor(1) as pool: COUNT, KINDS = pool.submit(registry.one), pool.submit(registry.kinds)
 """
     registry = "MODELS = []\ndef one(): return 1\ndef kinds(): return [type(it).__name__ for it in MODELS]"
     site.write("home/job/registry.py", registry)
