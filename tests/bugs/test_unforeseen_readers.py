@@ -160,7 +160,7 @@ def test_a_task_that_reads_no_registry_and_imports_nothing_has_a_plugins_setting
 def test_a_pool_has_the_entries_of_a_module_that_is_the_program_or_raises(site, entry):
     program = f"""
 import registry, tenure
-with open(registry.__file__ + ".runs", "a") as runs: runs.write("x")
+with open("{site.root}/runs", "a") as runs: runs.write("x")
 class Model: pass
 registry.MODELS.append({entry})
 if open(runs.name).read() == "x":  # Or a worker that repeated this would start others without end.
@@ -172,7 +172,7 @@ if open(runs.name).read() == "x":  # Or a worker that repeated this would start 
     site.add_nodes()
     driver = site.start("""
         import program, registry
-        runs = open(registry.__file__ + ".runs").read()
+        runs = open(program.runs.name).read()
         report([program.COUNT.result(), outcome(program.KINDS.result), registry.kinds(), runs])
         """)
     count, pools, own, runs = driver.read(180)
