@@ -17,7 +17,7 @@ use std::time::Duration;
 use crate::context::{Context, Services, Signal};
 use crate::locator::Asker;
 use crate::owner::{may_return, send_acknowledgements};
-use crate::store::{Taker, Unavailable};
+use crate::store::{Store, Taker, Unavailable};
 use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER, TICK};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
@@ -109,6 +109,8 @@ struct Read {
     /// The first error. A `wait` reports none.
     failure: Option<Arc<Failure>>,
     opened: Time,
+    /// When it was opened, or a value last arrived.
+    progressed: Time,
     not_before: Time,
     /// For each owner to be asked after, one of its results that has been located. `None` if there will be none.
     witnesses: Option<Map<OwnerId, u32>>,
@@ -161,6 +163,7 @@ impl Reads {
             short: enough,
             failure: None,
             opened: now,
+            progressed: now,
             not_before: now,
             witnesses: may_outlast_owner.then(Map::default),
         };
@@ -212,6 +215,16 @@ impl Reads {
         Some(read.short > 0 && on_their_way.take(read.short).count() == read.short)
     }
 
+    /// When a read was opened, or bytes last arrived for it.
+    pub fn progressed(&self, id: ReadId, store: &Store) -> Option<Time> {
+        let read = self.open.get(&id)?;
+        let downloads = read.items.iter().filter_map(|&(result, ref progress)| match *progress {
+            Progress::Fetching(checksum) => store.progressed(CopyId { result, checksum }),
+            Progress::Locating { .. } | Progress::Ready(_) => None,
+        });
+        downloads.chain([read.progressed]).max()
+    }
+
     pub fn opened(&self, id: ReadId) -> Option<Time> {
         Some(self.open.get(&id)?.opened)
     }
@@ -242,6 +255,9 @@ impl Reads {
             return services.store.unpin_if_acquired(extent);
         };
         read.fetching -= 1;
+        if extent.is_ok() {
+            read.progressed = services.cx.now;
+        }
         let failure = read.on_fetched(item, extent, services).err();
         self.end_if_done(item.read, failure, services);
     }

@@ -111,6 +111,9 @@ pub const DISK_PATIENCE: Duration = millis(8_000);
 /// is not full of the store's own copies, is waited for as long.
 pub const DISK_OUTAGE_LIMIT: Duration = millis(300_000);
 
+/// Spare and second copies give way to those who wait for such a disk only after this long, which is in time for them.
+pub const WRITE_FAULT_LASTS_AFTER: Duration = millis(270_000);
+
 /// A worker waits only this long to write to such a disk, since its task can run on another node.
 pub const WORKER_DISK_OUTAGE_LIMIT: Duration = millis(30_000);
 

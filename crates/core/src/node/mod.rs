@@ -523,7 +523,7 @@ impl Node {
         for process in self.runner.overdue_workers(now) {
             self.hurry_for(process, |_, _| true);
         }
-        self.runner.enforce_time_limits(gap, &self.reads, &mut self.services.cx);
+        self.runner.enforce_time_limits(gap, &self.reads, &self.services.store, &mut self.services.cx);
         self.review_group_waits();
         self.descendants.tick(&self.owners, &mut self.services.cx);
         self.runner.retire_dismissed(&mut self.services.cx);

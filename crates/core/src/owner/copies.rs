@@ -140,7 +140,7 @@ pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services
     }
 }
 
-/// A copy on a disk that hangs is like one on a suspect. It stays listed, and the value is rebuilt if it is wanted and
+/// A copy on a disk that hangs, or fails to read it, is like one on a suspect. It stays listed, and the value is rebuilt if it is wanted and
 /// has no other. If it cannot be rebuilt, its readers wait.
 pub(super) fn set_stuck(
     books: &mut Books,
@@ -154,6 +154,10 @@ pub(super) fn set_stuck(
     };
     stored.set_stuck(node, is_stuck);
     books.waiters.wake(copy.result.seq);
+    // It may have become the first meanwhile, and a copy that is stuck cannot be adopted.
+    if !is_stuck && is_first(books, copy.result.seq, node) {
+        promote_next(books, copy.result.seq, &mut services.cx);
+    }
     if is_stuck {
         // It can spill nothing either, so the rebuild should run elsewhere.
         services.placement.policy.shun(node, services.cx.now);

@@ -5,7 +5,8 @@
 //! node is enough, since the result would be lost with its owner in any case.
 //!
 //! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
-//! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it.
+//! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
+//! and never for a fault of the disk that may pass.
 //!
 //! What becomes of it after the last hold is in `results/doubted.rs`.
 
@@ -196,6 +197,8 @@ pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services
     }
     let unwanted =
         books.precautions.efforts.get(&seq).filter(|it| it.heir.is_none()).and_then(|it| it.leaving);
+    let unwanted =
+        unwanted.filter(|&node| node != services.cx.me.node || !services.store.may_fault_pass(&services.cx));
     if let Some(leaving) = unwanted.filter(|&node| node != heir && !services.placement.is_draining(heir)) {
         books.results.free_copies(seq, |node| node == leaving, &mut services.cx);
     }
@@ -216,13 +219,18 @@ pub(super) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, services: 
     review(books, seq, services);
 }
 
-/// Gets a held result a second copy, if it needs one and has none. One that is being seen to is reviewed again later.
+/// Gets a held result a second copy, and a dropped one a copy here, if it needs one and has none. One that is being seen to is
+/// reviewed again later.
 fn review(books: &mut Books, seq: Seq, services: &mut Services) {
-    let Some(entry) = books.results.get(seq).filter(|entry| entry.holds > 0 && entry.needs_precaution())
-    else {
-        return;
-    };
+    let Some(entry) = books.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
     let stored = entry.stored().expect("it needs a precaution");
+    if entry.holds == 0 {
+        if !stored.copies.contains(&services.cx.me.node) && !books.precautions.efforts.contains_key(&seq) {
+            books.results.remind_holders(seq);
+            take(books, seq, None, services);
+        }
+        return;
+    }
     let (first, copy, is_finished) =
         (stored.copies[0], books.results.copy(seq, stored.checksum), entry.is_finished());
     if books.results.second(seq) == Some(first) {
@@ -245,6 +253,11 @@ fn review(books: &mut Books, seq: Seq, services: &mut Services) {
 
 pub(super) fn tick(books: &mut Books, services: &mut Services) {
     let now = services.cx.now;
+    for seq in books.results.take_unkept() {
+        if !books.precautions.efforts.contains_key(&seq) {
+            review_later(books, seq, now);
+        }
+    }
     while let Some(seq) = books.precautions.reviews.pop_due(now) {
         let due = books.precautions.efforts.get(&seq).filter(|effort| effort.review_at <= now);
         let Some(&Effort { awaited, .. }) = due else { continue };
@@ -272,6 +285,11 @@ fn keep(books: &mut Books, copy: CopyId, extent: Extent, services: &mut Services
 /// Returns whether there is one to ask.
 fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
     warn_once(books, seq, services);
+    // Only the owner's node can keep a dropped value.
+    if awaited.is_none() && !books.results.is_held(seq) {
+        review_later(books, seq, services.cx.now);
+        return false;
+    }
     let Services { cx, placement, .. } = services;
     let Some(task) = books.results.task_of(seq).and_then(|task| books.tasks.get(task)) else { return false };
     let Some(stored) = books.results.get(seq).and_then(Entry::stored) else { return false };

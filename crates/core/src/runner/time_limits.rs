@@ -3,6 +3,7 @@
 //! The clock runs from when the worker calls the function. Each retry gets a new worker, so a task would never succeed
 //! if slow imports counted against it. A rebuild has no limit, or a result that was once ready could be lost.
 //! The clock stops while only the runtime holds the task up, since a lost node or a busy one must use no retry.
+//! A download counts while its bytes arrive, or a loop of reads would never reach its limit.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use super::slots::Slots;
 use super::worker::{Doom, State, Worker};
 use crate::context::{Context, Signal};
 use crate::reads::{ReadId, Reads};
-use crate::timing::{OWN_PAUSE, PING_AFTER};
+use crate::store::Store;
+use crate::timing::{HICCUP, OWN_PAUSE, PING_AFTER};
 use crate::{ProcessId, RequestId, Time};
 
 /// The clock starts anyway if the worker has not loaded the function after this long.
@@ -32,32 +34,60 @@ impl Runner {
     }
 
     /// Call it on every tick, with the time since the last.
-    pub fn enforce_time_limits(&mut self, gap: Duration, reads: &Reads, cx: &mut Context) {
+    pub fn enforce_time_limits(&mut self, gap: Duration, reads: &Reads, store: &Store, cx: &mut Context) {
         // If the whole machine was paused, so was the task, and a paused node must cost only time.
         let paused = if gap >= OWN_PAUSE { gap } else { Duration::ZERO };
         for worker in self.pool.iter_mut().filter(|worker| worker.state == State::Busy) {
             let Some(limit) = time_limit(worker, &self.slots) else { continue };
-            let is_stopped = is_held_up(worker, &self.held_answers, reads)
-                || may_wait_for_driver(worker, &mut self.slots.leases, cx);
-            let paused = if is_stopped { gap } else { paused };
+            let held_for = if may_wait_for_driver(worker, &mut self.slots.leases, cx) {
+                Some(Duration::MAX)
+            } else {
+                held_up_for(worker, &self.held_answers, reads, store, cx.now)
+            };
+            // A wait is left out once it has lasted for a hiccup, and then from its start.
+            let paused = match held_for.filter(|&wait| wait >= HICCUP) {
+                Some(wait) if wait < HICCUP + gap => wait.max(gap),
+                Some(_) => gap,
+                None => paused,
+            };
             let deadline = worker.deadline.map_or(cx.now + LOADING_ALLOWANCE + limit, |it| it + paused);
             worker.deadline = Some(deadline);
-            if deadline <= cx.now {
+            let may_be_left_out = |wait| wait < HICCUP && wait > cx.now - deadline;
+            if deadline <= cx.now && !held_for.is_some_and(may_be_left_out) {
                 cx.signal(Signal::Kill(worker.id, Doom::TimedOut(limit)));
             }
         }
     }
 }
 
-/// Whether the task waits only for the runtime: for a lease, to have back what it has lent, or for results that have finished.
-fn is_held_up(worker: &Worker, held_answers: &[HeldAnswer], reads: &Reads) -> bool {
+/// `None` unless the task waits only for the runtime. For results that have finished, it is the time since any of their bytes
+/// arrived. A wait for a lease, or to have back what it has lent, is left out however short it is.
+fn held_up_for(
+    worker: &Worker,
+    held_answers: &[HeldAnswer],
+    reads: &Reads,
+    store: &Store,
+    now: Time,
+) -> Option<Duration> {
+    if !worker.lease_waits.is_empty() {
+        return Some(Duration::MAX);
+    }
     let id = |request: &RequestId| ReadId { process: worker.id, request: *request };
-    let is_answered = |read| held_answers.iter().any(|held| held.has_values_of(read));
-    let are_watches_finished = || {
-        !worker.watches.is_empty() && worker.watches.iter().all(|it| reads.has_finished(id(it)) == Some(true))
+    let for_values = |read| {
+        reads.has_finished(read).filter(|&has_finished| has_finished)?;
+        Some(now - reads.progressed(read, store)?)
     };
-    let is_held = |read| is_answered(read) || reads.has_finished(read).unwrap_or_else(are_watches_finished);
-    !worker.lease_waits.is_empty() || (!worker.reads.is_empty() && worker.reads.iter().map(id).all(is_held))
+    let for_read = |read| {
+        if held_answers.iter().any(|held| held.has_values_of(read)) {
+            Some(Duration::MAX)
+        } else if reads.has_finished(read).is_some() {
+            for_values(read)
+        } else {
+            worker.watches.iter().map(id).map(for_values).min()?
+        }
+    };
+    // `None` is the least, so one read that is not held up decides.
+    worker.reads.iter().map(id).map(for_read).min()?
 }
 
 /// Whether the task is blocked while its job's driver is silent. That holds up the driver's values, and every descendant's writes.

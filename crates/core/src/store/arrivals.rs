@@ -66,6 +66,8 @@ struct Arrival {
     /// Where it is going, while it has a download, and how much is there.
     into: Option<Extent>,
     filled: u64,
+    /// When bytes last arrived.
+    progressed: Time,
     /// The download that may be given up for a better source. That is done only once, so that it ends.
     divertible: Option<TransferId>,
     is_diverted: bool,
@@ -93,6 +95,7 @@ impl Arrival {
             hops: 0,
             into: None,
             filled: 0,
+            progressed: Time::default(),
             divertible: None,
             is_diverted: false,
             refused: None,
@@ -128,7 +131,7 @@ impl Arrivals {
         let Some(found) = shelf.copies.get_mut(copy) else { return };
         found.health.suspect(cx.now);
         let arrival = Arrival::new(found.extent.len, found.job);
-        if shelf.is_disk_hung {
+        if shelf.is_stuck(copy) {
             shelf.report_stuck(copy, cx);
         } else if let Entry::Vacant(vacant) = self.pending.entry(copy) {
             vacant.insert(arrival);
@@ -292,6 +295,7 @@ impl Arrivals {
         let running = self.downloads.get_mut(&transfer).expect("only a running download progresses");
         running.progressed = now;
         let arrival = self.pending.get_mut(&running.copy).expect("an arrival outlasts its download");
+        arrival.progressed = now;
         let more = filled - std::mem::replace(&mut arrival.filled, filled);
         if arrival.hops == 0 {
             self.meters.on_delivered(running.from, more, now);
@@ -520,6 +524,10 @@ impl Arrivals {
     /// `None` unless the copy is on its way.
     pub fn hops(&self, copy: CopyId) -> Option<u8> {
         self.pending.get(&copy).map(|arrival| arrival.hops)
+    }
+
+    pub fn progressed(&self, copy: CopyId) -> Option<Time> {
+        self.pending.get(&copy).map(|arrival| arrival.progressed)
     }
 
     pub fn is_downloading(&self) -> bool {

@@ -51,8 +51,8 @@ pub(super) struct Copy {
 pub(super) struct Copies {
     by_owner: Map<OwnerId, Owned>,
     shares: BTreeMap<JobId, Share>,
-    /// The cached and spare copies on the disk.
     cached_on_disk: Line,
+    spare_on_disk: Line,
 }
 
 /// Oldest first, each with its offset. An entry whose copy has gone or moved is skipped when it comes up.
@@ -75,11 +75,6 @@ struct Share {
 }
 
 impl Copy {
-    /// The kind of the line that it belongs in. On the disk, a spare copy gives way as a cached one does.
-    fn line_kind(&self) -> Kind {
-        if self.kind == Kind::Spare && self.extent.is_on_disk() { Kind::Cached } else { self.kind }
-    }
-
     /// Whether its spill must wait for the device.
     pub fn must_reach_device(&self) -> bool {
         self.is_kept || matches!(self.kind, Kind::Spare | Kind::Second)
@@ -154,10 +149,9 @@ impl Copies {
         }
     }
 
-    /// Puts a copy in line to leave shared memory, or the disk if it is only cached there.
+    /// Puts a copy in line to leave shared memory, or the disk if it is cached or spare.
     pub fn enqueue(&mut self, id: CopyId) {
-        let Some((extent, kind, job)) = self.get(id).map(|copy| (copy.extent, copy.line_kind(), copy.job))
-        else {
+        let Some((extent, kind, job)) = self.get(id).map(|copy| (copy.extent, copy.kind, copy.job)) else {
             return;
         };
         if !extent.is_on_disk() {
@@ -165,15 +159,15 @@ impl Copies {
             self.compact(&mut line, kind, self.shares[&job].count);
             line.push_back((id, extent.offset));
             *self.line(job, kind) = line;
-        } else if kind == Kind::Cached {
-            let mut line = std::mem::take(&mut self.cached_on_disk);
+        } else if matches!(kind, Kind::Cached | Kind::Spare) {
+            let mut line = std::mem::take(self.line_on_disk(kind));
             // Counting the copies means visiting every owner, so it is done only when the line would grow.
             if line.len() == line.capacity() {
                 self.compact(&mut line, kind, self.len());
                 line.reserve(line.len());
             }
             line.push_back((id, extent.offset));
-            self.cached_on_disk = line;
+            *self.line_on_disk(kind) = line;
         }
     }
 
@@ -203,12 +197,12 @@ impl Copies {
         })
     }
 
-    /// Takes from its line the cached copy that should leave the disk next.
-    pub fn next_victim_on_disk(&mut self, extents: &mut Extents) -> Option<CopyId> {
+    /// Takes from its line the cached or spare copy that should leave the disk next.
+    pub fn next_victim_on_disk(&mut self, kind: Kind, extents: &mut Extents) -> Option<CopyId> {
         self.enqueue_released(extents);
-        let mut line = std::mem::take(&mut self.cached_on_disk);
-        let victim = self.oldest_unused(&mut line, Kind::Cached, extents);
-        self.cached_on_disk = line;
+        let mut line = std::mem::take(self.line_on_disk(kind));
+        let victim = self.oldest_unused(&mut line, kind, extents);
+        *self.line_on_disk(kind) = line;
         victim
     }
 
@@ -254,9 +248,14 @@ impl Copies {
         let entries = lines.chain([&self.cached_on_disk]).flatten();
         let in_line =
             entries.filter(|&&(id, offset)| self.is_current(id, offset, Kind::Cached)).map(|(id, _)| *id);
-        let findable: Set<_> = in_line.chain(extents.copies_set_aside()).collect();
+        let spare =
+            self.spare_on_disk.iter().filter(|&&(id, offset)| self.is_current(id, offset, Kind::Spare));
+        let findable: Set<_> =
+            in_line.chain(spare.map(|(id, _)| *id)).chain(extents.copies_set_aside()).collect();
         for id in self.of_owners(|_| true) {
-            let is_cached = self.get(id).is_some_and(|copy| copy.line_kind() == Kind::Cached);
+            let is_cached = self.get(id).is_some_and(|copy| {
+                copy.kind == Kind::Cached || (copy.kind == Kind::Spare && copy.extent.is_on_disk())
+            });
             assert!(!is_cached || findable.contains(&id), "{id:?} can never be evicted");
         }
     }
@@ -289,7 +288,11 @@ impl Copies {
     }
 
     fn is_current(&self, id: CopyId, offset: u64, kind: Kind) -> bool {
-        self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.line_kind() == kind)
+        self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.kind == kind)
+    }
+
+    fn line_on_disk(&mut self, kind: Kind) -> &mut Line {
+        if kind == Kind::Spare { &mut self.spare_on_disk } else { &mut self.cached_on_disk }
     }
 
     fn line(&mut self, job: JobId, kind: Kind) -> &mut Line {

@@ -2,6 +2,7 @@
 //!
 //! **A store never drops a second copy for lack of room**, since it cannot know whether the first still exists. It tells
 //! the owner, who finds the copy another node and then lets go of it here (`owner/precautions.rs`).
+//! During a fault that may pass, only local owners are told, since they know of it and will give up no copy.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -35,9 +36,10 @@ impl Crowding {
             return;
         }
         self.next_batch = cx.now + BATCH_EVERY;
-        let extent_of = |id| {
+        let (me, may_fault_pass) = (cx.me.node, shelf.may_fault_pass(cx.now));
+        let extent_of = |id: CopyId| {
             let second = shelf.copies.get(id).filter(|copy| copy.kind == Kind::Second && !shelf.is_stuck(id));
-            second.map(|copy| copy.extent)
+            second.filter(|_| id.result.owner.node == me || !may_fault_pass).map(|copy| copy.extent)
         };
         if self.unasked.is_empty() && cx.now >= self.next_list {
             self.unasked.extend(shelf.copies.of_owners(|_| true).filter(|&id| extent_of(id).is_some()));

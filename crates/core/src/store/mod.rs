@@ -38,7 +38,6 @@ mod sources;
 mod space;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use archive::Archive;
 use arrivals::Arrivals;
@@ -65,9 +64,6 @@ use crate::{
 
 /// The writer of a smaller value would be through most of its blocks before other threads could help.
 const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
-
-/// A disk that has been full takes no second copies for this long, since they would soon have to be moved again.
-const REFUSAL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// Who wants a copy pinned on this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -667,6 +663,7 @@ impl Store {
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&mut self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
+        self.shelf.recheck(cx);
         self.lingering.tick(&mut self.shelf, cx.now);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
@@ -701,9 +698,19 @@ impl Store {
         self.room.waiting() > 0 && self.is_disk_full(cx) && !self.shelf.is_disk_hung
     }
 
-    /// Whether the disk has refused nothing lately. It is tried again much sooner for what must have room.
+    /// Whether the store's own copies have lately filled the disk.
+    pub fn was_filled_lately(&self, cx: &Context) -> bool {
+        self.shelf.was_filled_lately(cx.now)
+    }
+
+    /// Whether the disk's last refusal was for a fault that has passed, or still may.
+    pub fn may_fault_pass(&self, cx: &Context) -> bool {
+        self.shelf.may_fault_pass(cx.now)
+    }
+
+    /// Whether the disk is worth trying for a precaution. One that has been full is tried much sooner for what must have room.
     pub fn is_disk_accepting(&self, cx: &Context) -> bool {
-        !self.shelf.has_refused_within(REFUSAL_REMEMBERED_FOR, cx.now)
+        !self.is_disk_full(cx) && !self.was_filled_lately(cx)
     }
 
     /// Whether a copy of this size could probably be had without another's being dropped for it.
@@ -759,6 +766,11 @@ impl Store {
         self.has(copy) || self.arrivals.hops(copy).is_some()
     }
 
+    /// When bytes of a copy that is on its way last arrived.
+    pub fn progressed(&self, copy: CopyId) -> Option<Time> {
+        self.arrivals.progressed(copy)
+    }
+
     /// Whether a wait that began then may be some other node's fault.
     pub fn has_had_slow_source(&self, since: Time) -> bool {
         self.arrivals.crawled.is_some_and(|crawled| crawled > since)
@@ -773,6 +785,7 @@ impl Store {
         self.room.waiting() > 0
             || self.arrivals.is_waiting()
             || !self.forwards.is_empty()
+            || self.shelf.has_unreadable_copies()
             || self.orphans.is_spilling()
             || self.shelf.extents.is_trimming()
     }

@@ -10,7 +10,8 @@
 //! too. A new second copy is refused instead, or they would push each other out for ever.
 //!
 //! **A disk that is failing, read-only or full of other files is not full of held results.** An applicant waits much
-//! longer for it, unless another node can serve as well. Meanwhile later applicants go first.
+//! longer for it, unless another node can serve as well. Meanwhile later applicants go first. No spare or second copy is
+//! given up for it until the fault has lasted for most of that time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -240,7 +241,7 @@ impl Room {
             }
             // While there is room on the disk, the largest job can go there rather than take a small job's cache.
             let is_disk_full = shelf.is_disk_full(cx.now);
-            let spare = is_disk_full.then_some((Kind::Spare, false));
+            let spare = (is_disk_full && !shelf.may_fault_pass(cx.now)).then_some((Kind::Spare, false));
             let mut victims =
                 [(Kind::Archived, false), (Kind::Cached, !is_disk_full)].into_iter().chain(spare);
             let next = |(kind, spares_small_jobs)| {

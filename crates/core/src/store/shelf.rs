@@ -4,6 +4,9 @@
 //!
 //! **Nobody waits here for a disk that hangs, and no copy is given up for it.** The disk counts as refusing writes. The
 //! copies on it are *stuck*: one that is wanted is reported to its owner, who may have another or can make one.
+//! So is a copy that the disk fails to read, until a later check succeeds.
+//!
+//! **A failed write costs no copy that its owner may rely on**, unless the disk is full of copies or the fault has lasted.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,7 +17,7 @@ use super::health::{Health, Remedy};
 use super::restored::Restored;
 use super::room::Applicant;
 use crate::context::Context;
-use crate::timing::DISK_REST;
+use crate::timing::{DISK_REST, WRITE_FAULT_LASTS_AFTER};
 use crate::{CopyId, DiskError, DiskOp, Effect, Extent, JobId, Message, Round, Time};
 
 /// Copies that could be dropped instead are not queued for the disk behind more than this, since a write that has been
@@ -26,6 +29,10 @@ const EVICTED_AT_ONCE: usize = 4096;
 
 /// No reservation is queued behind this many jobs, since all of them may be refused and have to be asked for again.
 const RESERVE_WINDOW: usize = 256;
+
+/// A disk that has been full takes no second copies for this long, since they would soon have to be moved again.
+/// And two faults with this long between them count as separate.
+const REFUSAL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub(super) struct Shelf {
@@ -40,6 +47,7 @@ pub(super) struct Shelf {
     last_hung: Time,
     /// The copies whose owners have been told that they are stuck.
     reported_stuck: BTreeSet<CopyId>,
+    next_recheck: Time,
     pub spilling_bytes: u64,
     pub spilled_bytes_total: u64,
     disk_rests_until: Time,
@@ -47,6 +55,8 @@ pub(super) struct Shelf {
     has_refused: bool,
     /// Its last refusal was not because the store's own copies fill it.
     pub is_disk_at_fault: bool,
+    /// When that fault began, unless a spill has succeeded since.
+    fault_began: Option<Time>,
     /// The disk has refused something other than an orphan or an archived copy, and has yet to be cleared.
     pub is_disk_wanted: bool,
     pub next_round: Round,
@@ -56,11 +66,23 @@ pub(super) struct Shelf {
 
 #[derive(Clone, Debug)]
 enum Job {
-    Spill { copy: CopyId, from: Extent, to: Extent, for_room: bool, is_kept: bool },
+    Spill {
+        copy: CopyId,
+        from: Extent,
+        to: Extent,
+        for_room: bool,
+        is_kept: bool,
+    },
     Reserve(Extent, Applicant),
     Verify(CopyId, Extent),
+    /// A check of a stuck copy, for which nobody waits.
+    Recheck(CopyId, Extent),
     Flush(CopyId, Extent),
-    Restore { copy: CopyId, from: Extent, to: Extent },
+    Restore {
+        copy: CopyId,
+        from: Extent,
+        to: Extent,
+    },
 }
 
 /// What the end of a disk job means for the rest of the store.
@@ -109,11 +131,13 @@ impl Shelf {
             is_disk_hung: false,
             last_hung: Time::default(),
             reported_stuck: BTreeSet::new(),
+            next_recheck: Time::default(),
             spilling_bytes: 0,
             spilled_bytes_total: 0,
             disk_rests_until: Time::default(),
             has_refused: false,
             is_disk_at_fault: false,
+            fault_began: None,
             is_disk_wanted: false,
             next_round: Round::default(),
             kept_on_disk: Vec::new(),
@@ -181,10 +205,12 @@ impl Shelf {
         Lookup::Here(extent)
     }
 
-    /// Whether the copy is here, and reading it would wait for a disk that hangs. Any check would.
+    /// Whether the copy is here, and its disk fails to read it, or hangs. Any check would wait for a disk that hangs.
     pub fn is_stuck(&self, id: CopyId) -> bool {
         let needs_disk = |copy: &Copy| copy.extent.is_on_disk() || copy.health.is_suspect();
-        self.is_disk_hung && self.copies.get(id).is_some_and(needs_disk)
+        self.copies
+            .get(id)
+            .is_some_and(|copy| copy.health.is_unreadable() || (self.is_disk_hung && needs_disk(copy)))
     }
 
     pub fn has_readable(&self, id: CopyId) -> bool {
@@ -203,7 +229,7 @@ impl Shelf {
         let (mut applicants, mut copies) = (Vec::new(), Vec::new());
         for job in self.jobs.range(self.abandoned_jobs..) {
             match job {
-                Job::Spill { .. } => {}
+                Job::Spill { .. } | Job::Recheck(..) => {}
                 Job::Reserve(_, applicant) => applicants.push(applicant.clone()),
                 Job::Verify(copy, _) | Job::Flush(copy, _) | Job::Restore { copy, .. } => copies.push(*copy),
             }
@@ -215,16 +241,45 @@ impl Shelf {
     /// Call it on every tick.
     pub fn refuse_while_hung(&mut self, now: Time) {
         if self.is_disk_hung {
-            (self.disk_rests_until, self.is_disk_at_fault) = (now + DISK_REST, true);
+            self.rest_disk(true, now);
             self.last_hung = now;
         }
     }
 
     pub fn on_disk_recovered(&mut self, cx: &mut Context) {
         self.is_disk_hung = false;
-        let reported = std::mem::take(&mut self.reported_stuck);
-        for id in reported.into_iter().filter(|&id| self.copies.get(id).is_some()) {
-            cx.send(id.result.owner.node, Message::Unstuck(id));
+        self.report_unstuck(cx);
+    }
+
+    fn report_unstuck(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.reported_stuck) {
+            if self.is_stuck(id) {
+                self.reported_stuck.insert(id);
+            } else if self.copies.get(id).is_some() {
+                cx.send(id.result.owner.node, Message::Unstuck(id));
+            }
+        }
+    }
+
+    pub fn has_unreadable_copies(&self) -> bool {
+        !self.is_disk_hung && !self.reported_stuck.is_empty()
+    }
+
+    /// Call it on every tick. Tries again the copies that the disk has failed to read.
+    pub fn recheck(&mut self, cx: &mut Context) {
+        if !self.has_unreadable_copies() {
+            return;
+        }
+        self.report_unstuck(cx);
+        if cx.now < self.next_recheck || self.jobs.iter().any(|job| matches!(job, Job::Recheck(..))) {
+            return;
+        }
+        self.next_recheck = cx.now + DISK_REST;
+        for &id in &self.reported_stuck {
+            let extent = self.copies.get(id).expect("it is stuck").extent;
+            self.extents.pin(extent);
+            self.jobs.push_back(Job::Recheck(id, extent));
+            cx.effects.push(Effect::Disk(DiskOp::Verify(extent, id.checksum)));
         }
     }
 
@@ -258,8 +313,20 @@ impl Shelf {
         self.is_disk_hung || now < self.disk_rests_until
     }
 
-    pub fn has_refused_within(&self, span: Duration, now: Time) -> bool {
-        self.is_disk_hung || (self.has_refused && now < self.disk_rests_until + span)
+    /// Whether the store's own copies have lately filled the disk.
+    pub fn was_filled_lately(&self, now: Time) -> bool {
+        self.has_refused && !self.is_disk_at_fault && now < self.disk_rests_until + REFUSAL_REMEMBERED_FOR
+    }
+
+    /// Whether the disk's last refusal was for a fault that has passed, or still may.
+    pub fn may_fault_pass(&self, now: Time) -> bool {
+        self.is_disk_at_fault && self.fault_began.is_none_or(|began| now - began < WRITE_FAULT_LASTS_AFTER)
+    }
+
+    fn rest_disk(&mut self, is_at_fault: bool, now: Time) {
+        let is_same_fault = now < self.disk_rests_until + REFUSAL_REMEMBERED_FOR;
+        self.fault_began = is_at_fault.then(|| self.fault_began.filter(|_| is_same_fault).unwrap_or(now));
+        (self.disk_rests_until, self.is_disk_at_fault) = (now + DISK_REST, is_at_fault);
     }
 
     /// Ask only while the disk counts as full.
@@ -274,8 +341,12 @@ impl Shelf {
             return false;
         }
         let (mut count, before) = (0, self.extents.disk_bytes());
+        let kinds = [Some(Kind::Cached), (!self.may_fault_pass(cx.now)).then_some(Kind::Spare)];
         while (count < EVICTED_AT_ONCE || before - self.extents.disk_bytes() < size)
-            && let Some(victim) = self.copies.next_victim_on_disk(&mut self.extents)
+            && let Some(victim) = kinds
+                .iter()
+                .flatten()
+                .find_map(|&kind| self.copies.next_victim_on_disk(kind, &mut self.extents))
         {
             self.drop_and_report(victim, cx);
             count += 1;
@@ -358,8 +429,9 @@ impl Shelf {
                     None => self.extents.unpin(to),
                 }
                 self.extents.unpin(from);
-                if let Err(error) = result {
-                    self.on_disk_full(Some(copy), error, cx);
+                match result {
+                    Ok(()) => self.fault_began = None,
+                    Err(error) => self.on_disk_full(Some(copy), error, cx),
                 }
                 Finished::Unawaited
             }
@@ -373,6 +445,10 @@ impl Shelf {
                 Finished::Reserve(applicant, Some(extent))
             }
             Job::Verify(id, extent) => self.on_checked(id, extent, result, cx),
+            Job::Recheck(id, extent) => {
+                self.on_checked(id, extent, result, cx);
+                Finished::Unawaited
+            }
             Job::Flush(id, extent) => {
                 if let Some(copy) = self.copies.get_mut(id).filter(|copy| copy.extent == extent) {
                     copy.is_flushed |= ok;
@@ -426,14 +502,15 @@ impl Shelf {
             Ok(()) => copy.health = Health::Verified(cx.now),
             Err(Remedy::CheckNow) => {}
             Err(Remedy::CheckLater) => return Finished::Unreadable(id),
+            Err(Remedy::ReportStuck) => self.report_stuck(id, cx),
             Err(Remedy::Drop) => self.drop_and_report(id, cx),
         }
         Finished::Read(id)
     }
 
     fn on_disk_full(&mut self, unspilled: Option<CopyId>, error: DiskError, cx: &mut Context) {
-        self.is_disk_at_fault = error != DiskError::Full;
-        (self.disk_rests_until, self.has_refused) = (cx.now + DISK_REST, true);
+        self.rest_disk(error != DiskError::Full, cx.now);
+        self.has_refused = true;
         match unspilled {
             Some(id) if self.copies.get(id).is_some_and(Copy::is_orphan) => self.remove(id),
             Some(id) if self.copies.get(id).is_some_and(|copy| copy.kind == Kind::Archived) => {

@@ -157,3 +157,57 @@ fn a_full_disk_does_not_drop_the_last_copy_in_reach() {
         saw(report, "task: run again", ..1);
     });
 }
+
+fn fail_disk(slot: usize, seconds: u64) -> Fault {
+    Fault::FailDisk(slot, Duration::from_secs(seconds))
+}
+
+/// The driver's store has room for two large values, and its disk for all.
+fn with_a_small_store(nodes: usize, steps: impl IntoIterator<Item = Step>) -> Script {
+    let mut script = Script::new(nodes, steps.into_iter().collect::<Vec<_>>());
+    script.0.nodes[0].store_bytes = 5 * LARGE / 2;
+    script
+}
+
+#[test]
+fn a_second_copy_outlasts_read_errors_that_pass() {
+    let made = (0..4).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let script = with_a_small_store(1, made.chain([sleep(10.0), get(0), sleep(80.0), get(0)]));
+    // The node is gone before the disk is back, so no copy can be fetched again.
+    script.at(8.0, fail_disk(0, 60)).at(20.0, crash(1, Manner::Plain)).check(|report| {
+        is_read(report);
+        saw(report, "disk: read failed", 2..);
+        saw(report, "task: run again", ..1);
+    });
+}
+
+#[test]
+fn a_put_that_waits_for_a_failing_disk_takes_no_second_copy() {
+    let made = (0..2).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let script = with_a_small_store(1, made.chain([sleep(10.0), put(LARGE, &[]), get(0), get(1)]));
+    script.at(8.0, fail_disk(0, 100)).at(60.0, crash(1, Manner::Plain)).check(|report| {
+        is_read(report);
+        saw(report, "task: run again", ..1);
+    });
+}
+
+#[test]
+fn second_copies_give_way_in_the_end_to_a_put_whose_disk_stays_at_fault() {
+    let made = (0..2).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let steps = made.chain([sleep(10.0), put(LARGE, &[])]).chain((0..3).map(release));
+    with_a_small_store(1, steps).at(8.0, fail_disk(0, 400)).check(|report| {
+        is_read(report);
+        assert!(report.took < Duration::from_secs(310), "{:?}", report.took);
+    });
+}
+
+#[test]
+fn a_value_that_is_dropped_while_its_owners_disk_fails_is_kept_afterwards() {
+    let made = [submit(doubted(leaf(1)), &[], &[]), submit(leaf(1), &[2], &[]), finish(3), release(2)];
+    let steps = [sleep(2.0), put(LARGE, &[]), put(LARGE, &[])].into_iter().chain(made);
+    let script = with_a_small_store(1, steps.chain([sleep(80.0), get(3)]));
+    script.at(1.0, fail_disk(0, 30)).at(50.0, crash(1, Manner::Plain)).check(|report| {
+        is_read(report);
+        saw(report, "task: run again", 1..=1);
+    });
+}

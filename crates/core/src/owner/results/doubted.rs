@@ -6,6 +6,7 @@
 //! If only doubted recipes name it, it is freed as usual, since their results have their own copies.
 //!
 //! A kept value is never evicted. So beyond a part of the store, one is kept only once the disk's device has taken it.
+//! If the owner's node has no copy, it goes on trying to fetch one (`owner/precautions.rs`).
 
 use super::{Entry, Results};
 use crate::context::Services;
@@ -55,6 +56,17 @@ impl Results {
         }
     }
 
+    pub fn take_unkept(&mut self) -> Vec<Seq> {
+        std::mem::take(&mut self.unkept)
+    }
+
+    /// For an unheld result whose copies are all on other nodes. One that was in use has not left shared memory.
+    pub fn remind_holders(&mut self, seq: Seq) {
+        if !self.entry(seq).is_replicated() {
+            self.loose.push(seq);
+        }
+    }
+
     /// For an unheld result that still needs its precaution. Returns whether it is now kept.
     pub(super) fn keep_for_recipes(&mut self, seq: Seq, services: &mut Services) -> bool {
         let (me, Services { cx, store, .. }) = (self.owner.node, services);
@@ -68,8 +80,9 @@ impl Results {
         let budget_left = (store.budget_bytes() / LAST_RESORT_PARTS).saturating_sub(self.retained_bytes());
         let entry = self.entry(seq);
         let listed = entry.stored_mut().expect("it is stored");
-        // With no copy here, the others are archived like replicas.
-        (listed.is_replicated, listed.is_kept_for_recipes) = (shelved.is_none(), is_kept);
+        // With no copy here and no room for one, the others are archived like replicas.
+        let is_archived = shelved.is_none() && store.was_filled_lately(cx);
+        (listed.is_replicated, listed.is_kept_for_recipes) = (is_archived, is_kept);
         match shelved {
             Some(_) if is_kept => {
                 if can_keep && u64::from(entry.kept_bytes) > budget_left {
@@ -85,8 +98,15 @@ impl Results {
                 }
                 self.parking.push(cx.now + PARK_AFTER, seq);
             }
-            None => self.free_or_archive(seq, cx),
+            None if is_archived => self.free_or_archive(seq, cx),
+            None => {
+                for &node in &stored.copies {
+                    cx.send(node, Message::Spare(copy));
+                    cx.send(node, Message::Park(vec![copy]));
+                }
+            }
         }
+        self.unkept.extend(shelved.is_none().then_some(seq));
         false
     }
 }

@@ -41,6 +41,8 @@ pub(super) struct Results {
     revived: Vec<ResultId>,
     /// Kept values that nothing holds, and when to move them to disk.
     parking: Timers<Seq>,
+    /// Dropped doubted values that recipes need, and that the owner's node has yet to fetch.
+    unkept: Vec<Seq>,
     retained: Retained,
     cycles: Cycles,
     names: names::Names,
@@ -70,6 +72,7 @@ impl Results {
             superseded: Vec::new(),
             revived: Vec::new(),
             parking: Timers::default(),
+            unkept: Vec::new(),
             retained: Retained::default(),
             cycles: Cycles::default(),
             names: names::Names::default(),
