@@ -49,7 +49,7 @@ Otherwise one model object would send a whole job's results to its driver.
 - If no other node has room, a second copy gives way to a value that must be stored. The result then has one copy and its recipe, until some node has room.
 - A result that is ready is not doubted afterwards. So dropped values can still exceed their budget, and fill a small disk: if the program drops them only after
   many of their readers have finished, if it holds each while several tasks read it, or in the seconds before those beyond a quarter of the store reach the disk and count.
-- A dropped value that the owner has no room for is only archived on other nodes, which may drop it.
+- A dropped value that the owner has no room for is only archived on other nodes, which may drop it before the owner has room and fetches it.
 - After a runner's death, the owner's copies of its results are never moved, so they can leave a small disk with no room for a `put`.
 
 ## Cost

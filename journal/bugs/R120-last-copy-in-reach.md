@@ -34,7 +34,7 @@ No value was wrong, nothing hung, and the stores emptied. One program lost resul
 | The driver's disk refused reads for 3 s as a runner died, and results were lost. Seed 7323189 showed it. | The adoption checked each copy before it was marked as kept, and two failed checks dropped it. | Mended: it is marked once it is the first. |
 | A regression: with no fault, a `put` of 50 MB behind 10 Mbit/s raises, as did one of 60 MB behind 50 Mbit/s. | It waits 15 s, though the copies are on their way. They share the link, so none has left by then. | Open. The store would have to hear of their progress. |
 
-Two failed checks still drop a second copy that is read before anything is known of its first, or that is on another node than its owner's.
+Two failed checks still dropped a second copy that was read before anything was known of its first. That became [R138](R138-read-error-on-a-shared-disk.md).
 
 Of 1,500 more seeds with `--doubts`, three fail both with and without these mends, and have not been traced: 7330503 (`NoNeedlessRebuild`), 7331179 (`NoFalseDeath`)
 and 7331492 (`Reclaimed`). Seed 7310034 ends in a `NodeCrashedError`, like [L8](L8-innocent-tasks.md).

@@ -1,6 +1,6 @@
-# R140: a `put` during a short write error makes an owner give up its second copies (open)
+# R140: a `put` during a short write error makes an owner give up its second copies
 
-A loss. Found by a tester, in the review of 2abdb65e. The cause was read in the code, and no fix has been tried.
+A loss. Found by a tester, in the review of 2abdb65e.
 
 ## How it showed
 
@@ -10,15 +10,28 @@ whose doubted inputs had just been dropped. Without the error nothing is lost. E
 
 ## Cause
 
+Files and lines are those of 2abdb65e.
+
 `Room::admit` asks owners for the room of second copies (`store/room.rs:160`, and `:200`) at the first refusal, before it looks at `is_disk_at_fault`.
 With no other node to take them they are freed, though the `put` would have waited for 5 minutes. [R139](R139-refusal-that-is-remembered.md) then keeps
 them away for a minute. The copy of a dropped value that has yet to reach the disk is a spare, and is simply evicted (`store/room.rs:243`).
 
-## Proposed fix
+## Fix
 
-While the disk is at fault, move second copies to other nodes but give none up, until the applicant's patience ends. Let a dropped value's copy
-stay a second copy until it is kept.
+A refusal that is not for the store's own copies counts as a fault that *may pass* (`may_fault_pass` in `store/shelf.rs`), until it has lasted 270 s with no
+successful spill. That leaves time to make room within the 5 minutes for which a `put` waits. Meanwhile no spare copy is evicted, from memory or from disk.
+An owner still moves its own node's second copies to other nodes, but frees none that has no heir. Other owners are not asked for room.
 
 ## Tests
 
 `test_a_put_waits_for_a_write_error_to_pass_and_takes_no_results_second_copy`, in `tests/bugs/test_passing_faults.py`.
+`does_not_evict_the_dropped_inputs`, in `tests/bugs/test_passing_disk_errors.py`. In the simulator, `takes_no_second_copy` and `give_way_in_the_end`.
+
+## Cost
+
+A `put`, or a task's output, may wait for up to 270 s for a failing disk where it used to take the room of spare or second copies. A task that can run on another node moves on as before.
+
+## What is left
+
+The store does not tell a failing disk from one that other files fill. So any refusal still drops the results of a driver that has been declared dead, and archived
+copies. An owner still frees the mirrors on its own machine, while its own copies are sound, and asks for them again afterwards.

@@ -1,6 +1,6 @@
-# R141: a time limit does not end a task that loops over finished results (open)
+# R141: a time limit does not end a task that loops over finished results
 
-A regression, and a very late end. Found by a tester, in the review of 2abdb65e. The cause was read in the code, and no fix has been tried.
+A regression, and a very late end. Found by a tester, in the review of 2abdb65e.
 
 ## How it showed
 
@@ -9,13 +9,20 @@ running after 25 s. With values of 8 kB it was killed after 1.8 s. The guide say
 
 ## Cause
 
+Files and lines are those of 2abdb65e.
+
 Since [R25](R25-time-limit-spent-on-a-rebuild.md) the clock stops whenever the task's reads are of finished results (`runner/time_limits.rs:40`), even
 for an ordinary download from a sound node (`reads.rs:210`). Nothing bounds the total, so the limit is stretched by the share of its time that the task spends fetching.
 
-## Proposed fix
+## Fix
 
-Stop the clock only for a value that is lost, being rebuilt or out of reach, or only once a single read has waited for longer than a hiccup.
+A wait for finished results is left out only once no bytes have arrived for it for a second, and then from the start of that second. So a download that moves counts,
+however long it takes, and a lost, silent or stuck value does not. A task whose limit falls within such a second is not killed until the second is over, or bytes arrive.
 
 ## Tests
 
 `test_a_time_limit_ends_an_endless_loop_over_finished_results`, in `tests/bugs/test_passing_faults.py`.
+
+## Cost
+
+A slow download uses up a time limit again, as it did before R25's fix. So does a rebuild that takes under a second. A kill may be a second late.

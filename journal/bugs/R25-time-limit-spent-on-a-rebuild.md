@@ -28,7 +28,7 @@ weighed, and not built: a limit would then never end a task whose child hangs. H
 
 ## Cost
 
-A timed task's read that has to wait asks two questions for each result, and not one. A limit no longer ends a task that waits for a slow download, or for a rebuild that hangs.
+A timed task's read that has to wait asks two questions for each result, and not one. A limit no longer ends a task that waits for a rebuild that hangs. Since [R141](R141-time-limit-in-a-loop-of-reads.md), a download counts while it moves.
 
 ## Review
 

@@ -6,7 +6,7 @@
 //!
 //! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
 //! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
-//! and never for a fault of the disk that may pass.
+//! and never for a fault of the disk that may pass. Outputs that no other node will take wait for such a fault too.
 //!
 //! What becomes of it after the last hold is in `results/doubted.rs`.
 
@@ -20,6 +20,7 @@ use super::timers::Timers;
 use crate::context::{Context, Services};
 use crate::policy::replica_node;
 use crate::store::{Keeping, Taker, Unavailable};
+use crate::timing::WRITE_FAULT_LASTS_AFTER;
 use crate::{AttemptId, CopyId, Extent, Map, Message, NodeId, Seq, TaskSeq, Time, Warning};
 
 /// Outputs wait for other nodes to take a copy for this long, and as long as the bytes would take on a slow link.
@@ -262,6 +263,9 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
         let due = books.precautions.efforts.get(&seq).filter(|effort| effort.review_at <= now);
         let Some(&Effort { awaited, .. }) = due else { continue };
         books.precautions.efforts.remove(&seq);
+        if outwaits_fault(books, awaited, services) && take(books, seq, awaited, services) {
+            continue;
+        }
         // Rather than wait for ever, the result is ready with one copy and its recipe.
         resume(books, awaited, books.results.get(seq).and_then(Entry::stored).is_some(), services);
         review(books, seq, services);
@@ -282,7 +286,14 @@ fn keep(books: &mut Books, copy: CopyId, extent: Extent, services: &mut Services
     }
 }
 
-/// Returns whether there is one to ask.
+/// Whether outputs are to go on waiting for the owner's disk, since its fault may pass.
+fn outwaits_fault(books: &mut Books, awaited: Awaited, Services { cx, store, .. }: &Services) -> bool {
+    let securing = awaited.filter(|&(task, attempt)| books.tasks.is_securing(task, attempt));
+    let Some((task, _)) = securing.filter(|_| store.may_fault_pass(cx)) else { return false };
+    cx.now - *books.tasks.run(task).passing_shortage_since.get_or_insert(cx.now) < WRITE_FAULT_LASTS_AFTER
+}
+
+/// Returns whether there is one to ask, or a disk to wait for.
 fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
     warn_once(books, seq, services);
     // Only the owner's node can keep a dropped value.
@@ -299,11 +310,12 @@ fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mu
     let (preferred, heirs_left) = if awaited.is_some() { (neighbour, HEIRS_ASKED) } else { (None, 1) };
     let (review_at, me) = (deadline(books, seq, cx.now), cx.me.node);
     begin(books, seq, Effort { heir: None, heirs_left, leaving: None, awaited, review_at });
-    let has_heir = ask_heir(books, seq, preferred.filter(|&node| node != me), services);
-    if !has_heir {
+    let takes_time = ask_heir(books, seq, preferred.filter(|&node| node != me), services)
+        || outwaits_fault(books, awaited, services);
+    if !takes_time {
         books.precautions.efforts.entry(seq).and_modify(|effort| effort.awaited = None);
     }
-    has_heir
+    takes_time
 }
 
 fn warn_once(books: &mut Books, seq: Seq, Services { cx, prints, .. }: &mut Services) {

@@ -205,9 +205,17 @@ fn second_copies_give_way_in_the_end_to_a_put_whose_disk_stays_at_fault() {
 fn a_value_that_is_dropped_while_its_owners_disk_fails_is_kept_afterwards() {
     let made = [submit(doubted(leaf(1)), &[], &[]), submit(leaf(1), &[2], &[]), finish(3), release(2)];
     let steps = [sleep(2.0), put(LARGE, &[]), put(LARGE, &[])].into_iter().chain(made);
-    let script = with_a_small_store(1, steps.chain([sleep(80.0), get(3)]));
-    script.at(1.0, fail_disk(0, 30)).at(50.0, crash(1, Manner::Plain)).check(|report| {
+    let script = with_a_small_store(2, steps.chain([sleep(80.0), get(3)])).at(1.0, fail_disk(0, 30));
+    script.at(50.0, crash(1, Manner::Plain)).at(50.0, crash(2, Manner::Plain)).check(|report| {
         is_read(report);
         saw(report, "task: run again", 1..=1);
     });
+}
+
+#[test]
+fn a_result_that_no_other_node_takes_waits_for_its_owners_failing_disk() {
+    let steps = [sleep(2.0), put(LARGE, &[]), put(LARGE, &[]), submit(doubted(leaf(1)), &[], &[])];
+    let look = [submit(task_on(1, [], value(SMALL, &[])), &[2], &[]), get(3), sleep(40.0), get(2)];
+    let script = with_a_small_store(1, steps.into_iter().chain(look));
+    script.at(1.0, fail_disk(0, 30)).at(20.0, crash(1, Manner::Plain)).check(is_read);
 }
