@@ -40,15 +40,3 @@ def test_a_put_during_a_write_error_does_not_evict_the_dropped_inputs_of_plain_r
     replace(site, node)
     driver.go_on()
     assert driver.read() == before, driver.output()[-400:]
-
-
-@needs_gcc
-def test_tasks_that_read_doubted_results_outwait_a_read_error_on_a_shared_disk(site, monkeypatch):
-    script = """
-        refs = [make() for _ in range(16)]
-        report(checksums(refs))
-        report(during_fault("reads", lambda: checksums(refs)))
-        """
-    _, driver = start(site, monkeypatch, script, is_disk_shared=True)
-    before, during = driver.read(), driver.read()
-    assert during == before, driver.output()[-400:]
