@@ -25,7 +25,7 @@ and says `Unstuck` when that succeeds. Errors no longer count towards the two ch
 ## Tests
 
 `test_a_read_error_that_passes_loses_no_result_on_a_disk_that_a_node_and_its_driver_share`, in `tests/bugs/test_passing_faults.py`.
-`a_second_copy_outlasts_read_errors_that_pass`, in the simulator's `cases/doubted.rs`. The unit test in `store/health.rs` pinned the drop, and now pins the report and the limit.
+`both_copies_outlast_read_errors_that_pass`, in the simulator's `cases/doubted.rs`. The unit test in `store/health.rs` pinned the drop, and now pins the report and the limit.
 
 ## Cost
 

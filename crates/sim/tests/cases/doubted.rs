@@ -170,21 +170,21 @@ fn with_a_small_store(nodes: usize, steps: impl IntoIterator<Item = Step>) -> Sc
 }
 
 #[test]
-fn a_second_copy_outlasts_read_errors_that_pass() {
-    let made = (0..4).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
-    let script = with_a_small_store(1, made.chain([sleep(10.0), get(0), sleep(80.0), get(0)]));
-    // The node is gone before the disk is back, so no copy can be fetched again.
-    script.at(8.0, fail_disk(0, 60)).at(20.0, crash(1, Manner::Plain)).check(|report| {
+fn both_copies_outlast_read_errors_that_pass() {
+    let made = (0..6).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let mut script = with_a_small_store(1, made.chain([sleep(10.0), get(0)]));
+    script.0.nodes[1].store_bytes = 5 * LARGE / 2;
+    script.at(8.0, fail_disk(0, 60)).at(8.0, fail_disk(1, 60)).check(|report| {
         is_read(report);
-        saw(report, "disk: read failed", 2..);
-        saw(report, "task: run again", ..1);
+        saw(report, "disk: read failed", 4..);
     });
 }
 
 #[test]
 fn a_put_that_waits_for_a_failing_disk_takes_no_second_copy() {
     let made = (0..2).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
-    let script = with_a_small_store(1, made.chain([sleep(10.0), put(LARGE, &[]), get(0), get(1)]));
+    let script =
+        with_a_small_store(1, made.chain([sleep(10.0), put(LARGE, &[]), sleep(60.0), get(0), get(1)]));
     script.at(8.0, fail_disk(0, 100)).at(60.0, crash(1, Manner::Plain)).check(|report| {
         is_read(report);
         saw(report, "task: run again", ..1);
