@@ -5,7 +5,8 @@
 //! node is enough, since the result would be lost with its owner in any case.
 //!
 //! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
-//! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it.
+//! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
+//! and never for a fault of the disk that may pass. Outputs that no other node will take wait for such a fault too.
 //!
 //! What becomes of it after the last hold is in `results/doubted.rs`.
 
@@ -19,6 +20,7 @@ use super::timers::Timers;
 use crate::context::{Context, Services};
 use crate::policy::replica_node;
 use crate::store::{Keeping, Taker, Unavailable};
+use crate::timing::WRITE_FAULT_LASTS_AFTER;
 use crate::{AttemptId, CopyId, Extent, Map, Message, NodeId, Seq, TaskSeq, Time, Warning};
 
 /// Outputs wait for other nodes to take a copy for this long, and as long as the bytes would take on a slow link.
@@ -196,6 +198,8 @@ pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services
     }
     let unwanted =
         books.precautions.efforts.get(&seq).filter(|it| it.heir.is_none()).and_then(|it| it.leaving);
+    let unwanted =
+        unwanted.filter(|&node| node != services.cx.me.node || !services.store.may_fault_pass(&services.cx));
     if let Some(leaving) = unwanted.filter(|&node| node != heir && !services.placement.is_draining(heir)) {
         books.results.free_copies(seq, |node| node == leaving, &mut services.cx);
     }
@@ -216,13 +220,18 @@ pub(super) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, services: 
     review(books, seq, services);
 }
 
-/// Gets a held result a second copy, if it needs one and has none. One that is being seen to is reviewed again later.
+/// Gets a held result a second copy, and a dropped one a copy here, if it needs one and has none. One that is being seen to is
+/// reviewed again later.
 fn review(books: &mut Books, seq: Seq, services: &mut Services) {
-    let Some(entry) = books.results.get(seq).filter(|entry| entry.holds > 0 && entry.needs_precaution())
-    else {
-        return;
-    };
+    let Some(entry) = books.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
     let stored = entry.stored().expect("it needs a precaution");
+    if entry.holds == 0 {
+        if !stored.copies.contains(&services.cx.me.node) && !books.precautions.efforts.contains_key(&seq) {
+            books.results.remind_holders(seq);
+            take(books, seq, None, services);
+        }
+        return;
+    }
     let (first, copy, is_finished) =
         (stored.copies[0], books.results.copy(seq, stored.checksum), entry.is_finished());
     if books.results.second(seq) == Some(first) {
@@ -245,10 +254,18 @@ fn review(books: &mut Books, seq: Seq, services: &mut Services) {
 
 pub(super) fn tick(books: &mut Books, services: &mut Services) {
     let now = services.cx.now;
+    for seq in books.results.take_unkept() {
+        if !books.precautions.efforts.contains_key(&seq) {
+            review_later(books, seq, now);
+        }
+    }
     while let Some(seq) = books.precautions.reviews.pop_due(now) {
         let due = books.precautions.efforts.get(&seq).filter(|effort| effort.review_at <= now);
         let Some(&Effort { awaited, .. }) = due else { continue };
         books.precautions.efforts.remove(&seq);
+        if outwaits_fault(books, awaited, services) && take(books, seq, awaited, services) {
+            continue;
+        }
         // Rather than wait for ever, the result is ready with one copy and its recipe.
         resume(books, awaited, books.results.get(seq).and_then(Entry::stored).is_some(), services);
         review(books, seq, services);
@@ -269,9 +286,21 @@ fn keep(books: &mut Books, copy: CopyId, extent: Extent, services: &mut Services
     }
 }
 
-/// Returns whether there is one to ask.
+/// Whether outputs are to go on waiting for the owner's disk, since its fault may pass.
+fn outwaits_fault(books: &mut Books, awaited: Awaited, Services { cx, store, .. }: &Services) -> bool {
+    let securing = awaited.filter(|&(task, attempt)| books.tasks.is_securing(task, attempt));
+    let Some((task, _)) = securing.filter(|_| store.may_fault_pass(cx)) else { return false };
+    cx.now - *books.tasks.run(task).passing_shortage_since.get_or_insert(cx.now) < WRITE_FAULT_LASTS_AFTER
+}
+
+/// Returns whether there is one to ask, or a disk to wait for.
 fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
     warn_once(books, seq, services);
+    // Only the owner's node can keep a dropped value.
+    if awaited.is_none() && !books.results.is_held(seq) {
+        review_later(books, seq, services.cx.now);
+        return false;
+    }
     let Services { cx, placement, .. } = services;
     let Some(task) = books.results.task_of(seq).and_then(|task| books.tasks.get(task)) else { return false };
     let Some(stored) = books.results.get(seq).and_then(Entry::stored) else { return false };
@@ -281,11 +310,12 @@ fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mu
     let (preferred, heirs_left) = if awaited.is_some() { (neighbour, HEIRS_ASKED) } else { (None, 1) };
     let (review_at, me) = (deadline(books, seq, cx.now), cx.me.node);
     begin(books, seq, Effort { heir: None, heirs_left, leaving: None, awaited, review_at });
-    let has_heir = ask_heir(books, seq, preferred.filter(|&node| node != me), services);
-    if !has_heir {
+    let takes_time = ask_heir(books, seq, preferred.filter(|&node| node != me), services)
+        || outwaits_fault(books, awaited, services);
+    if !takes_time {
         books.precautions.efforts.entry(seq).and_modify(|effort| effort.awaited = None);
     }
-    has_heir
+    takes_time
 }
 
 fn warn_once(books: &mut Books, seq: Seq, Services { cx, prints, .. }: &mut Services) {
