@@ -88,12 +88,15 @@ class Caller:
         self._unmentioned: set[Name] = set()
         self._logs = _first_use.Logs()
         self._is_in_use = False
+        self._calling: set[int] = set()
+        """The threads that are making a call. It would start again if the changes expired meanwhile."""
 
     def is_explored(self) -> bool:
         return len(self.reach.names) == self._explored
 
     def update(self) -> None:
-        """Sets `changes`."""
+        """Sets `changes`, which last until this thread's `end_call`."""
+        self._calling.add(threading.get_ident())
         _modules.note_unwatched()
         watch, self._is_in_use = self._watch, True
         is_stale = watch is None or watch.has_changed()
@@ -113,6 +116,9 @@ class Caller:
             # Only now, or another thread would take the old changes for current.
             self._watch, self._explored = watch, count
 
+    def end_call(self) -> None:
+        self._calling.discard(threading.get_ident())
+
     def published(self) -> Changes | None:
         with self._lock:
             if self._explored < 0 and self.changes is not inherited:  # They have expired.
@@ -125,6 +131,8 @@ class Caller:
     def expire(self) -> bool:
         """The watch and the patches refer to the variables' values, and must not keep a dropped one."""
         with self._lock:
+            if self._calling:
+                return True
             was_in_use, self._is_in_use = self._is_in_use, False
             if self._watch is None:
                 return False

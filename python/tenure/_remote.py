@@ -230,16 +230,20 @@ class RemoteFunction(Generic[Handles_co]):
         if _put_globals.by_handle:
             self._function.note_arguments((*args, *kwargs.values()))
         handles: Handles_co = NotImplemented
-        while handles is NotImplemented:
-            self._function.look_for_changes()
-            known = self._template
-            if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
-                known = self._function.template(client, self._options)
-                self._template = None if _is_kept_by_a_worker(known[0]) else known
-                self._function.note_user(self)
-                if self._function.expires and _classes.running is not None:
-                    _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-            handles = client.submit(known[0], args, kwargs, known[1].is_current)
+        try:
+            while handles is NotImplemented:
+                self._function.look_for_changes()
+                known = self._template
+                if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
+                    known = self._function.template(client, self._options)
+                    self._template = None if _is_kept_by_a_worker(known[0]) else known
+                    self._function.note_user(self)
+                    if self._function.expires and _classes.running is not None:
+                        _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
+                handles = client.submit(known[0], args, kwargs, known[1].is_current)
+        finally:
+            if (caller := _changes.caller) is not None:
+                caller.end_call()
         return handles
 
     @overload
