@@ -278,17 +278,17 @@ def _interrupt_soon(thread: int) -> None:
     signal.pthread_kill(thread, INTERRUPT)
 
 
-def _has_work(is_disrupted: bool) -> bool:
+def _has_work(is_early: bool) -> bool:
     """A worker with threads is not retired, unless it is a pool's own. That waits for them as it exits.
 
-    A disrupted one is retired at once and whatever it owns, so its tasks' futures and processes keep it too.
+    One that is disrupted or has handles is retired early, so its tasks' futures and processes keep it too.
     """
     if _pool.has_this_worker():
         return False
     names = [it.name for it in threading.enumerate() if it is not threading.main_thread()]
     if not all(name.startswith("tenure-") for name in names):
         return True
-    return is_disrupted and (not _WORKING_THREADS.isdisjoint(names) or _has_live_processes())
+    return is_early and (not _WORKING_THREADS.isdisjoint(names) or _has_live_processes())
 
 
 def _has_live_processes() -> bool:

@@ -73,7 +73,7 @@ impl Worker {
         let mut functions = Functions::default();
         let mut collection: Option<Collection> = None;
         let mut has_declined = false;
-        let has_work = |is_disrupted: bool| has_work.call1((is_disrupted,))?.is_truthy();
+        let has_work = |is_early: bool| has_work.call1((is_early,))?.is_truthy();
         let is_needed = || Ok(is_a_pools.call0()?.is_truthy()? || has_work(true)?);
         imports::report(py, channel.clone())?;
         loop {
@@ -94,7 +94,7 @@ impl Worker {
                 Some(Reply::UndefineAll) => functions.undefine_all(),
                 Some(Reply::Retire) => {
                     // In this order, or a thread could submit and end between the two.
-                    let is_busy = has_work(has_declined)?;
+                    let is_busy = has_work(has_declined || channel.has_leases())?;
                     let numbered_before = mem::replace(&mut numbered, session.number(0));
                     if !is_busy && numbered == numbered_before {
                         return Ok(false);
