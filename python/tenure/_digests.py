@@ -167,7 +167,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_function
     if cls is TypeVar:
         return _ResultPickler.reduce_type_variable
-    if cls in (functools.cached_property, _wrappers.Cached, NewType):
+    if cls in (functools.cached_property, _wrappers.Cached, NewType, *_wrappers.TYPING_FORMS):
         return _ResultPickler.reduce_as_usual
     if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or is_pipe(cls):
         return _ResultPickler.reduce_as_usual
