@@ -19,3 +19,7 @@ Both frames delete the variable that led back to the error.
 ## Tests
 
 `pytest tests/bugs -k "freed_after_an_error or no_cache_of_the_runtime"`.
+
+## Review
+
+The fix was read, and its rows in `test_letting_go.py` passed in several runs. Nothing was found.

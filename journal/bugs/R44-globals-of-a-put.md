@@ -38,3 +38,12 @@ A parent's own bump and restore, and its own `put`, are as they were.
 
 `test_put_value_`, `under_the_profiler`, `script_has_set_back` and `bump_a_global` in `tests/bugs/test_client.py`, of which `definitions_from_a_file` is still expected to fail, and `tests/bugs/test_put_values.py`.
 `W164-inside` now passes, as `inside_a_list_has_a_changed_table`.
+
+## Review
+
+About 20 programs were compared with one process and with the build before. Children, children of a module, a parent's threads and deleted globals were right. Two regressions are open, in `tests/bugs/test_pauses_and_puts.py`:
+
+- The last cost above is a wrong answer with no error: `price(fit.remote())` misses the coefficient that `fit` has set in the class (`has_fitted`).
+- [W175](W175-variables-parted-from-a-put.md) now reaches a handle inside a list. A value's `self.curve` is parted from a changed `CURVE`, so a bump gives 0 for 100 (`keeps_the_curve`).
+
+A global that is defined after the `put` is taken to be for handles. If a method mentions the script's later list of results, each call carries all the earlier ones: 1,500 calls took 2.8 s for 0.5 s.

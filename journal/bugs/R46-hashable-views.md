@@ -11,3 +11,7 @@ The tests are `behind_a_read_only_view`, `book_of_partials` and `attributes_of_o
 
 On 3.13, a module's settings that had a joined `Path` were split in two (`those_have_a_path`). That had another cause: equal paths had different digests there.
 A path's canonical form is now its text, which changes the digest of every value that has one.
+
+## Review
+
+A subclass of `Path` that pickles an attribute of its own keeps its own form, and tasks saw a change to that. Nothing was found.

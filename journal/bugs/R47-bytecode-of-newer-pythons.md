@@ -28,8 +28,13 @@ The forms of 3.14 that we know of are mapped, but no 3.14 was at hand to try.
 A script's `type` aliases, `ParamSpec`s and `TypeVarTuple`s now travel with a function, and an import's generic functions are found under their own names.
 
 Over 10,666 functions of the standard library, pytest, joblib and Dask, the three versions agree on what each reads, assigns and fills.
-Rules that look only at a function's `co_names` still miss a comprehension's names on 3.11. A task that *returns* a script's alias raises `TypeError`, as it does for a `NewType`.
+Rules that look only at a function's `co_names` still miss a comprehension's names on 3.11.
 
 ## Tests
 
 The cases from `assigns_to_a_slice` to `alias_of_the_scripts` in `tests/bugs/test_python_versions.py`, which were expected failures, and `tests/bugs/test_bytecode.py`, which compares the versions over a corpus.
+
+## Review
+
+Slices, `super()`, comprehensions and aliases were tried on Python 3.12 and 3.13. A task could not return an instance of a script's class whose annotations or bases had an alias, a `ParamSpec` or a
+`TypeVarTuple`, since the pickler of results did not know them. That is mended (`typing_form` in `tests/bugs/test_pauses_and_puts.py`). A generic alias that contains itself, as in `type Tree[T] = T | list[Tree[T]]`, still raises `TypeError` at the call.

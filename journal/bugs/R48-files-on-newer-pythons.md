@@ -24,3 +24,7 @@ By reading, on 3.13 another thread's `rmtree` can still fail with `AssertionErro
 ## Tests
 
 `walks_a_folder`, `removes_a_tree` and `files_that_it_has_removed` in `tests/bugs/test_python_versions.py`, which were expected failures.
+
+## Review
+
+On Python 3.11 to 3.13, an import globbed and removed a tree, and kept `os.lstat` in a variable and in a class. All gave the right answers, though what it kept is the stand-in.

@@ -21,3 +21,7 @@ For a spawned driver, none has been tried yet. The tester's notes propose one.
 ## Tests
 
 The cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modules.py`. `pytest --runxfail tests/bugs -k "looks_up_its_attributes or can_be_a_driver or may_use_the_scripts_globals"` runs those and their controls.
+
+## Review
+
+A dataclass that a task defines read a changed global in its body, beside fields that are named like globals which cannot be pickled. Nothing was found.

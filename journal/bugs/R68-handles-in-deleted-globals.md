@@ -1,4 +1,4 @@
-# R68: a handle in a global stays held after `del`
+# R68: a handle in a global stays held after `del` (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -31,3 +31,12 @@ holds it, and the next call pickles it again. Pending tasks and recipes have hol
 
 A function that has handles is pickled again after a pause in its calls, and the modules are compared again if their changes have any.
 A task of over 5 s may be stopped once for a collection, in which finalizers run on another thread, even if it has disabled the collector.
+
+## Review
+
+With the timer's period at 2 ms, three threads made 3,240 calls while they replaced and dropped handles, and every answer was right. Two regressions are open, in `tests/bugs/test_pauses_and_puts.py`:
+
+- A function that is pickled again after a pause is newer than its own earlier results. So a chain loses what its tasks did to a class: it counts 1, 2, 1, 2 (`after_a_pause`). An equal pickle would have to keep its time.
+- SQLite refuses the commit of a finalizer that runs on the collector's thread (`finalizer_commits`).
+
+A task that has called a function with handles also has the timer's thread for 10 s, which a loop on `threading.active_count()` waits for. [R65](R65-handles-in-a-modules-variable.md#review) has a hang that was mended.

@@ -19,3 +19,7 @@ The generator is not closed while the traceback lives: the made-up frames keep i
 ## Tests
 
 `pytest tests/bugs -k "has_caught_a_tasks_error or has_caught_a_childs_error"`.
+
+## Review
+
+A task's error was formatted with its locals and pickled, with tblib's reducers installed, on Python 3.12 and 3.13. The generator in its frames did no harm.

@@ -28,3 +28,7 @@ that is raised in a finalizer, and the worker now raises it again. And one insid
 `test_a_task_is_cancelled_though_its_interrupt_comes_at_a_bad_moment`,
 `pytest tests/bugs -k "had_forked_a_pool or cancelled_tasks_that_were_reading or forked_child_keeps_the_store"`, and the row
 "an interrupted future" in `tests/bugs/test_letting_go.py`.
+
+## Review
+
+Forked children read views of arrays and frames, used dead handles, started clusters of their own and exited normally, as before the fix. The tests passed in every one of several runs on a busy machine.

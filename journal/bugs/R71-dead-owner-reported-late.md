@@ -33,3 +33,7 @@ and a thousand, in a driver, a task, and a task that has lent a licence, with a 
 ## Cost
 
 For 10 s after such an error, a task that leaves a wait early goes on beside its borrower at once.
+
+## Review
+
+The fix was read, and its tests passed in several runs on a busy machine. No other faults were tried.
