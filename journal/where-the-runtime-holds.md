@@ -13,7 +13,7 @@ table, and needs a row in `HOLDERS` of `tests/bugs/test_letting_go.py`. A test i
 | A worker's `inherited` changes, `_patching`'s tables, and its patched modules | Its group's handles, and what tasks have cached from them | When it is retired, after 10 s of idleness | "a cache in an old group's worker", "an old group's worker that has pickled it", "a parent in an old group" |
 | A task's own `Caller`, and the functions that it has called | The handles that it has put in variables | When it ends, or by the same timer | "a task's own change" |
 | A worker's loaded functions | Nothing: one with handles is loaded for each task | | "a global" |
-| A worker's copy of the script's globals, which is a cycle | The function's handles | 5 s after the task, or 10 s if another is running | `during_the_workers_next_task` |
+| A worker's copy of the script's globals, which is a cycle | The function's handles | 5 s after the task, or after the next if that is running ([R68](bugs/R68-handles-in-deleted-globals.md#still-open)) | `during_the_workers_next_task` |
 | An error's traceback | Its readers' frames | With the error, since it is in no cycle | "a caught error", "a future's error", "an awaited error", `freed_after_an_error`, `has_caught_a_tasks_error` |
 | `Resolver._pending` | A future's handle, and its answer's pins | When that is settled, cancelled or interrupted | "an interrupted future", `cancelled_tasks_that_were_reading` |
 | `Completions` | The handles that it has yet to yield | As it yields them, or is dropped | "an abandoned as_completed" |

@@ -15,24 +15,23 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-- **A bump that was restored.** A function is checked at each call, so it is newer than anything that its caller sent before. An input no longer replaces its globals or its classes' attributes,
-  and the error for "different values" is deleted. Only a result of that same pickle is newer, so a chain of one function still carries what its tasks did to a class.
+- **A bump that was restored.** A function is checked at each call, so it is newer than anything that its caller sent before. An input no longer replaces its globals,
+  and the error for "different values" is deleted. A class in a result has a checksum of its numbers and strings as the caller had sent them, and does not count if the function's differ.
 - **Children.** A task passes the variables that it was given for a `put` value on to all its children, as it has them at that call.
-- **Lists.** The list of constants is deleted. A value's changed variables travel all together, unless one cannot be sent or has the value's own objects ([W164](W164-variables-of-an-earlier-put.md#still-open)).
+- **Lists.** The list of constants is deleted. A value's changed variables travel all together, unless one cannot be sent or may share an object with the value ([W164](W164-variables-of-an-earlier-put.md#still-open)).
 - **An earlier result of the same class.** Where the code is the same, the class keeps the methods of the `put`, which have the task's globals.
 - **The profiler.** Under a tool of the standard library, the script's globals are those of the frame that called `init`.
 - **A global that is defined later** is watched from the `put` on.
 
 ## Cost
 
-A call with a list of handles now reads the tables that their methods mention, as one with the handle itself does. A parent that was given such variables pickles its children's functions for each of its tasks.
-If a task changes a class's attribute, a task of *another* function that mentions the class no longer sees that in the result. It used to, if that function had been called first.
+A call with a list of handles now reads the tables that their methods mention, as one with the handle itself does. A parent that was given such variables pickles its children's functions for each of its tasks. A `put` looks through up to 10,000 of its parts if its methods mention a table.
 
 ## Still open
 
 After `%run book.py`, a notebook has two namespaces, and a task has one. Taking the file's functions for the notebook's would mend this case, and break one that is right today:
 a cell's `RATE = 5` does not reach the file's methods in one process. It needs a copy of each namespace in the worker, which has not been built.
-A parent's own bump and restore, and its own `put`, are as they were.
+A parent's own `put` is as it was, and so is a restored bump of a class's table.
 
 ## Tests
 
@@ -41,9 +40,11 @@ A parent's own bump and restore, and its own `put`, are as they were.
 
 ## Review
 
-About 20 programs were compared with one process and with the build before. Children, children of a module, a parent's threads and deleted globals were right. Two regressions are open, in `tests/bugs/test_pauses_and_puts.py`:
+About 20 programs were compared with one process and with the build before. Children, children of a module, a parent's threads and deleted globals were right. Two regressions were found, in `tests/bugs/test_pauses_and_puts.py`:
 
-- The last cost above is a wrong answer with no error: `price(fit.remote())` misses the coefficient that `fit` has set in the class (`has_fitted`).
+- The first fix let no other function's result replace a class's attributes. So `price(fit.remote())` missed the coefficient that `fit` has set in the class (`has_fitted`).
 - [W175](W175-variables-parted-from-a-put.md) now reaches a handle inside a list. A value's `self.curve` is parted from a changed `CURVE`, so a bump gives 0 for 100 (`keeps_the_curve`).
+
+Both have been mended, by the checksum and by the look for shared objects above.
 
 A global that is defined after the `put` is taken to be for handles. If a method mentions the script's later list of results, each call carries all the earlier ones: 1,500 calls took 2.8 s for 0.5 s.

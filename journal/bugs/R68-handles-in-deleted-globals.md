@@ -17,11 +17,15 @@ Files and lines are those of e9aff426.
 ## Fix
 
 **In the caller**, one timer (`_expiry.py`) empties each cache that has handles, once no call has used it for 5 to 10 s: a function's pickle, its
-watch and its templates, and the caller's patches. It does not ask whether the program still has the handle. If so, the program
-holds it, and the next call pickles it again. Pending tasks and recipes have holds of their own.
+watch and its templates, and the caller's patches. A function's pickle stays while its watch shows no change and it has no handle of a module's,
+since the function itself then holds them all. Pending tasks and recipes have holds of their own.
 
-**In a worker**, the collection that is due 5 s after a task is made by another thread after 10 s, if the next task is still running
-(`worker/collection.rs`). See also [the table](../where-the-runtime-holds.md).
+See also [the table](../where-the-runtime-holds.md).
+
+## Still open
+
+**In a worker**, garbage is collected only between tasks. Collecting it on another thread was built, and undone: SQLite refused a finalizer's commit there, and a lost write is worse than a late release.
+Left to try: break the cycle of a function's globals when the worker drops that function.
 
 ## Tests
 
@@ -29,14 +33,13 @@ holds it, and the next call pickles it again. Pending tasks and recipes have hol
 
 ## Cost
 
-A function that has handles is pickled again after a pause in its calls, and the modules are compared again if their changes have any.
-A task of over 5 s may be stopped once for a collection, in which finalizers run on another thread, even if it has disabled the collector.
+What a function with handles mentions is read every 5 s. If the modules' changes have handles, they are compared again after a pause in the calls, and the function is pickled again.
 
 ## Review
 
-With the timer's period at 2 ms, three threads made 3,240 calls while they replaced and dropped handles, and every answer was right. Two regressions are open, in `tests/bugs/test_pauses_and_puts.py`:
+With the timer's period at 2 ms, three threads made 3,240 calls while they replaced and dropped handles, and every answer was right. Two regressions were found, and have been mended as above. They are in `tests/bugs/test_pauses_and_puts.py`:
 
-- A function that is pickled again after a pause is newer than its own earlier results. So a chain loses what its tasks did to a class: it counts 1, 2, 1, 2 (`after_a_pause`). An equal pickle would have to keep its time.
+- A function that is pickled again after a pause is newer than its own earlier results. So a chain loses what its tasks did to a class: it counts 1, 2, 1, 2 (`after_a_pause`).
 - SQLite refuses the commit of a finalizer that runs on the collector's thread (`finalizer_commits`).
 
 A task that has called a function with handles also has the timer's thread for 10 s, which a loop on `threading.active_count()` waits for. [R65](R65-handles-in-a-modules-variable.md#review) has a hang that was mended.

@@ -1,10 +1,10 @@
 """The classes that are pickled by value: those of a script or a notebook, and those that a function makes.
 
 A process has one copy of each, which cloudpickle finds by an id, and every pickle brings the class's
-attributes along. A task starts with those that were sent with its own arguments, or else with its function,
-or else the newest of its inputs'. Only a result of that same function is newer than the function. A class
-that is in use keeps its attributes, whatever is read. So reading changes no class, and a task sees nothing
-that another left in one.
+attributes along. A task starts with those that were sent with its own arguments, or else the newest of those
+in its function and its inputs. An input does not count if it stems from other settings than the function has.
+A class that is in use keeps its attributes, whatever is read. So reading changes no class, and a task sees
+nothing that another left in one.
 """
 
 import contextlib
@@ -13,6 +13,7 @@ import functools
 import importlib
 import inspect
 import itertools
+import marshal
 import math
 import sys
 import threading
@@ -42,6 +43,8 @@ _CALLED_BY = {"astuple": "__dataclass_fields__", "repr": "__repr__", "str": "__s
 """What a function needs of the class, as in `hash(str(self))`."""
 
 _SIMPLE = {ModuleType, bool, float, int, str, type(None)}
+
+_PLAIN = {bool, float, int, str, type(None)}
 
 _NATIVE_METHODS = {type(str.__str__), type(str.join)}
 _OF_PLAIN_METACLASSES = ("__main__", "abc", "builtins", "typing")
@@ -81,8 +84,10 @@ class Task:
         """How many classes it has made, by their digest."""
         self.settled: dict[type, float] = {}
         """Those that have this task's attributes, each with the time from which a pickle may replace them."""
-        self.of_the_function: dict[type, int] = {}
-        """Those that its function has, each with the time of that function's pickle."""
+        self.of_the_function: dict[type, str] = {}
+        """Those that its function has, each with `settings_of` it as it was sent."""
+        self.origins: dict[type, str] = {}
+        """For each that it has, `settings_of` it as a caller sent it, before any task changed it."""
         self.bodies: list[tuple[type, Attributes]] = []
         """All that it has loaded before its start, whether or not their classes were given them."""
         self.functions = weakref.WeakValueDictionary[str, FunctionType]()
@@ -99,8 +104,7 @@ class Task:
 running: Task | None = None
 
 # A task's time stays between that of what it was sent and that of the next thing that its driver sends.
-_PER_SENDING = 1 << 24
-_times = itertools.count(_PER_SENDING, _PER_SENDING)
+_times = itertools.count(1 << 24, 1 << 24)
 
 
 def now() -> int:
@@ -134,6 +138,8 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
         arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
+    if is_dated and running is not None and cls in running.origins:
+        extras["origin"] = running.origins[cls]
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
         arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
@@ -420,10 +426,11 @@ def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attr
 def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any]]) -> None:
     first_names, body, extras = state
     task, time = running, extras.get("time", 0)
+    origin = "" if task is None else extras.get("origin") or settings_of(body)
     if task is not None and not task.has_started and cls not in _of_modules and cls not in _kept:
         task.bodies.append((cls, body))
     if cls not in _empty:
-        if task is None or not _may_replace(task, cls, time):
+        if task is None or not _may_replace(task, cls, time, origin):
             return
         _delete_all_but(cls, body)
     early = vars(cls).get("__hash__")
@@ -436,7 +443,7 @@ def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any
     _empty.discard(cls)
     _run_missed_hooks(cls)
     if task is not None:
-        task.settled[cls], task.time = time, max(task.time, time)
+        task.settled[cls], task.time, task.origins[cls] = time, max(task.time, time), origin
 
 
 def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
@@ -493,11 +500,17 @@ def is_of_a_module(cls: type) -> bool:
     return cls in _of_modules
 
 
-def _may_replace(task: Task, cls: type, time: int) -> bool:
+def settings_of(attributes: Attributes) -> str:
+    """A checksum of the numbers and strings among a class's attributes."""
+    plain = sorted(it for it in attributes.items() if type(it[1]) in _PLAIN and it[0][:2] != "__")
+    return _native.checksum(marshal.dumps(plain, 2))
+
+
+def _may_replace(task: Task, cls: type, time: int, origin: str) -> bool:
     if cls in _of_modules or cls in _kept:
         return False
-    if task.of_the_function.get(cls, time) // _PER_SENDING != time // _PER_SENDING:
-        return False  # The function was checked at the call, which came after all that its caller sent.
+    if task.of_the_function.get(cls, origin) != origin:
+        return False  # The caller has set those back since, for the function was checked at the call.
     return cls not in task.settled or (not task.has_started and time > task.settled[cls])
 
 

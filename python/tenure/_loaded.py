@@ -19,6 +19,7 @@ class Loaded:
 
     def __init__(self) -> None:
         self._classes: dict[type, _classes.Attributes] = {}
+        self._as_sent: dict[type, str] = {}
         self._overlays: list[_globals.Overlay] = []
         self._time = 0
         self._in_use: list[type] = []
@@ -39,6 +40,7 @@ class Loaded:
         self._function = function
         self._generators, _torch.loading = _torch.loading, []
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
+        self._as_sent = _classes.running.origins.copy()
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
         self._script = _arguments.Script.of(functions)
@@ -57,6 +59,7 @@ class Loaded:
         _globals.note_imports()
         _classes.running.settled.clear()
         _classes.running.bodies.clear()
+        _classes.running.origins.clear()
         _classes.running.time = self._time = time
         _entered, self._in_use = self, []
         _globals.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
@@ -72,7 +75,7 @@ class Loaded:
             self._script.is_loading_arguments = False
         if self._classes and (task := _classes.running) is not None:
             task.settled = dict.fromkeys(self._classes, self._time) | task.settled
-            task.of_the_function = dict.fromkeys(self._classes, self._time)
+            task.of_the_function, task.origins = self._as_sent, self._as_sent | task.origins
 
     def start(self) -> Callable[..., object]:
         task = _classes.running

@@ -71,6 +71,8 @@ def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     if (found := _mentioned.get()) is None or _classes.running is not None:
         return {}
     later = cloudpickle._extract_code_globals(code).keys() - values.keys() - vars(builtins).keys()
+    new = {name: it for name, it in values.items() if (name, _is_for_handles(it)) not in found}
+    _put_members.note_shared(new, _value.get())
     for name, value in (values | dict.fromkeys(later)).items():
         if not _globals.is_code(value) and (key := (name, _is_for_handles(value))) not in found:
             version = _watch(name)  # Before the value is pickled, since another thread may change it.

@@ -4,6 +4,7 @@ The changed variable comes with the task's function, so its entries are other co
 would be false. If the value's code makes such a test, the task's variable gets the value's own objects.
 """
 
+import enum
 import functools
 import gc
 from collections.abc import Iterable
@@ -21,8 +22,12 @@ _MOST_PARTS = 10_000
 OF_THE_FUNCTION = "__tenure_members__"
 _ATOMS = {bool, bytes, float, int, str, type(None)}
 
-compared: set[str] = set()
-"""The variables that have had such an object."""
+_OF_SCALARS = {"datetime", "decimal", "fractions", "numpy", "pandas"}
+
+shared: set[str] = set()
+"""The variables that may have had an object of a `put` value."""
+_compared: set[str] = set()
+"""Those of them in which the value's code looks for it."""
 
 
 def parts_of(value: object) -> set[int] | None:
@@ -37,6 +42,26 @@ def parts_of(value: object) -> set[int] | None:
     return found
 
 
+def note_shared(variables: _globals.Namespace, value: object) -> None:
+    """Adds to `shared` those that have an object which can change, and which the value may have too."""
+    if mutable := [name for name, it in variables.items() if name not in shared and not _is_fixed(it)]:
+        parts = parts_of(value)
+        for name in mutable:
+            if parts is None or (own := parts_of(variables[name])) is None or not own.isdisjoint(parts):
+                shared.add(name)
+
+
+def _is_fixed(value: object) -> bool:
+    if type(value) in _ATOMS or _globals.is_code(value):
+        return True
+    if type(value) is tuple:
+        return all(map(_is_fixed, value))
+    return isinstance(value, enum.Enum) or (
+        str(type(value).__module__).partition(".")[0] in _OF_SCALARS
+        and (type(value).__hash__ not in (None, object.__hash__))
+    )
+
+
 def of_a_put(code: CodeType, variables: _globals.Namespace, value: object) -> Members:
     """Those that this code may compare with the value's objects."""
     tables = {name: it for name, it in variables.items() if type(it) in (dict, list)}
@@ -46,13 +71,13 @@ def of_a_put(code: CodeType, variables: _globals.Namespace, value: object) -> Me
     members = {
         name: _by_serial(it for it in _entries_of(table) if id(it) in parts) for name, table in tables.items()
     }
-    compared.update(members := {name: it for name, it in members.items() if it})
+    _compared.update(members := {name: it for name, it in members.items() if it})
     return members
 
 
 def of_a_function(variables: _globals.Namespace, names: Iterable[str]) -> Members:
     return {
-        name: _by_serial(_entries_of(variables.get(name))) for name in sorted(compared.intersection(names))
+        name: _by_serial(_entries_of(variables.get(name))) for name in sorted(_compared.intersection(names))
     }
 
 

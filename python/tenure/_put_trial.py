@@ -24,7 +24,7 @@ def changed_inside(values: Iterable[object], known: _put_globals.Names) -> _put_
     found = _put_globals.Names()
     for mentions in _put_globals.inside(values):
         names = _put_globals.changed(mentions, known | found)
-        if _put_members.compared.isdisjoint(name for name, _ in names) and that_can_travel(names) == names:
+        if _put_members.shared.isdisjoint(name for name, _ in names) and that_can_travel(names) == names:
             found |= names
     return found
 

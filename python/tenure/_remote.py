@@ -136,7 +136,12 @@ class _Function:
             _expiry.expire_soon(self)
 
     def expire(self) -> bool:
-        """Takes its users' templates away. Unless one comes back for it, the pickle goes the next time."""
+        """Takes its users' templates away. Unless one comes back for it, the pickle goes the next time.
+
+        One whose handles are all still the function's own stays, or its tasks would lose their state.
+        """
+        if (sending := self.sending) is not None and sending.has_only_live_handles():
+            return True
         was_in_use, self._is_in_use = self._is_in_use, False
         for key in list(self._users):
             if (reference := self._users.pop(key, None)) and (user := reference()) is not None:

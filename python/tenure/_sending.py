@@ -147,6 +147,11 @@ class Sending:
             return False
         return self.has_all_changes()
 
+    def has_only_live_handles(self) -> bool:
+        """Whether the function still leads to all the handles that its pickle has."""
+        patches = () if self.changes is None else (self.changes.final, *self.changes.earlier.values())
+        return not any(it.handles for each in patches for it in each) and not self.watch.has_changed()
+
     def has_all_changes(self) -> bool:
         """It is asked again once a call's arguments are pickled, since their code may reach further."""
         if not self.has_changes:

@@ -3,7 +3,6 @@
 mod activity;
 mod audit;
 mod birth;
-mod collection;
 mod descriptors;
 mod folder_watch;
 mod function;
@@ -16,6 +15,7 @@ mod sigterm;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use pyo3::prelude::*;
@@ -25,7 +25,6 @@ use tenure_store::Turnstile;
 pub use self::activity::Activity;
 pub use self::audit::add_audit_hook;
 pub use self::birth::{Newborn, die_with_node, fork_workers};
-use self::collection::Collection;
 use self::descriptors::Pipes;
 pub use self::folder_watch::FolderWatch;
 use self::function::Functions;
@@ -35,6 +34,13 @@ pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
 use crate::client::Client;
 use crate::disruption;
+
+/// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
+/// never. So while any are outstanding, it is run this long after a task, at most.
+const COLLECT_WITHIN: Duration = Duration::from_secs(5);
+
+/// How often an idle worker looks at the clock, until it has done that.
+const COLLECT_CHECK: Duration = Duration::from_secs(1);
 
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Worker {
@@ -71,13 +77,13 @@ impl Worker {
         let pipes = self.pipes.get().expect("its output is forwarded first");
         let mut performer = Performer::new(self.client.get(), files, pipes);
         let mut functions = Functions::default();
-        let mut collection: Option<Collection> = None;
+        let mut collect_at = None;
         let mut has_declined = false;
         let has_work = |is_early: bool| has_work.call1((is_early,))?.is_truthy();
         let is_needed = || Ok(is_a_pools.call0()?.is_truthy()? || has_work(true)?);
         imports::report(py, channel.clone())?;
         loop {
-            let timeout = collection.as_ref().map(|_| collection::CHECK);
+            let timeout = collect_at.map(|_| COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
                 Some(Reply::Run(_)) if has_declined || disruption::forbids_tasks(is_needed)? => {
                     has_declined = true;
@@ -85,8 +91,8 @@ impl Worker {
                 }
                 Some(Reply::Run(assignment)) if self.turnstile.claim(assignment.turn) => {
                     performer.run(py, functions.get(assignment.template), assignment)?;
-                    if collection.is_none() && channel.has_leases() {
-                        collection = Some(Collection::plan(channel));
+                    if collect_at.is_none() && channel.has_leases() {
+                        collect_at = Some(Instant::now() + COLLECT_WITHIN);
                     }
                 }
                 Some(Reply::Run(_)) | None => {}
@@ -104,9 +110,9 @@ impl Worker {
                 Some(Reply::Finish) => return Ok(true),
                 Some(other) => unreachable!("{other:?} is not an order"),
             }
-            if collection.take_if(|it| it.is_due()).is_some() && channel.has_leases() {
+            if collect_at.take_if(|due| *due <= Instant::now()).is_some() && channel.has_leases() {
                 py.detach(|| channel.flush());
-                collection::collect(py)?;
+                py.import("gc")?.call_method0("collect")?;
             }
         }
     }
