@@ -25,3 +25,11 @@ The cost: `shutdown` takes a round trip for each node, and waits up to 8 s for o
 ## Tests
 
 They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "print_to_their_own_files or database_is_free"` runs those and their controls.
+
+## Review
+
+Each `shutdown` took 0.4 to 1 s, since an idle node ticks only with its heartbeat, both to retire the workers and to ask again. The workers are now retired when their node is asked,
+and the asking node ticks while it waits. It takes 0.05 s.
+
+`shutdown` returned after a node was killed, restarted or paused, and with no head. The waits for silent nodes add up while no head can declare them dead: three of four took 16 to 24 s.
+It does not return while an idle worker is stopped by `SIGSTOP`.

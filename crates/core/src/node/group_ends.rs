@@ -1,4 +1,4 @@
-//! A pool's `shutdown` waits for those of its workers that still have threads to finish.
+//! A pool's `shutdown` waits for its workers to exit.
 //!
 //! The waiting process's node asks again at every tick, and the workers' node keeps nothing, so no lost message matters.
 
@@ -16,7 +16,10 @@ pub(super) struct GroupWait {
 
 impl Node {
     pub(super) fn on_is_group_gone(&mut self, asker: NodeId, group: WorkerGroup) {
-        if !self.runner.end_group(group) {
+        if self.runner.end_group(group) {
+            // An idle node's next tick may be a heartbeat away.
+            self.runner.retire_dismissed(&mut self.services.cx);
+        } else {
             self.services.cx.send(asker, Message::GroupGone(group));
         }
     }

@@ -559,6 +559,7 @@ impl Node {
         (self.has_had_events && (depends_on_others() || self.runner.is_shared()))
             || cx.suspicion.is_watching()
             || self.reads.is_postponing()
+            || !self.group_waits.is_empty()
             || borrows.has_news()
             || store.needs_ticks()
             || self.runner.needs_ticks()
