@@ -45,7 +45,7 @@ A pool's first call reads all the modules' objects, and so does each Dask graph.
 | An array of 80 MB has changed | 4 to 7 s | 4 to 6 s |
 
 A value that cannot be pickled, and that no function makes on first use, now raises where a call uses it. It used to be `None`, which was right for a client that calls could do without.
-While a patch is still to be loaded, a worker keeps alive what its calls drop from the modules, so a dropped file stays open.
+While a patch is still to be loaded, a worker keeps alive the variables that it refers to, so a file that a call drops from one of those stays open.
 
 ## Tried and undone
 
@@ -68,3 +68,24 @@ Each keeps a process's own business in the same place as the matrix keeps a sett
 - `_late_imports.py` stays, and with it W96. It takes back what the initializer and calls have changed, and the noted objects have only checksums of arrays and frames to go back to.
   W107 and W133 are about the script's own globals, and W105 about the environment, so patches do not touch them.
 - A plugin's import changes its registry in the worker too, and no patch takes that back. Pools import the registry's earlier users first. Tasks do so only for those that their code names (`plugin_that_came_after_it`).
+
+## Review
+
+About 100 programs were compared with a pool that forks or Dask's threads, and with the build before. Most also ran in an `Executor(1)` whose worker is killed, and in a pool inside a pool or a task.
+The tests are in `tests/bugs/test_patched_pools.py`.
+
+Three regressions are mended:
+
+- A lambda or closure of the script's was packed apart from its patch, so what it closed over was a second copy, with no error. It now stays in the patch, and only its globals are those of the calls.
+  Under Dask, two such functions no longer shared their globals. Without an initializer they now travel as they do to tasks.
+- The stand-in for a value that cannot be sent could not be unpickled. An inner pool then refused the whole object that had it, and an `Executor(1)` broke when its worker was lost.
+- One change to a module that no call imports kept every dropped object alive, so a file stayed unflushed. A worker now keeps only what the waiting patches can lead to.
+
+Three regressions are left, since the right program looks the same as one that the patches have mended:
+
+- A client that cannot be pickled raises, in place of `None` and also of the import's own client, event or stream in an object or a dict.
+  To keep the worker's own, as before, is silently wrong for `if OVERRIDE: ...` or for a client with another address.
+- A set-up of a library is skipped if it is noted in a default's dict or a decorator's list, or by an object with a lock. That is W86, for notes that pools did not get before.
+- Under Dask, each worker repeats the draws of an unseeded generator in a closure or a default, if the driver has drawn from it. A global one did so before.
+
+An older bug is left too: a pool's worker does not pass on the changes to a module that it has not imported itself.

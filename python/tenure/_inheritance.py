@@ -11,6 +11,7 @@ import importlib
 import math
 import re
 from collections.abc import Callable
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import (
@@ -63,14 +64,16 @@ class _Part(NamedTuple):
 # The caller's side
 
 
-def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
+def of_this_process(
+    pack: Pack, script: _script.Script | None = None, *, is_fork: bool = True
+) -> Inheritance | None:
     """Unless `is_fork`, imports see the final environment and directory, as in a process that is spawned."""
     _modules.note_unwatched()
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
     _modules.look(records, is_thorough=True)
     for record in records.values():
         record.is_program |= record.marks is None
-    final, earlier, parts = _patches_now(pack)
+    final, earlier, parts = _patches_now(pack, script)
     imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
     contexts = _import_context.contexts_of(imports, lambda it: records[it].source(), is_fork=is_fork)
     subclasses = _subclasses(records)
@@ -90,7 +93,9 @@ def of_this_process(pack: Pack, *, is_fork: bool = True) -> Inheritance | None:
 
 @_pickling.despite_threads
 @_heap.without_collections()
-def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]:
+def _patches_now(
+    pack: Pack, script: _script.Script | None
+) -> tuple[Patches, dict[str, Patches], list[Packed]]:
     _patching.compare_with_sources()
     heap, packed = Heap(_heap.loaded_roots().values()), list[Packed]()
     heap.serve_a_pool()
@@ -98,7 +103,9 @@ def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]
     known = dict[int, tuple[object, _Part]]()
 
     def stand_in_for(value: object) -> _Part | None:
-        if id(value) not in known and (_script.is_a_definition(value) or writes_to_shared_memory(value)):
+        if id(value) not in known and (
+            _is_shared_with_calls(value, script) or writes_to_shared_memory(value)
+        ):
             packed.append(pack(value))
             known[id(value)] = value, _Part(len(packed) - 1)
         return known[id(value)][1] if id(value) in known else None
@@ -122,6 +129,13 @@ def _patches_now(pack: Pack) -> tuple[Patches, dict[str, Patches], list[Packed]]
     keys = _patching.keys_of(final)
     earlier = {name: it for name, it in (earlier | before.earlier).items() if _patching.keys_of(it) != keys}
     return final, earlier, packed
+
+
+def _is_shared_with_calls(value: Any, script: _script.Script | None) -> bool:
+    """What another function closes over stays in the patch. Packed apart, it would be a second copy."""
+    if script is None or not _script.is_a_definition(value):
+        return False
+    return type(value) is not FunctionType or script.is_kept(value) or not _patches.has_values(value)
 
 
 def _plugins(records: dict[str, Record]) -> set[str]:

@@ -47,6 +47,8 @@ class Patch(NamedTuple):
     callers_file: str
     modules: frozenset[str] = frozenset()
     """Those of the job's whose objects it refers to."""
+    variables: frozenset[Name] = frozenset()
+    """Those that its addresses lead through, and those of its `needs`."""
 
 
 class _Unusable:
@@ -57,6 +59,10 @@ class _Unusable:
             f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
             "Make that change in the task, or in the pool's initializer."
         )
+
+    def __setstate__(self, state: dict[str, str]) -> None:
+        """A pool's worker passes it on, to its own workers and in its checkpoints."""
+        vars(self).update(state)
 
     def _refuse(self, *args: object, **kwargs: object) -> NoReturn:
         raise RuntimeError(vars(self)["_message"])
@@ -233,7 +239,10 @@ class _Writer:
         names = name, self._depth, checksum(data), [it.hex() for it in handles], list(pickler.needs)
         needs = tuple(pickler.needs.values())
         file_name, modules = _globals.file_of(name[0]), frozenset(pickler.modules)
-        patch = Patch(name, checksum(repr(names).encode()), data, handles, needs, file_name, modules)
+        variables = frozenset(pickler.variables).union(*(it.variables for it in needs))
+        patch = Patch(
+            name, checksum(repr(names).encode()), data, handles, needs, file_name, modules, variables
+        )
         for number, it in pickler.memo.copy().values():
             if id(it) in self.heap.objects and not issubclass(type(it), type | tuple | frozenset):
                 self.shared.setdefault(id(it), (patch, number, it))
@@ -408,6 +417,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
         self.modules: set[str] = set()
+        self.variables: set[Name] = set()
         self._shapes: dict[int, tuple[type, tuple[str, int]]] = {}
 
     def persistent_id(self, obj: Any) -> bytes | None:
@@ -420,6 +430,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             self.note_model(obj)
             reference = "original", (address := _address_of(_heap.originals[id(obj)])), *self._shapes_of(obj)
             self.modules.add(address[0][1])
+            self.variables.update((address[0][1], step[1]) for step in address[1:2])
         elif (name := _name_in_an_unfinished_import(obj)) is not None:
             reference = "named", name, *self._shapes_of(obj)
             self.modules.add(name[0])
@@ -467,6 +478,9 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             make = _deferred.make_function
             arguments = function.__code__, function.__globals__, function.__closure__
             state[1].update(__globals__={}, __closure__=None)
+        elif is_scripts and (bare := self._writer.heap.stand_in_for(_without_values(function))) is not None:
+            make, arguments = _with_closure, (bare, function.__closure__)
+            state[1].update(__globals__={}, __closure__=None)
         elif is_scripts:
             self._script.update(arguments[1])
             arguments = arguments[0], self._script, *arguments[2:]
@@ -474,6 +488,20 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         if _pickling.reach is not None and (is_mentioned or not is_of_a_module):
             _pickling.reach.note(function, is_by_value=True)
         return make, arguments, state, *rest
+
+
+def has_values(function: FunctionType) -> bool:
+    """In its closure, defaults or attributes."""
+    cells = (_heap.state_of(it).attributes for it in function.__closure__ or ())
+    return any((*cells, function.__defaults__, function.__kwdefaults__, vars(function)))
+
+
+def _without_values(function: FunctionType) -> FunctionType:
+    return _with_closure(function, tuple(CellType() for _ in function.__closure__ or ()))
+
+
+def _with_closure(function: FunctionType, cells: tuple[CellType, ...] | None) -> FunctionType:
+    return FunctionType(function.__code__, function.__globals__, None, None, cells)
 
 
 def _is_namespace(value: dict[Any, Any]) -> bool:

@@ -255,9 +255,28 @@ def _catch_up() -> None:
 
 
 def _let_go_of_originals() -> None:
-    """Once no address is left to follow. A file that a call drops is to be closed, and a table freed."""
-    if _heap.kept and all(it.key in _loaded for each in (final, *earlier.values()) for it in each):
-        _heap.kept = {key: it for key, it in _heap.kept.copy().items() if type(it) is FunctionType}
+    """Those that no address is left to lead to. A file that a call drops is to be closed."""
+    if _heap.kept and not _loading and not vars(_importing).get("stack"):
+        waiting = (it for each in (final, *earlier.values()) for it in each if it.key not in _loaded)
+        needed = _led_to(frozenset(name for it in waiting for name in it.variables if name[0] in _heap.roots))
+        _heap.kept = {
+            key: it for key, it in _heap.kept.copy().items() if key in needed or type(it) is FunctionType
+        }
+
+
+@functools.lru_cache(maxsize=1)
+def _led_to(variables: frozenset[Name]) -> set[int]:
+    """The ids of the kept originals that these had as their imports ended."""
+    kept = _heap.kept or {}
+
+    def among(marks: Iterable[object]) -> list[object]:
+        return [kept[it] for it in marks if type(it) is _heap.Id and it in kept]
+
+    def noted(value: object) -> State:
+        return known.state if (known := _heap.original_of(value)) else State({})
+
+    start = among(noted(_heap.roots[module]).attributes.get(name) for module, name in variables)
+    return set(_heap.walk(start, lambda it: among(noted(it).parts())))
 
 
 def _keep_promises() -> bool:
@@ -440,10 +459,9 @@ def _refusing(name: Name, why: str) -> Steps:
 
 def _resolve(address: Address) -> object:
     """It follows the parts that the objects had as this worker's import ended."""
-    assert _heap.kept is not None
     value: Any = importlib.import_module(address[0][1])
     for how, key, *label in address[1:]:
-        known = _heap.original_of(value)
+        holder, known = value, _heap.original_of(value)
         state = known.state if known is not None else _heap.state_of(value)  # Its import is under way.
         if how == "attribute":
             value = state.attributes[key]
@@ -452,8 +470,16 @@ def _resolve(address: Address) -> object:
         else:
             parts = state.fixed if how != "item" else (state.items if key >= 0 else state.keys) or ()
             value = _with_label(parts, key, label[0]) if label else parts[key]
-        value = _heap.kept[value] if type(value) is _heap.Id else value
+        value = _original_in(holder, value) if type(value) is _heap.Id else value
     return value
+
+
+def _original_in(holder: object, key: int) -> object:
+    """A pool's worker may have let go of it before the import of a second module that has it."""
+    assert _heap.kept is not None
+    if key not in _heap.kept:
+        _heap.kept.update((id(it), it) for it in _heap.objects_among(_heap.state_of(holder).parts()))
+    return _heap.kept[key]
 
 
 _entries: dict[int, tuple[State, dict[Any, Any]]] = {}

@@ -156,7 +156,7 @@ class Pool:
     def _begin(self, initializer: Deferred | None) -> None:
         start = Start(Changes.of_this_process(), self._script is not None, self._inherits, initializer)
         modules = (
-            _inheritance.of_this_process(self._pack_inherited, is_fork=self._is_fork)
+            _inheritance.of_this_process(self._pack_inherited, self._script, is_fork=self._is_fork)
             if self._inherits
             else None
         )
