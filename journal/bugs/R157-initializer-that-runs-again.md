@@ -19,10 +19,12 @@ Files and lines are those of 2abdb65e.
 `_run_in_turn` (python/tenure/_executor.py:347) runs the initializer before `resume` (line 348) has looked at the checkpoint. `watching` (python/tenure/_checkpoints.py:170) takes its first
 look after the initializer, so nothing that this made is moved or compared.
 
-## Proposed fix
+## Fix
 
-Refuse an unmovable checkpoint before the initializer runs. Put the marks of the variables that the initializer set into the checkpoint, and move them or raise if a new worker's differ.
-In a worker that resumes, do not let the initializer empty a file, as is already so for imports.
+- A checkpoint that cannot be moved is refused before the new worker imports anything or runs the initializer.
+- A checkpoint has a digest of each variable that the initializer changed, and its changes to the environment and directory (`_initializer_effects.py`). The new worker raises
+  `BrokenProcessPool` if its own differ, unless the checkpoint replaces them.
+- In a worker that takes over, an audit hook stops the initializer before it empties, replaces or removes a file, unless that is as its last run left it. The pool then breaks, even if the initializer catches the error.
 
 ## Tests
 
@@ -30,3 +32,14 @@ In `tests/bugs/test_moves_and_departures.py`:
 
 - `test_a_pool_of_one_does_not_empty_the_file_that_its_finished_calls_have_written`
 - `test_a_pool_of_one_goes_on_with_what_its_initializer_drew`
+
+`tests/bugs/test_exact_moves.py` has related cases, and moves that must still go on.
+
+## Cost
+
+A move now raises if the initializer keeps the time, its process's id or an unseeded generator that no call has used. Each worker looks at its variables twice more, and digests what the initializer made.
+
+## Still open
+
+Native code, subprocesses and servers raise no audit event, so a table that the initializer drops is lost with no error (`drops_a_table`). Refusing every move after an initializer would
+mend that, and would break those that are right. By reading, a draw that is kept only in a library's variable or inside a native object is not compared either ([W4d](W4d-state-that-does-not-move.md)).

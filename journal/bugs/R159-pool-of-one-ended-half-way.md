@@ -1,4 +1,4 @@
-# R159: a drain or a crowded node ends the worker of an open `Executor(1)`, and its rows are written twice (open)
+# R159: a drain or a crowded node ends the worker of an open `Executor(1)`, and its rows are written twice
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -20,10 +20,11 @@ Files and lines are those of 2abdb65e.
 `finish_workers` (crates/core/src/runner/lives.rs:228) and `surplus` (crates/core/src/runner/pool.rs:275) end an idle worker as if its pool had ended, so it runs its finalizers and waits for its threads.
 The next worker is given the state from before that. The flag is set only there, and `_wait_for_workers` (python/tenure/_executor.py) waits for the old one.
 
-## Proposed fix
+## Fix
 
-Keep the only worker of an open pool while it has threads or finalizers: never retire it, and have a drain wait for the pool as it does for an owner, and say so.
-If it must go, the next call should raise `BrokenProcessPool`, and `shutdown` should not wait for it.
+- **A crowded node keeps an open pool's only worker.** That refuses `Retire`. The workers of a pool that has ended are sent `Finish`, which none can refuse.
+- **A drain still ends it,** so its finalizers run, once. The next call raises `BrokenProcessPool`, by the rule of [R158](R158-finalizers-and-threads-of-a-checkpoint.md).
+- `shutdown` does not wait for a worker that the pool could not go on from.
 
 ## Tests
 
@@ -31,3 +32,8 @@ In `tests/bugs/test_moves_and_departures.py`:
 
 - `test_a_pool_of_one_writes_its_buffered_rows_once`
 - `test_a_pool_of_one_shuts_down_though_its_node_drains_before_a_call_stops_its_thread`
+
+## Cost
+
+Each open `Executor(1)` keeps a process, as a standard pool does. If its owner dies, that lasts until the job ends. A thread that only a later call would have stopped holds the drain up,
+like any that never ends ([R59](R59-drain-and-a-pools-threads.md#cost)).

@@ -36,7 +36,6 @@ compares what the collector says the object refers to, and the object's own memo
 - Memory that a native object only points to is not seen ([W4d](W4d-state-that-does-not-move.md)).
 - Changes that are noticed but cannot be moved raise (`file_that_calls_have_written_to`).
 - Found by reading: a view of objects, or one of a subclass of `ndarray`, is moved as a copy. Replacing a part by an equal one that is shared is no change to a pickle.
-  A node with over 16 + 4 × CPUs workers may still retire an idle one, which is a move.
 
 ## Cost
 

@@ -5,7 +5,8 @@ random generators, settings, the environment, the directory, and the variables o
 modules, with all other variables that share an object with those. A new worker puts that in place first.
 
 **If calls have changed or shared anything else that `_survey` can see, the new worker raises**, as a standard
-pool without its worker does.
+pool without its worker does. So it does if they have left work in the background (`_background`), or if the
+initializer does not do the same again (`_initializer_effects`).
 """
 
 import contextlib
@@ -14,13 +15,15 @@ import importlib
 import os
 import random
 import sys
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures.process import BrokenProcessPool
 from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import (
+    _background,
     _cache_entries,
+    _initializer_effects,
     _modules,
     _native,
     _pickling,
@@ -32,6 +35,7 @@ from tenure import (
     _unpicklable,
     _wrappers,
 )
+from tenure._initializer_effects import Effects
 from tenure._results import put
 from tenure._script_copy import Parcel, State
 from tenure._surroundings import Changes
@@ -70,6 +74,7 @@ class _Process(NamedTuple):
     """The variables that calls have set or deleted."""
     folder: Any
     """`None` unless a call has moved."""
+    of_initializer: Effects | None
 
     def restore(self) -> None:
         random.setstate(self.generators[0])
@@ -127,9 +132,19 @@ class _Tracker:
         """Says what calls have changed behind an opaque object."""
         self._states: list[State] = []
         self._environment: set[str] = set()
+        self._last_environment: dict[str, str] = {}
         self._folder: object = None
+        self._of_initializer: Effects | None = None
+        self._first_finalizers: Container[object] = ()
+        """Those that were there before any call, and so are in the next worker too."""
+        self._thread: str | None = None
+        """The name of one of the program's that was running as the last call returned."""
 
-    def resume(self, last: Checkpoint | None, turn: int, retries_exceptions: bool) -> None:
+    @contextlib.contextmanager
+    def resuming(
+        self, last: Checkpoint | None, turn: int, retries_exceptions: bool
+    ) -> Iterator[Callable[[], contextlib.AbstractContextManager[None]]]:
+        """The worker is prepared inside it, and its initializer runs inside what it yields."""
         is_current = last is None or last.worker == self._worker
         is_current |= last is not None and last.process is None and last.turn == self._turn
         # Only a retry that the program has asked for may start from what the failed attempt has left.
@@ -137,21 +152,53 @@ class _Tracker:
         if self._turn is not None and (not is_current or is_repeat):
             # It has run a call that does not count, which cannot be undone. A new worker will get this one.
             os._exit(1)
-        if last is not None and not is_current:
+        moved = None if is_current else last
+        if moved is not None and (isinstance(moved.variables, str) or moved.process is None):
+            raise _broken(moved.variables)  # Before any import or initializer can destroy what calls wrote.
+        earlier = moved.process.of_initializer if moved and moved.process else None
+        yield functools.partial(self._watching_initializer, earlier)
+        if self._turn is None:
+            self._first_finalizers = set(_background.finalizers())
+        if moved is not None:
             try:
-                self._restore(last)
+                self._restore(moved)
             except Exception as error:
-                raise BrokenProcessPool(
-                    "This executor's worker was lost, and the new one cannot be given what earlier calls "
-                    f"changed in it: {error}. Keep what must last in plain data."
-                ) from error
+                raise _broken(error) from error
+
+    @contextlib.contextmanager
+    def _watching_initializer(self, earlier: Effects | None) -> Iterator[None]:
+        before, environment, folder = _look(known={})[0], dict(os.environ), _surroundings.this_folder()
+        with _initializer_effects.watching_files(earlier.files if earlier else None) as files:
+            yield
+        if (thread := _programs_thread()) is not None:
+            self._unmovable = f"the initializer has started the thread {thread!r}, and would start it again"
+        after = _look(known={})[0]
+        changed = (it for it in _changes(before, after) & after.keys() if type(it[0]) is not _Inside)
+        self._of_initializer = Effects(
+            {place: _initializer_effects.mark_of(after[place][0]) for place in changed},
+            {name: os.environ.get(name) for name in _changed_since(environment)},
+            None if _surroundings.this_folder() == folder else _surroundings.this_folder(),
+            files,
+        )
+
+    def _check_initializer(self, process: _Process, moved: Container[_Place]) -> None:
+        """What the checkpoint does not replace must be as it was in the last worker."""
+        if (old := process.of_initializer) is None or (new := self._of_initializer) is None:
+            return
+        names = [it[1] for it, _ in old.variables.items() ^ new.variables.items() if it not in moved]
+        kept = old.environment.keys() - process.environment.keys()
+        names += [it for it in kept if old.environment[it] != os.environ.get(it)]
+        names += ["the directory"] if process.folder is None and old.folder != new.folder else []
+        if names:
+            what = next((it for it in names if type(it) is not int), "one of its arguments")
+            raise TypeError(f"the initializer has run again, and has given {what!r} another value")
 
     def has_run(self, turn: int) -> bool:
         return self._turn == turn
 
     def _restore(self, last: Checkpoint) -> None:
-        if isinstance(last.variables, str) or last.process is None:
-            raise TypeError(last.variables)
+        assert not isinstance(last.variables, str) and last.process is not None
+        values = {}
         if last.variables is not None:
             held = []  # A piece lasts only while it is referred to.
             for state in last.states:
@@ -161,6 +208,9 @@ class _Tracker:
             for place in sorted(values, key=lambda it: type(it[0]) is _Inside):  # Those need their variables.
                 _write(place, values[place])
             self._changed, self._states = set(values), last.states
+        self._check_initializer(last.process, values)
+        if (thread := _programs_thread()) is not None:
+            raise TypeError(f"an import or the initializer has started the thread {thread!r} again")
         last.process.restore()
         self._environment, self._folder = set(last.process.environment), last.process.folder
 
@@ -175,17 +225,32 @@ class _Tracker:
             yield
             self._has_returned = True
         finally:
-            # An import adds this node's own folders to the path.
-            differences = environment.items() ^ dict(os.environ).items()
-            self._environment |= {name for name, _ in differences} - {"PYTHONPATH"}
+            # First, since a thread that ends after the look could have changed what that has seen.
+            had_thread, self._thread = self._thread is not None, _programs_thread()
+            self._environment |= _changed_since(self._last_environment if had_thread else environment)
+            self._last_environment = dict(os.environ)
             if _surroundings.this_folder() != folder:
                 self._folder = _surroundings.this_folder()
-            self._seen, self._hidden = _look(known={})
+            earlier, (self._seen, self._hidden) = self._seen, _look(known={})
+            self._changed |= _changes_by_threads(earlier, self._seen) if had_thread else set()
             self._changed |= _changes(before, self._seen)
             self._states = _still_needed([*self._states, state])
             for key in hidden.keys() & self._hidden.keys():
                 if hidden[key][1] != self._hidden[key][1]:
                     self._unmovable = f"a call has changed what {hidden[key][0]} holds"
+
+    def _left_in_background(self) -> str | None:
+        if self._thread is not None:
+            return f"the thread {self._thread!r} was still running"
+        if finalizers := _background.finalizers():
+            are_own = (
+                _background.is_workers_own(it, key in self._first_finalizers)
+                for key, it in finalizers.items()
+            )
+            changed = (value for place, (value, _) in self._seen.items() if place in self._changed)
+            if not all(are_own) or _background.reaches(list(finalizers.values()), _ids_in(changed)):
+                return "it had a finalizer, which may or may not have run"
+        return None
 
     def checkpoint(self, last: Checkpoint | None) -> Checkpoint:
         assert self._turn is not None
@@ -193,22 +258,22 @@ class _Tracker:
         marks = [(place, it.mark) for place, (_, it) in self._seen.items() if place in self._changed]
         deleted = set(filter(_is_variable, self._changed - self._seen.keys()))
         given = {it[:2]: it for state in states for it in state.variables}
+        unmovable = self._unmovable or self._left_in_background()
         version = _native.checksum(
-            repr((marks, deleted, sorted(given.values()), self._unmovable)).encode(errors="replace")
+            repr((marks, deleted, sorted(given.values()), unmovable)).encode(errors="replace")
         )
         numpy = sys.modules.get("numpy.random")
         generators = random.getstate(), numpy and numpy.get_state(legacy=False)
         environment = {name: os.environ.get(name) for name in self._environment}
-        process = _Process(
-            generators, _settings.of_this_process(with_defaults=True), environment, self._folder
-        )
+        settings = _settings.of_this_process(with_defaults=True)
+        process = _Process(generators, settings, environment, self._folder, self._of_initializer)
         node = int(_session.client().node_id, 16)
         unchanged = Checkpoint(self._worker, node, self._turn, process, version, [], None)
         if last is not None and (last.worker, last.version) == (self._worker, version):
             return unchanged
         own = (it for at, (_, it) in self._seen.items() if at in self._changed and type(at[0]) is not _Inside)
         try:
-            variables = self._unmovable or _pack(
+            variables = unmovable or _pack(
                 _values_to_move(self._seen, self._changed) | dict.fromkeys(deleted, _Deleted),
                 _MOST_EXTRA_BYTES + sum(it.size_bytes for it in own),
             )
@@ -221,6 +286,40 @@ class _Tracker:
 def tracker() -> _Tracker:
     """This worker's."""
     return _Tracker()
+
+
+def _broken(why: object) -> BrokenProcessPool:
+    return BrokenProcessPool(
+        "This executor's worker was lost, and the new one cannot be given what earlier calls "
+        f"changed in it: {why}. Keep what must last in plain data."
+    )
+
+
+def _changed_since(environment: dict[str, str]) -> set[str]:
+    """An import adds this node's own folders to the path."""
+    return {name for name, _ in environment.items() ^ dict(os.environ).items()} - {"PYTHONPATH"}
+
+
+def _programs_thread() -> str | None:
+    return _background.programs_thread(functools.cache(lambda: _ids_in(it for _, it in _variables())))
+
+
+def _ids_in(values: Iterable[object]) -> set[int]:
+    """Of the objects in them that can change."""
+    return set[int]().union(
+        *(_survey.Parts(it).with_identity for it in {id(it): it for it in values}.values())
+    )
+
+
+def _changes_by_threads(earlier: _Seen, now: _Seen) -> set[_Place]:
+    """A look before a call does not tell what a thread has assigned since the last from what was there."""
+    holders = {key for key, _ in earlier}
+    return {
+        (key, name)
+        for key, name in _changes(earlier, now)
+        if isinstance(key, str)
+        or (type(key) is int and key in holders and not _script_copy.current.is_callers(key, name))
+    }
 
 
 def _variables() -> Iterator[tuple[_Place, object]]:

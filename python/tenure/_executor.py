@@ -276,6 +276,8 @@ class Executor(concurrent.futures.Executor):
                 if isinstance(error, TaskError) or not isinstance(error, _ENDS_OF_A_WORKER):
                     self._note(self._report_in(error))
                 raised = self._as_raised(error)
+                if isinstance(raised, BrokenProcessPool):
+                    self._give_up_on_lost_worker()
                 if not isinstance(error, TaskError) or isinstance(raised, BrokenProcessPool):
                     self._note_lost(future, raised)
                 future.set_exception(raised)
@@ -305,6 +307,11 @@ class Executor(concurrent.futures.Executor):
             self._checkpoint = new.following(self._checkpoint)
         except Exception as error:  # The store is full, say.
             self._checkpoint = new._replace(variables=str(error))
+
+    def _give_up_on_lost_worker(self) -> None:
+        """Its threads may wait for a call that can no longer reach them, so `shutdown` must not wait."""
+        if (last := self._checkpoint) is not None and last.turn != self._turn:
+            self._unfinished_on.discard(last.node)
 
     def _as_raised(self, error: BaseException) -> BaseException:
         if isinstance(error, _pool.InitializerError):
@@ -344,8 +351,8 @@ def _run_in_turn(
     tracker = _checkpoints.tracker()
     _detach_reports()
     try:
-        _pool.prepare(start, None)
-        tracker.resume(last, turn, retries_exceptions)
+        with tracker.resuming(last, turn, retries_exceptions) as watch:
+            _pool.prepare(start, None, watch)
         _pool.prepare(start, state)
         call = load()
         with tracker.watching(state, turn):

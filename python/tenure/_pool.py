@@ -272,8 +272,11 @@ _initializer: object = None
 """Its piece, whose objects later calls may refer to."""
 
 
-def prepare(start: Start, state: State | None) -> None:
-    """Call it before loading a call."""
+_Watch = Callable[[], contextlib.AbstractContextManager[object]]
+
+
+def prepare(start: Start, state: State | None, watch: _Watch = contextlib.nullcontext) -> None:
+    """Call it before loading a call. The initializer runs inside `watch`."""
     global _started
     if _started is None:
         _become_a_child_process()
@@ -289,7 +292,7 @@ def prepare(start: Start, state: State | None) -> None:
             _modules.watch()
         _started = start._replace(load_initializer=None, load_inheritance=None)
     if start.load_initializer is not None and _initializer is None:
-        _initialize(*start.load_initializer())
+        _initialize(watch, *start.load_initializer())
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True
@@ -325,7 +328,7 @@ def _inherit(
     begin_late_imports()
 
 
-def _initialize(of_first_call: State, state: State, number: int) -> None:
+def _initialize(watch: _Watch, of_first_call: State, state: State, number: int) -> None:
     global _initializer
     try:
         piece = _script_copy.current.update(state, number)
@@ -333,7 +336,8 @@ def _initialize(of_first_call: State, state: State, number: int) -> None:
             _script_copy.current.update(of_first_call)
         _script_copy.current.note_initializer(state)
         _script_copy.current.has_run_code = True
-        piece.value()
+        with watch():
+            piece.value()
     except (Exception, SystemExit) as error:
         raise InitializerError from error
     _initializer = piece

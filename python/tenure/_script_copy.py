@@ -193,6 +193,11 @@ class Copy:
         values = ((key, name, _read(self._holders[key], name)) for key, name in names)
         return (variable for variable in values if variable[2] is not _MISSING)
 
+    def is_callers(self, key: int, name: str) -> bool:
+        """Whether the caller was the last to set or delete the variable."""
+        last = self._variables.get((key, name))
+        return _read(self._holders[key], name) is (_MISSING if last is None else last.value)
+
     def load(self, parcel: Parcel) -> Any:
         """A value that may refer to any piece that is loaded."""
         return _Unpickler(parcel, self.pieces()).load()

@@ -35,7 +35,7 @@ def found_in(value: object) -> list[object]:
             if _marker_of(part) is not None:
                 found.append(part)
             else:
-                waiting += itertools.islice(_parts_of(part), max(_MOST_PARTS - len(seen) - len(waiting), 0))
+                waiting += itertools.islice(parts_of(part), max(_MOST_PARTS - len(seen) - len(waiting), 0))
     return found
 
 
@@ -93,7 +93,7 @@ def _module_of(kind: type) -> str:
     return str(vars(type)["__module__"].__get__(kind))
 
 
-def _parts_of(value: Any) -> Iterable[object]:
+def parts_of(value: Any) -> Iterable[object]:
     kind = type(value)
     if issubclass(kind, dict):
         return dict.values(value)

@@ -30,6 +30,7 @@ from tenure import (
     _output,
     _patching,
     _pool,
+    _script_copy,
     _session,
     _signals,
     _surroundings,
@@ -81,10 +82,10 @@ def run(newborn: Newborn) -> NoReturn:
         files = setup.apply(worker.client)
         _changes.start_afresh()
         _prepare(worker, setup)
-        is_draining = worker.serve(_has_work, _pool.has_this_worker, files)
+        must_finish = worker.serve(_has_work, _pool.has_this_worker, files)
         if _pool.has_this_worker():
             _pool.finish()
-        elif is_draining:
+        elif must_finish:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
             threading._shutdown()  # type: ignore[attr-defined]
             _pool.finish()
@@ -283,11 +284,12 @@ def _interrupt_soon(thread: int) -> None:
 
 def _has_work(is_disrupted: bool) -> bool:
     """A worker with threads is not retired, unless it is a pool's own. That waits for them as it exits.
+    An open pool's only worker never is, since another might be unable to go on from it.
 
     A disrupted one is retired at once and whatever it owns, so its tasks' futures and processes keep it too.
     """
     if _pool.has_this_worker():
-        return False
+        return _script_copy.current.is_only_worker
     names = [it.name for it in threading.enumerate() if it is not threading.main_thread()]
     if not all(name.startswith("tenure-") for name in names):
         return True

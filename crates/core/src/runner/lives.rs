@@ -186,9 +186,11 @@ impl Runner {
         }
     }
 
+    /// A worker may refuse, unless its pool has ended. A pool's only worker always does, since it has that pool's state.
     pub fn retire(&mut self, process: ProcessId, cx: &mut Context) {
         self.pool.set_state(process, State::Retiring, cx.now);
-        cx.reply(process, Reply::Retire);
+        let has_pool_ended = self.pool.worker(process).is_dismissed;
+        cx.reply(process, if has_pool_ended { Reply::Finish } else { Reply::Retire });
     }
 
     /// The worker will claim nothing more, so its line goes to others.

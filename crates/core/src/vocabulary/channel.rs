@@ -296,7 +296,7 @@ pub enum Reply {
         request: RequestId,
         blob: Blob,
     },
-    /// The node is draining. Run the finalizers, wait for the threads that are not daemons, and exit.
+    /// The node is draining, or the pool has ended. Run the finalizers, wait for the threads that are not daemons, and exit.
     Finish,
 }
 

@@ -58,7 +58,7 @@ impl Worker {
 
     /// Runs tasks, and returns when it is retired. A task's `SystemExit` passes through.
     ///
-    /// Returns whether its node is draining, and so waits for it to finish what its tasks have left.
+    /// Returns whether it is to finish what its tasks have left, since its node is draining or its pool has ended.
     fn serve(
         &self,
         py: Python<'_>,

@@ -1,0 +1,92 @@
+"""What the initializer of an executor with one worker has left, to compare with its run in the next worker.
+
+The program counts on one run. So a second must make the same values, and may empty, replace or remove only
+the files that are still as the first left them.
+"""
+
+import contextlib
+import functools
+import os
+import stat
+from collections.abc import Callable, Iterator
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from tenure import _native, _open_files, _unpicklable
+from tenure._code import writes
+
+Files = dict[str, tuple[int, int] | None]
+"""By path, the size and the time of the last change."""
+
+
+class Effects(NamedTuple):
+    variables: dict[Any, object]
+    """The marks of those that it has changed, by place."""
+    environment: dict[str, str | None]
+    folder: Any
+    """`None` unless it has moved."""
+    files: Files
+
+
+def mark_of(value: Any, outer: tuple[int, ...] = ()) -> object:
+    """Is equal for equal values in any worker. Of a lock or a connection, it has only the class."""
+    with contextlib.suppress(Exception):
+        return _native.digest(value)
+    if id(value) in outer:
+        return None
+    if type(value) is FunctionType:
+        parts = [value.__defaults__, *(_contents_of(it) for it in value.__closure__ or ())]
+    else:
+        parts = list(_unpicklable.parts_of(value))
+    marks = [mark_of(it, (*outer, id(value))) for it in parts]
+    return _native.digest((type(value).__qualname__, marks))
+
+
+def _contents_of(cell: Any) -> object:
+    with contextlib.suppress(ValueError):  # It is empty.
+        return cell.cell_contents
+    return None
+
+
+_on_change: Callable[[str, str], None] | None = None
+
+
+@contextlib.contextmanager
+def watching_files(earlier: Files | None) -> Iterator[Files]:
+    """Finds those that the initializer writes. `earlier` are those of its run in a lost worker."""
+    global _on_change
+    written, refusals = Files(), list[Exception]()
+
+    def on_change(path: str, event: str) -> None:
+        if event not in ("open", "os.remove", "os.rename", "os.truncate") or _open_files.is_left_to_imports(
+            path
+        ):
+            return
+        if earlier is not None and path not in written and _status_of(path) not in (None, earlier.get(path)):
+            refusals.append(
+                RuntimeError(f"it would destroy {path}, which a lost worker's calls may have written")
+            )
+            raise refusals[-1]
+        written[path] = None
+
+    _install_hook()
+    _on_change = on_change
+    try:
+        yield written
+    finally:
+        _on_change = None
+    if refusals:  # The initializer has caught it.
+        raise refusals[0]
+    written |= {path: _status_of(path) for path in written}
+
+
+@functools.cache
+def _install_hook() -> None:
+    writes.watch_all(lambda path, event: _on_change(path, event) if _on_change else None, tells_appends=True)
+
+
+def _status_of(path: str) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((status := os.lstat(path)).st_mode):
+            return status.st_size, status.st_mtime_ns
+    return None
