@@ -14,9 +14,9 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain, repeat
-from types import FunctionType, ModuleType
+from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _heap, _modules, _watch
@@ -69,6 +69,9 @@ class Heap:
         self.objects: Objects = _heap.read(self.modules)
         self.originals: dict[int, _heap.Original] = {}
         """Those of the objects that the imports made."""
+        self.is_for_a_pool = False
+        self.stand_in_for: Callable[[Any], object] = lambda _: None
+        """What is pickled in place of an object that travels by other means."""
         known = {key: found for key, (it, _) in self.objects.items() if (found := _heap.original_of(it))}
         self._add_originals(list(map(id, self.modules)), known)
         rest = (key for key in known if key not in self.originals)
@@ -81,6 +84,18 @@ class Heap:
             if (key := waiting.pop()) in known and key not in self.originals:
                 self.originals[key] = known[key]
                 waiting += map(id, _heap.parts_in_place(_heap.noted_state(known[key]), self.objects[key][1]))
+
+    def serve_a_pool(self) -> bool:
+        """Its workers get the generators that have been drawn from. True if the patches may differ."""
+        own = [key for key, (it, _) in self.objects.items() if _heap.form_of(it) is Form.OWN]
+        for key in own:
+            if _heap.position_of(self.objects[key][0]) not in (None, _heap.positions.get(key)):
+                self.originals.pop(key, None)
+        vars(self).pop("difference", None)
+        # One of the script's functions may be the initializer, and connect only if a module has not.
+        self.functions += (it for _, it in _modules.variables_of("__main__") if type(it) is FunctionType)
+        self.is_for_a_pool = True
+        return not all(it in self.originals for it in own)
 
     def original_of(self, value: object) -> _heap.Original | None:
         """A library's object may also hold one."""
@@ -305,6 +320,8 @@ class Watch:
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
         self._parts = Parts(tuple(self._holders))
+        self._slots = [slot for it in self._holders for slot in _set_beside_unset(it)]
+        """The collector skips an unset slot, so it shows no move from one slot to the next."""
         # Another thread may have changed something between the two readings.
         is_alone = sum(not it.name.startswith("tenure-") for it in threading.enumerate()) == 1
         self._is_spent = not is_alone and not (
@@ -339,7 +356,14 @@ class Watch:
     def has_other_parts(self) -> bool:
         """It runs nobody's code, so any thread may ask."""
         is_stale = self._is_spent or self._version != _heap.version
-        return is_stale or self._parts.have_changed() or self._variables.has_changed()
+        if is_stale or self._parts.have_changed() or self._variables.has_changed():
+            return True
+        try:
+            for slot, holder in self._slots:
+                slot.__get__(holder)
+        except AttributeError:
+            return True
+        return False
 
     def has_changed(self) -> bool:
         start_s = time.perf_counter()
@@ -351,6 +375,15 @@ class Watch:
         if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
             _watch._note_cost(seconds)
         return is_changed
+
+
+def _set_beside_unset(holder: object) -> list[tuple[MemberDescriptorType, object]]:
+    slots, found = [it for it in _heap.slots_of(holder).values() if type(it) is MemberDescriptorType], []
+    for slot in slots:
+        with contextlib.suppress(AttributeError):
+            slot.__get__(holder)
+            found.append((slot, holder))
+    return found if len(found) < len(slots) else []
 
 
 def _numbers_of(value: Any) -> object:

@@ -17,13 +17,12 @@ from collections.abc import Callable, Iterator, Mapping
 from itertools import dropwhile
 from pathlib import PosixPath
 from types import CellType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
-from tenure import _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
+from tenure import _deferred, _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
 from tenure._edits import Difference, Edit, Heap, Left
-from tenure._inheritance import _Unusable
 from tenure._native import ObjectRef, checksum
 from tenure._reach import uses_in
 from tenure._summaries import Sink
@@ -50,6 +49,23 @@ class Patch(NamedTuple):
     """Those of the job's whose objects it refers to."""
 
 
+class _Unusable:
+    """Stands for a value that could not be sent. Calls that do not use it still work."""
+
+    def __init__(self, name: str, why: str) -> None:
+        vars(self)["_message"] = (
+            f"The program has changed {name}, and the new value cannot be sent to this worker: {why}. "
+            "Make that change in the task, or in the pool's initializer."
+        )
+
+    def _refuse(self, *args: object, **kwargs: object) -> NoReturn:
+        raise RuntimeError(vars(self)["_message"])
+
+    __getattr__ = __setattr__ = __getitem__ = __setitem__ = __call__ = __enter__ = __exit__ = _refuse
+    __bool__ = __len__ = __iter__ = __next__ = __eq__ = __str__ = _refuse
+    __hash__ = object.__hash__
+
+
 class Refused(_Unusable):
     """A task may still add to it and take its own objects out, as it would with a log or a list of users."""
 
@@ -67,7 +83,7 @@ class Refusal(NamedTuple):
     why: str
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Refused, (self.name, self.why, "the task")
+        return Refused, (self.name, self.why)
 
 
 class _CannotBeSentError(Exception):
@@ -234,14 +250,14 @@ class _Writer:
         return edit._replace(attributes=attributes, entries=entries)
 
     def _is_own(self, key: int, name: Any, value: object, is_entry: bool) -> bool:
-        if _pickling.is_generator(value):
+        if _pickling.is_generator(value) and not self.heap.is_for_a_pool:
             return not self.difference.is_sent_by_address(value)
         if _is_a_wrapper(value) and type(name) is str and not self.difference.is_sent_by_address(value):
             return self._is_named_by_a_cached_function(name)
         is_local = _has_this_process_id(value) or (
             _heap.form_of(value) is _heap.Form.OWN and _loaders.is_output_or_input(value)
         )
-        return is_local and self._is_made_on_first_use(key, name, is_entry)
+        return is_local and not self.heap.is_for_a_pool and self._is_made_on_first_use(key, name, is_entry)
 
     def _is_named_by_a_cached_function(self, name: str) -> bool:
         """A worker's cache is empty, so it runs that set-up again, and would have two wrappers."""
@@ -302,8 +318,8 @@ class _Writer:
 
     def _functions_naming(self, names: set[Any]) -> Iterator[FunctionType]:
         for it in self.heap.functions if names else ():
-            is_of_a_module = it.__globals__.get("__name__") != "__main__"
-            if is_of_a_module and it.__name__ != "__init__" and not names.isdisjoint(it.__code__.co_names):
+            may_run_there = self.heap.is_for_a_pool or it.__globals__.get("__name__") != "__main__"
+            if may_run_there and it.__name__ != "__init__" and not names.isdisjoint(it.__code__.co_names):
                 yield it
 
     def _is_assigned(self, key: int, name: str) -> bool:
@@ -388,10 +404,11 @@ def _is_a_wrapper(value: object) -> bool:
 class _Pickler(_pickling._PicklerWithoutGenerators):
     def __init__(self, writer: _Writer, file: object, has_generators: bool) -> None:
         super().__init__(file, protocol=5)
-        self._writer, self._has_generators = writer, has_generators
+        self._writer, self._has_generators = writer, has_generators or writer.heap.is_for_a_pool
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
         self.modules: set[str] = set()
+        self._shapes: dict[int, tuple[type, tuple[str, int]]] = {}
 
     def persistent_id(self, obj: Any) -> bytes | None:
         if id(type(obj)) in _heap._SIMPLE:
@@ -401,23 +418,34 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             reference = "refused", refusal
         elif self._writer.difference.is_sent_by_address(obj) and id(obj) not in self._writer.copied:
             self.note_model(obj)
-            reference = "original", (address := _address_of(_heap.originals[id(obj)]))
+            reference = "original", (address := _address_of(_heap.originals[id(obj)])), *self._shapes_of(obj)
             self.modules.add(address[0][1])
         elif (name := _name_in_an_unfinished_import(obj)) is not None:
-            reference = "named", name
+            reference = "named", name, *self._shapes_of(obj)
             self.modules.add(name[0])
         elif type(obj) is dict and _is_namespace(obj):
-            reference = "namespace", obj["__name__"]
+            reference = "namespace", obj["__name__"], *self._shapes_of(obj)
+            self.modules.add(obj["__name__"])
         elif (shared := self._writer.shared.get(id(obj))) is not None:
             self.needs[shared[0].key] = shared[0]
             reference = "new", (shared[0].key, shared[1])
+        elif (stand_in := self._writer.heap.stand_in_for(obj)) is not None:
+            reference = "refused", stand_in
         return None if reference is None else pickle.dumps(reference)
+
+    def _shapes_of(self, value: Any) -> Iterator[tuple[str, int]]:
+        """For a stand-in: its own, and its instances'."""
+        for kind in (type(value), value) if issubclass(type(value), type) else (type(value),):
+            if id(kind) not in self._shapes:
+                self._shapes[id(kind)] = kind, (*_deferred.shape_of(kind),)
+            yield self._shapes[id(kind)][1]
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
         if id(kind) in _LOCKS:
             return _LOCKS[id(kind)], ()
-        if _heap.module_of(kind).partition(".")[0] in ("tempfile", "threading") or kind is io.TextIOWrapper:
+        own = ("threading",) if self._writer.heap.is_for_a_pool else ("tempfile", "threading")
+        if _heap.module_of(kind).partition(".")[0] in own or kind is io.TextIOWrapper:
             raise pickle.PicklingError(f"each process has its own {kind.__name__}")
         if kind is CellType:
             contents = _heap.state_of(obj).attributes
@@ -436,12 +464,14 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         _quoted.note(function)
         make, arguments, state, *rest = self._dynamic_function_reduce(function)
         if is_of_a_module:
-            make, arguments = _make_function, (function.__code__, function.__globals__, function.__closure__)
+            make = _deferred.make_function
+            arguments = function.__code__, function.__globals__, function.__closure__
             state[1].update(__globals__={}, __closure__=None)
         elif is_scripts:
             self._script.update(arguments[1])
             arguments = arguments[0], self._script, *arguments[2:]
-        if _pickling.reach is not None:
+        is_mentioned = self._writer.room == math.inf  # Or workers would import a plugin for its lambda.
+        if _pickling.reach is not None and (is_mentioned or not is_of_a_module):
             _pickling.reach.note(function, is_by_value=True)
         return make, arguments, state, *rest
 
@@ -449,10 +479,6 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
 def _is_namespace(value: dict[Any, Any]) -> bool:
     name = value.get("__name__")
     return type(name) is str and name in _heap.roots and vars(_heap.roots[name]) is value
-
-
-def _make_function(code: Any, namespace: dict[str, Any], closure: Any) -> FunctionType:
-    return FunctionType(code, namespace, None, None, closure)
 
 
 def _fill_cell(cell: CellType, state: dict[str, object]) -> None:
