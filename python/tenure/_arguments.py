@@ -15,13 +15,13 @@ import math
 import sys
 import weakref
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _put_globals, _put_members, _quoted
+from tenure import _classes, _globals, _put_globals, _put_members, _quoted, _twins
 from tenure._bytecode import defined_in, steps_of
 from tenure._main_module import script_globals
 from tenure._reach import has_identity, uses_in
@@ -32,14 +32,14 @@ _MOST_PARTS = 10_000
 class Script:
     """A loaded function's copy of the script's globals."""
 
-    def __init__(self, namespace: _globals.Namespace, names: set[str]) -> None:
-        """`names` are those that the function mentions."""
+    def __init__(self, namespace: _globals.Namespace, names: set[str], assigned: set[str]) -> None:
+        """`names` are those that the function mentions, and `assigned` those that it assigns to."""
         self.namespace = namespace
-        self._names = names
+        self._names, self._assigned = names, assigned
         self.is_loading_arguments = False
         self._as_sent: dict[str, object] = {}
         """Fingerprints, which are taken only if they are needed."""
-        self._before_changes: dict[str, object] = {}
+        self._before_changes: dict[_twins.Path, object] = {}
         """Likewise, of the globals that the function's code changes."""
         self._has_run = False
         self._covered: _globals.Namespace = {}
@@ -50,6 +50,11 @@ class Script:
         """How many functions mention each of those. Without any, its handles and views must be let go."""
         self.members: list[_put_members.Members] = []
         """Those of the values that the running task has loaded."""
+        self._admitted: list[FunctionType] = []
+        self._links: list[tuple[_twins.Path, object, bool]] = []
+        """What those and their classes keep of the globals, and whether each is as new as the call."""
+        self._linked: dict[_twins.Path, object] = {}
+        """The function's objects that have taken the place of such copies."""
 
     @classmethod
     def of(cls, functions: list[FunctionType]) -> "Script | None":
@@ -60,7 +65,9 @@ class Script:
         codes = (each.__code__ for each in functions if each.__globals__ is namespace)
         mentioned = set[str]().union(*map(cloudpickle._extract_code_globals, codes))
         names = {name for name in mentioned if name in namespace or name not in vars(builtins)}
-        return None if all(_globals.is_code(namespace.get(name)) for name in names) else cls(namespace, names)
+        if all(_globals.is_code(namespace.get(name)) for name in names):
+            return None
+        return cls(namespace, names, set[str]().union(*(uses_in(it.__code__).assigned for it in functions)))
 
     def enter(self) -> None:
         global current
@@ -80,9 +87,48 @@ class Script:
             if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
                 self._covered[name], self.namespace[name] = self.namespace[name], table
 
+    def note_links(self, links: list[tuple[_twins.Path, object]]) -> None:
+        if _classes.running is not None and not _classes.running.has_started:
+            self._links += ((path, copy, self.is_loading_arguments) for path, copy in links)
+
+    def unite(self, classes: Iterable[type]) -> None:
+        """The task's inputs have been loaded, with these classes."""
+        links, admitted, self._links, self._admitted = self._links, self._admitted, [], []
+        twins = _twins.Twins()
+        # A global that came with an argument may be a part of one of the function's, which then counts.
+        for path, copy, is_new in sorted(links, key=lambda it: it[0][0] in self._names):
+            if (own := self._own_for(path, copy, is_new)) is not None and own is not copy:
+                twins[id(copy)] = own
+        if twins:
+            others = self._times.keys() & self.namespace.keys()
+            _twins.replace([*admitted, *classes], [self.namespace[it] for it in others], twins)
+            self.namespace.update({it: _twins.twin_of(self.namespace[it], twins) for it in others})
+
+    def _own_for(self, path: _twins.Path, copy: object, is_new: bool) -> object:
+        """`None` if the task has no such object. An earlier task may have put another in its place."""
+        name, own = path[0], _twins.find(self.namespace, path)
+        if name not in self._names or name in self._covered:
+            is_given = (name in self._times or name in self._covered) and type(own) is type(copy)
+            return own if is_given and (own is copy or _globals.are_equal(own, copy)) else None
+        if path not in self._linked:
+            is_in_place = name not in self._assigned and _twins.stays_in_place(self.namespace, path)
+            is_sure = not self._has_run or is_in_place
+            if type(own) is not type(copy) or not (is_sure or _globals.are_equal(own, copy)):
+                return None
+            self._linked[path] = own
+        own = self._linked[path]
+        return own if type(own) is type(copy) and (is_new or self._was_equal(path, own, copy)) else None
+
+    def _was_equal(self, path: _twins.Path, own: object, copy: object) -> bool:
+        """Now, or before the function's tasks changed its own."""
+        theirs, now = map(_globals.fingerprint_of, (copy, own))
+        as_sent = self._before_changes.setdefault(path, None if self._has_run else now)
+        return theirs is not None and theirs in (now, as_sent)
+
     def leave(self) -> None:
         global current
-        self.members.clear()
+        for loaded in (self.members, self._admitted, self._links):
+            loaded.clear()
         current, self._has_run = None, True
         while self._covered:
             name, value = self._covered.popitem()
@@ -123,12 +169,9 @@ class Script:
         for namespace in {id(it.__globals__): it.__globals__ for _, it in methods}.values():
             for name in changed & namespace.keys():
                 is_data = has_identity(namespace[name]) and not _globals.is_code(namespace[name])
-                if is_data and _is_only_in(namespace, name):
-                    theirs = _globals.fingerprint_of(namespace[name])
-                    own = _globals.fingerprint_of(self.namespace[name])
-                    as_sent = self._before_changes.setdefault(name, None if self._has_run else own)
-                    if theirs is not None and theirs in (own, as_sent):
-                        namespace[name] = self.namespace[name]
+                is_apart = is_data and _is_only_in(namespace, name)
+                if is_apart and self._was_equal((name,), self.namespace[name], namespace[name]):
+                    namespace[name] = self.namespace[name]
 
     def _methods_and_callers(
         self, classes: Iterable[type], own_code: set[CodeType]
@@ -156,6 +199,8 @@ class Script:
         if others := values.keys() - self._names:
             self._users.update(others)
             weakref.finalize(function, Script._release, weakref.ref(self), others).atexit = False
+        if _classes.running is not None and not _classes.running.has_started:
+            self._admitted.append(function)
         for name, value in values.items():
             if name in others:
                 self._add(name, value, math.inf if self.is_loading_arguments else time)
@@ -291,6 +336,32 @@ def reduce(reduced: Any) -> Any:
     members = _put_globals.note(arguments[0], state[1]["__globals__"])
     is_drivers = _classes.running is None
     return make_function, (is_drivers, *arguments), (state, _classes.now(), members), None, None, set_state
+
+
+def paths_in_the_script() -> dict[int, list[_twins.Path]]:
+    return _twins.paths_in(_put_globals.callers_globals())
+
+
+def with_links(code: Any, reduced: Any, paths: Callable[[], dict[int, list[_twins.Path]]]) -> Any:
+    """Takes the reduction of one of the script's functions or classes. See `_twins`."""
+    if type(reduced) is not tuple or len(reduced) < 6:
+        return reduced
+    make, arguments, state, *_, setter = reduced
+    if type(code) is FunctionType:
+        values = state[0][1]["__globals__"]
+        links = _twins.links_of([*_twins.kept_by(code), *values.values()], paths)
+    else:
+        links = _twins.links_of([it for name, it in state[1].items() if name[:2] != "__"], paths)
+    if not links:
+        return reduced
+    return make, arguments, (setter, state, links, _classes.running is None), None, None, set_state_and_links
+
+
+def set_state_and_links(code: Any, whole: tuple[Any, Any, list[tuple[_twins.Path, object]], bool]) -> None:
+    setter, state, links, is_drivers = whole
+    setter(code, state)
+    if current is not None and (is_drivers or current.is_loading_arguments):
+        current.note_links(links)
 
 
 def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: Any) -> Any:

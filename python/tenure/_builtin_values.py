@@ -14,6 +14,7 @@ import types
 import typing
 import weakref
 from collections import ChainMap, OrderedDict
+from collections.abc import Callable
 from typing import Any
 
 import cloudpickle
@@ -35,6 +36,14 @@ def _reduce_text_file(file: object) -> Any:
         if file is getattr(sys, name):
             return getattr, (sys, name)
     raise TypeError(f"cannot pickle an open file: {file!r}. Pass its path or its contents")
+
+
+def reduce_view(view: object, can_travel: Callable[[object], bool]) -> Any:
+    """`None` for others, and if the rest of its dict cannot be sent."""
+    if type(view) not in _VIEWS or not can_travel(mapping := gc.get_referents(view)[0]):
+        return None
+    kind, name = type(view).__name__.split("_")
+    return getattr(dict if kind == "dict" else OrderedDict, name), (mapping,)
 
 
 def _reduce_proxy(proxy: object) -> Any:

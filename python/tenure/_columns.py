@@ -43,6 +43,27 @@ def _reduce_normal(distribution: Any) -> Any:
     return (object.__new__, arguments, *state) if is_affected else None
 
 
+def reduce_manager(manager: Any, seen: set[int]) -> Any:
+    """Two frames may share a column until either is written to, and loaded ones would not know that.
+
+    `seen` has the ids of pandas' records of such sharing, for the frames that are in the pickle already.
+    """
+    if not type(manager).__module__.startswith("pandas."):
+        return NotImplemented
+    records = [id(getattr(it, "refs", it)) for it in manager.blocks]
+    shared = [at for at, it in enumerate(records) if it in seen]
+    seen.update(records)
+    if not shared:
+        return NotImplemented
+    copy = manager.copy(deep=False)  # It has new views of NumPy's arrays, and each view is pickled whole.
+    for block in (copy.blocks[at] for at in shared):
+        if type(block.values).__module__ != "numpy":
+            block.values = block.values.copy()
+    return copy.__reduce_ex__(5)
+
+
+MANAGERS = {"BlockManager", "SingleBlockManager"}
+
 REDUCERS: dict[tuple[str, str], Callable[[Any], Reduced | None]] = {
     ("numpy", "ndarray"): _reduce_array,
     ("numpy.ma", "MaskedArray"): _reduce_masked,

@@ -18,7 +18,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _attributes, _quoted, _wrappers
+from tenure import _attributes, _decorated, _quoted, _wrappers
 from tenure._native import Buffer, ObjectRef, hash_pieces
 from tenure._pickling import FunctionPickler
 from tenure._summaries import Sink, cells_of, without_caches
@@ -69,7 +69,7 @@ class PickleWatch(Watch):
         for code in values if self._follows_code else ():
             if type(code).__module__ == "tenure._remote":
                 self._add_attributes([code], ["function"])
-            elif cloudpickle._should_pickle_by_reference(code):
+            elif cloudpickle._should_pickle_by_reference(code) or _decorated.name_of(code):
                 continue
             elif type(code) is ModuleType:
                 self.add_length(vars(code))

@@ -18,7 +18,8 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _circles, _classes, _mappings, _native, _trust, _wrappers
+from tenure import _canonical, _circles, _classes, _mappings, _native, _subclasses, _trust, _wrappers
+from tenure._columns import MANAGERS
 from tenure._native import ObjectRef
 from tenure._pickling import (
     GENERATOR_TYPES,
@@ -90,6 +91,8 @@ class _Notes:
 
 class _ResultPickler(ValuePickler):
     """Keeps out of the digest what cloudpickle records about the process rather than about the value."""
+
+    parts_frames = True
 
     def __init__(self, notes: _Notes, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -178,6 +181,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
     if _canonical.form_for(cls) is not None:
         return _ResultPickler.reduce_with_layout
     is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
+    is_special = is_special or _subclasses.base_of(cls) is not None or cls.__name__ in MANAGERS
     return _ResultPickler.reduce_as_usual if is_special else None
 
 

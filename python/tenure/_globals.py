@@ -1,4 +1,4 @@
-"""The globals of a module's function that is pickled by value, as one is if `remote` has decorated it.
+"""The globals of a module's function that is pickled by value: a closure, or a task of an installed package.
 
 In a worker it gets its module's own namespace, which the functions beside it use too. The globals that it
 mentions travel with it all the same. If one differs from what importing the module gave, the caller has
@@ -10,6 +10,7 @@ the equal one that the module has in the worker, if the job's tasks can reach th
 
 import builtins
 import contextlib
+import enum
 import importlib
 import inspect
 import os
@@ -56,9 +57,9 @@ def home_of(function: object) -> str | None:
     module = sys.modules.get(name) if isinstance(name, str) else None
     if getattr(module, "__dict__", None) is not namespace or not _classes.is_importable(module):
         return None
-    if str(name).partition(".")[0] == "tenure" or not _data_names(function) or _has_loaded_table(function):
+    if str(name).partition(".")[0] == "tenure" or not data_names(function) or _has_loaded_table(function):
         return None
-    if any(map(_is_remote, namespace.copy().values())):
+    if any(map(is_remote, namespace.copy().values())):
         return name
     # The worker imports the module anyway if the function mentions anything else of it.
     mentioned = (namespace.get(each) for each in cloudpickle._extract_code_globals(function.__code__))
@@ -70,7 +71,7 @@ def is_of_the_script(function: FunctionType) -> bool:
     return function.__globals__.get("__name__") == "__main__"
 
 
-def _data_names(function: FunctionType) -> list[str]:
+def data_names(function: FunctionType) -> list[str]:
     """The globals that it mentions, other than code."""
     namespace = function.__globals__
     return [
@@ -85,7 +86,7 @@ def _has_loaded_table(function: FunctionType) -> bool:
 
     In the worker that loader would fill the table a second time, so it must not get this one.
     """
-    namespace, names = function.__globals__.copy(), set(_data_names(function))
+    namespace, names = function.__globals__.copy(), set(data_names(function))
     tables = {name for name in names if type(namespace.get(name)) in _TABLES and namespace[name]}
     flags = {name for name, value in namespace.items() if value is True} - names
     return any(
@@ -100,10 +101,25 @@ def objects_of_modules(among: Container[int]) -> dict[int, list[Variable]]:
     """Where the job's modules hold the objects that have these ids. The module that made one comes first."""
     found: dict[int, list[Variable]] = {}
     for module in _classes.modules_of_the_job():
-        for name, value in vars(module).copy().items():
-            if id(value) in among and name[:2] != "__" and not _is_constant(value) and not is_code(value):
-                found.setdefault(id(value), []).append(Variable(module.__name__, (name,)))
+        for path, value in variables_of(module):
+            if id(value) in among and not _is_constant(value) and not is_code(value):
+                found.setdefault(id(value), []).append(Variable(module.__name__, path))
     return found
+
+
+def variables_of(module: ModuleType) -> list[tuple[tuple[str, ...], Any]]:
+    """By their paths, its own and then those of its classes, as `Kind.SWAP` is."""
+    found: list[tuple[tuple[str, ...], Any]] = [((), module)]
+    for path, holder in found:
+        is_own = issubclass(type(holder), type) and holder.__module__ == module.__name__
+        if not path or (is_own and holder.__qualname__ == ".".join(path) and not _is_enum(holder)):
+            entries = dict(vars(holder)).items()
+            found += (((*path, name), it) for name, it in entries if name[:2] != "__" and name != "_abc_impl")
+    return found[1:]
+
+
+def _is_enum(cls: type) -> bool:
+    return issubclass(type(cls), enum.EnumType)
 
 
 def _is_constant(value: object) -> bool:
@@ -112,12 +128,10 @@ def _is_constant(value: object) -> bool:
 
 
 def is_code(value: object) -> bool:
-    return issubclass(type(value), ModuleType | FunctionType | BuiltinFunctionType | type) or _is_remote(
-        value
-    )
+    return issubclass(type(value), ModuleType | FunctionType | BuiltinFunctionType | type) or is_remote(value)
 
 
-def _is_remote(value: object) -> bool:
+def is_remote(value: object) -> bool:
     return type(value).__module__ == "tenure._remote"
 
 
@@ -135,7 +149,7 @@ def note_imports() -> None:
     """To be called as soon as imports have ended."""
     while _decorated:
         function = _decorated.pop()
-        for name in _data_names(function):
+        for name in data_names(function):
             _fingerprint_as_imported(function.__globals__, name)
 
 
@@ -214,12 +228,12 @@ class Overlay:
         self.functions.clear()
         # What a task assigns may follow from the caller's values, as a flag does that says a table is loaded.
         # A constant of the driver's is the same for all the functions of a worker.
-        own = [value for value in self.own.values() if not _is_remote(value)]
+        own = [value for value in self.own.values() if not is_remote(value)]
         self._is_private = bool(own) and (self._is_from_a_task or not all(map(_is_constant, own)))
 
     def _is_unchanged(self, name: str, value: object) -> bool:
         current = self.namespace.get(name, _MISSING)
-        if current is _MISSING or _is_remote(value):  # The copy is pickled afresh, with the caller's values.
+        if current is _MISSING or is_remote(value):  # The copy is pickled afresh, with the caller's values.
             return False
         if value is current and has_identity(value):
             return True
@@ -320,12 +334,17 @@ def forget_imports() -> None:
     _as_imported.clear()
 
 
-def unite(copy: object, variable: Variable) -> object:
-    """The module's own object, if the script's copy equals it as this worker first saw it."""
+def unite(copy: object, variable: Variable, is_unused_generator: bool) -> object:
+    """The module's own object, if the script's copy equals it as this worker first saw it.
+
+    An unseeded generator never does, and with its copies all workers would draw the same numbers.
+    """
     with contextlib.suppress(Exception, SystemExit):  # If the import fails, no code here shares the object.
-        namespace, (name,) = vars(importlib.import_module(variable.module)), variable.path
-        if _is_equal(copy, _fingerprint_as_imported(namespace, name)):
-            return namespace[name]
+        importlib.import_module(variable.module)
+        if (key := (variable.module, ".".join(variable.path))) not in _as_imported:
+            _as_imported[key] = fingerprint_of(variable.read()) if variable.exists() else None
+        if variable.exists() and (is_unused_generator or _is_equal(copy, _as_imported[key])):
+            return variable.read()
     return copy
 
 

@@ -207,6 +207,11 @@ def _is_jobs(module: object) -> bool:
     return module == "__main__" or (type(module) is str and module in job_modules)
 
 
+def _is_remote(kind: type) -> bool:
+    """Its one part is its function. The rest is what this process remembers of its calls."""
+    return _attribute_of(kind, "__qualname__") == "RemoteFunction" and module_of(kind) == "tenure._remote"
+
+
 def _class_of(kind: type) -> _Class:
     if (known := _classes.get(id(kind))) is None:
         bases = _attribute_of(kind, "__mro__")
@@ -245,7 +250,7 @@ def _is_constant(value: Any, kind: type) -> bool:
 def _form_of_class(kind: type) -> Form:
     bases, name, module = _attribute_of(kind, "__mro__"), _attribute_of(kind, "__qualname__"), module_of(kind)
     package = module.partition(".")[0]
-    if issubclass(kind, type) or kind is object:
+    if issubclass(kind, type) or kind is object or _is_remote(kind):
         return Form.OPEN
     if issubclass(kind, ModuleType) or name in _CONSTANTS.get(package, "").split():
         return Form.CONSTANT
@@ -308,6 +313,8 @@ def state_of(value: Any) -> State:
         return State({})
     if known.form is Form.OPAQUE:
         return _state_of_opaque(value)
+    if _is_remote(kind):
+        return State({}, fixed=(value._function.function,))
     attributes = _attributes_in(namespace_of(value))
     for name, slot in known.slots.items():
         with contextlib.suppress(AttributeError, ValueError):
@@ -502,6 +509,12 @@ def position_of(value: Any) -> int | None:
         if is_generator and form_of(value) is Form.OWN and not _summaries.is_global_generator(value):
             return zlib.crc32(cloudpickle.dumps(value))
     return None
+
+
+def is_unused_generator(value: object) -> bool:
+    """Whether an import has made it, and nothing has seeded it or drawn from it since."""
+    is_known = id(value) in positions and original_of(value) is not None
+    return is_known and positions[id(value)] == position_of(value)
 
 
 def original_of(value: object) -> Original | None:

@@ -78,6 +78,8 @@ class Loaded:
         task = _classes.running
         assert task is not None
         task.has_started = True
+        if self._script is not None:
+            self._script.unite(task.settled)
         if self._script is not None and self._script.members:
             self._script.start()
         bodies, task.bodies = task.bodies, []

@@ -25,17 +25,20 @@ from tenure import (
     _builtin_values,
     _circles,
     _classes,
+    _decorated,
     _exception_values,
     _mappings,
     _originals,
     _private_memory,
     _quoted,
+    _subclasses,
     _torch,
+    _twins,
     _ufuncs,
     _wrappers,
 )
 from tenure._code import local, sender
-from tenure._columns import REDUCERS
+from tenure._columns import MANAGERS, REDUCERS, reduce_manager
 from tenure._native import ObjectRef, checksum, handle_at
 from tenure._reach import Reach
 
@@ -75,6 +78,18 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """It does for arguments too. A result is new to its reader, whose `__new__` is to count it."""
     watches_torch = False
     """Arguments are watched too. Results and fingerprints are not."""
+    keeps_views = False
+    """Whether a view of a dict brings that dict, and follows it. It does in a variable."""
+    parts_frames = False
+    """Whether frames that share a column each get their own. Those among arguments do too."""
+
+    @functools.cached_property
+    def _paths(self) -> Callable[[], dict[int, list[_twins.Path]]]:
+        return functools.cache(_arguments.paths_in_the_script)
+
+    @functools.cached_property
+    def _columns(self) -> set[int]:
+        return set()
 
     @functools.cached_property
     def can_travel(self) -> Callable[[object], bool]:
@@ -85,6 +100,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
         if type(obj) in _WRAPPERS and (wrapper := _wrappers.reduce(obj)) is not None:
             return wrapper
+        if type(self) is ValuePickler and (name := _decorated.name_of(obj)) is not None:
+            return _decorated.reduce(obj, name)
         if type(obj) is FunctionType:
             _quoted.note(obj)
         if issubclass(type(obj), _CODE):
@@ -95,7 +112,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if reach is not None:
                 reach.note(obj, is_by_value=reduced is not NotImplemented)
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
-                return reduced if reduced is NotImplemented else _arguments.reduce(reduced)
+                reduced = reduced if reduced is NotImplemented else _arguments.reduce(reduced)
+                return _arguments.with_links(obj, reduced, self._paths)
+            if type(self) is ValuePickler and is_class and obj.__module__ == "__main__":
+                return _arguments.with_links(obj, reduced, self._paths)
             if reduced is NotImplemented and _is_librarys_own_kind_of_module(obj):
                 return importlib.import_module, (obj.__name__,)
             return reduced
@@ -111,6 +131,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise TypeError("cannot pickle an end of a multiprocessing pipe")
         if issubclass(type(obj), dict) and _mappings.is_converting(type(obj)):
             return _mappings.reduce(obj, self.can_travel if self.adds_attributes else lambda _: False)
+        if (base := _subclasses.base_of(type(obj))) is not None:
+            return _subclasses.reduce(obj, base, self.can_travel if self.adds_attributes else lambda _: False)
+        if self.keeps_views and (view := _builtin_values.reduce_view(obj, self.can_travel)) is not None:
+            return view
+        if type(obj).__name__ in MANAGERS and (self.parts_frames or type(self) is ValuePickler):
+            return reduce_manager(obj, self._columns)
         if self.adds_attributes and is_jobs_array(obj):
             return reduce_with_attributes(obj, self.can_travel)
         if (

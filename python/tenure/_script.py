@@ -27,7 +27,7 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _pickling, _quoted, _script_copy, _wrappers
+from tenure import _classes, _globals, _pickling, _process, _quoted, _script_copy, _twins, _wrappers
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -70,17 +70,18 @@ class _Piece:
         self.slices: list[int] = []
         """The positions of those slices."""
         self.is_stale = False
+        sent = _process.to_send(value)
         self.is_constant = type(value) in _ATOMS or (
-            isinstance(value, (*_CONSTANTS, _Recipe)) and not _is_bound(value)
+            isinstance(sent, (*_CONSTANTS, _Recipe, _process.Own)) and not _is_bound(value)
         )
         self.fingerprint = None if self.is_constant else fingerprint(value)
         # The list is filled while the value is pickled, and is pickled after it.
         pickler = functools.partial(_PiecePickler, script, self)
-        data, buffers, handles = _pickling.dump_value((value, self.objects), pickler)
+        data, buffers, handles = _pickling.dump_value((sent, self.objects), pickler)
         pickled: object = data, [bytes(buffer) for buffer in buffers]
         if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
             pickled = put(pickled)
-        homes = _homes_of(value) if not self.is_constant and id(value) in self.positions else []
+        homes = script.homes_of(value) if not self.is_constant and id(value) in self.positions else []
         origins = frozenset(self.origins or [number])
         self.parcel = Parcel(pickled, handles, list(self.needs), origins, homes, tuple(self.slices))
 
@@ -106,10 +107,14 @@ class Script:
         self._initializer: list[_Piece] = []
         self._checked: set[int] = set()
         """The pieces that have been compared with their values for this call."""
+        self._homes: dict[int, list[tuple[str, str]]] | None = None
+        """By `id`. They are looked for once in each call that makes a piece."""
+        self._unfinished: list[int] = []
+        """The ids of the values that are being pickled."""
 
     def describe(self, mentions: "Mentions") -> State:
         """The state now of what a call mentions, and of all that it leads to."""
-        self._checked, first = set(), next(self._numbers)
+        self._checked, self._homes, first = set(), None, next(self._numbers)
         walk = self._walk(mentions)
         # A slice that came before its array is pickled again, as a view.
         if parted := [it for it in walk.pieces if any(map(self.owner_of, it.bases_left_out))]:
@@ -144,7 +149,7 @@ class Script:
 
     def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
         """Also returns its piece. As after a fork, an argument that is a global too is one object."""
-        self._checked = set()
+        self._checked, self._homes = set(), None
         self._initializer = [self.new_piece(value) for value in (*call.args, call)]
         walk = _Walk(self)
         walk.visit_piece(self._initializer[-1])
@@ -181,6 +186,22 @@ class Script:
     def owner_of(self, value: object) -> _Piece | None:
         return self._owners.get(id(value))
 
+    def homes_of(self, value: object) -> list[tuple[str, str]]:
+        """The names that it has in the user's own modules, as after `from market import RATES`."""
+        if self._homes is None:
+            self._homes = _homes()
+        homes = self._homes.get(id(value), [])
+        return [] if homes and _is_a_librarys(value) else homes
+
+    def needs_a_piece(self, part: object) -> bool:
+        """A module's object inside a value does, since only a whole piece gives way to the worker's own."""
+        if id(part) in self._unfinished or not self.homes_of(part) or _process.reduce(part) is not None:
+            return False
+        # A module's value comes with its parts. One that leads back to the outer value would get a copy.
+        if any(it in (self._homes or ()) for it in self._unfinished):
+            return False
+        return not _twins.leads_to(part, self._unfinished)
+
     def is_current(self, piece: _Piece) -> bool:
         if not piece.is_stale and not piece.is_constant and piece.number not in self._checked:
             is_same = fingerprint(piece.value) == piece.fingerprint
@@ -189,7 +210,11 @@ class Script:
         return not piece.is_stale
 
     def new_piece(self, value: object) -> _Piece:
-        piece = _Piece(self, next(self._numbers), value)
+        self._unfinished.append(id(value))
+        try:
+            piece = _Piece(self, next(self._numbers), value)
+        finally:
+            self._unfinished.pop()
         self._checked.add(piece.number)
         if not piece.is_constant:
             self._owners.update(dict.fromkeys(piece.positions, piece))
@@ -422,11 +447,15 @@ class ArgumentPickler(_HolderPickler):
 
 
 class _PiecePickler(_HolderPickler):
+    keeps_views = True
+
     def __init__(self, script: Script, piece: _Piece, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._script, self._piece, self.mentions = script, piece, piece.mentions
 
     def reducer_override(self, obj: Any) -> Any:
+        if (of_the_process := _process.reduce(obj)) is not None:
+            return of_the_process
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
@@ -481,7 +510,10 @@ class _PiecePickler(_HolderPickler):
         piece, key = self._piece, id(obj)
         if type(obj) in _ATOMS or key in piece.positions or obj is piece.objects or not _has_identity(obj):
             return None
-        if (owner := self._script.owner_of(obj)) is not None:
+        owner = self._script.owner_of(obj)
+        if (owner is None or not self._script.is_current(owner)) and self._script.needs_a_piece(obj):
+            owner = self._script.new_piece(obj)
+        if owner is not None:
             if self._script.is_current(owner):
                 piece.needs[owner.number] = owner
                 return owner.number, owner.positions[key]
@@ -522,14 +554,19 @@ def _has_identity(obj: object) -> bool:
     return not may_be_immutable or kind.__hash__ in (None, object.__hash__)  # A mock must not be asked.
 
 
-def _homes_of(value: object) -> list[tuple[str, str]]:
-    """The names that it has in the user's own modules, as after `from market import RATES`."""
+def _homes() -> dict[int, list[tuple[str, str]]]:
+    found: dict[int, list[tuple[str, str]]] = {}
+    for name, module in sys.modules.copy().items():
+        for path, value in _globals.variables_of(module) if _is_users(name) else ():
+            found.setdefault(id(value), []).append((name, ".".join(path)))
+    return found
+
+
+def _is_a_librarys(value: object) -> bool:
+    """As `scipy.stats.norm` is."""
     maker = type(value).__module__
     beside_its_class = list(getattr(sys.modules.get(maker), "__dict__", {}).values())
-    if any(it is value for it in beside_its_class) and maker != "__main__" and not _is_users(maker):
-        return []  # It is a library's, as `scipy.stats.norm` is.
-    modules = ((name, module) for name, module in sys.modules.copy().items() if _is_users(name))
-    return [(name, key) for name, module in modules for key, it in vars(module).copy().items() if it is value]
+    return any(it is value for it in beside_its_class) and maker != "__main__" and not _is_users(maker)
 
 
 @functools.cache

@@ -300,8 +300,9 @@ class Copy:
         """The script and its modules must have one object, or what either does to it is lost on the other."""
         modules = []
         for home, name in homes:
-            with contextlib.suppress(ImportError):  # Then no call can use it either.
-                modules.append((importlib.import_module(home), name))
+            with contextlib.suppress(ImportError, AttributeError):  # Then no call can use it either.
+                *classes, last = name.split(".")
+                modules.append((functools.reduce(getattr, classes, importlib.import_module(home)), last))
         theirs = [getattr(module, name) for module, name in modules if hasattr(module, name)]
         if theirs and not is_newer:
             if _native.digest(theirs[0]) == _native.digest(value):
@@ -416,6 +417,8 @@ class _Unpickler(pickle.Unpickler):
 
 
 class FingerprintPickler(_pickling.ValuePickler):
+    keeps_views = True
+
     def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
         if left_out:  # It is called for every object, which is slow.
             self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None

@@ -17,14 +17,18 @@ from tenure import (
     _call_settings,
     _changes,
     _classes,
+    _decorated,
     _environment,
     _globals,
+    _heap,
     _library_options,
     _loaded,
     _originals,
+    _process,
     _put_globals,
     _put_members,
     _registrations,
+    _twins,
     _wrappers,
 )
 from tenure._code import pins, sender
@@ -41,7 +45,7 @@ _LARGE_BYTES = 32 << 10
 class _TaskPickler(FunctionPickler):
     """For the function of a task, which shares the globals of the worker's modules."""
 
-    skips_new = watches_torch = True
+    skips_new = watches_torch = keeps_views = parts_frames = True
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -58,26 +62,33 @@ class _TaskPickler(FunctionPickler):
     def reducer_override(self, obj: object) -> Any:
         if id(obj) in self.slices:
             return _originals.reduce_slice(obj)
-        reduced = super().reducer_override(obj)
         if type(obj) is _wrappers.Cached:
             _caches.watch(obj)
+        if (name := _decorated.name_of(obj)) is not None:
+            return _decorated.reduce(obj, name)
+        reduced = _process.reduce(obj) or super().reducer_override(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
             obj
         )
-        make, arguments, state, *_ = reduced
+        make, arguments, state, *rest = reduced
         self.globals_sent.append((obj.__globals__, state[1]["__globals__"]))
+        values = {name: _process.to_send(it) for name, it in state[1]["__globals__"].items()}
+        state = state[0], state[1] | {"__globals__": values}
         if home is not None:
+            for name in [name for name, it in values.items() if _heap.is_unused_generator(it)]:
+                del values[name]  # The worker has its own.
             arguments = (home, _classes.running is not None, *arguments)
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
+            _twins.mentioned.update(names)
             self.script_values += map(obj.__globals__.get, names)
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
-        return reduced
+        return make, arguments, state, *rest
 
 
 class _Surroundings:
@@ -277,7 +288,8 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
     pickled = pickler.memo.copy() if pickler.script_code and _classes.modules_of_the_job() else {}
     for key, variables in _globals.objects_of_modules(pickled).items() if pickled else ():
         if reach is None or any(reach.is_reached(it.module) for it in variables):
-            steps.append(_Loads(_globals.unite, pickled[key][1], variables[0]))
+            value = pickled[key][1]
+            steps.append(_Loads(_globals.unite, value, variables[0], _heap.is_unused_generator(value)))
         else:
             sending.unreached.update(it.module for it in variables)
     return steps

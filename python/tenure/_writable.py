@@ -29,6 +29,7 @@ class WritablePickler(_pickling.FunctionPickler):
     """Pickle's protocol 5 keeps an array read-only. The older one that process pools use does not."""
 
     has_copied = False
+    parts_frames = True
 
     def reducer_override(self, obj: Any) -> Any:
         numpy = sys.modules.get("numpy")

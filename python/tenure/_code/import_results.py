@@ -26,7 +26,7 @@ def of_the_driver(module: str) -> Digests:
     with caller._lock:
         reached = list(caller.reach.variables)
     modules = _modules.with_dependents({module})
-    wanted = (it for it in reached if it.module in modules and _is_as_imported(it) and not _is_sent(it))
+    wanted = (it for it in reached if it.module in modules and _is_as_imported(it))
     return [(*it, digest) for it in wanted if (digest := _digest_of(it, id(it.read()))) is not None]
 
 
@@ -45,13 +45,6 @@ def _is_as_imported(variable: Variable) -> bool:
         return not _changes._is_changed(variable, is_thorough=True)
     except AttributeError:  # Its class is missing.
         return False
-
-
-def _is_sent(variable: Variable) -> bool:
-    """A module's remote function takes along the globals that it mentions."""
-    remotes = filter(_globals._is_remote, vars(sys.modules[variable.module]).copy().values())
-    codes = (getattr(it._function.function, "__code__", None) for it in remotes)
-    return any(variable.path[0] in it.co_names for it in codes if it is not None)
 
 
 @functools.lru_cache(maxsize=4096)

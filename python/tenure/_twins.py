@@ -1,0 +1,184 @@
+"""An argument's code may keep one of the script's globals, or a part of one, which then arrives as a copy.
+
+It may be in a default, a closure, a class or another global. The caller says where the script has it, and the
+task's own object takes its place. Otherwise `rate is MISSING` would be false, and a bump would be missed.
+"""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, islice
+from types import FunctionType
+from typing import Any
+
+from tenure import _classes, _globals
+
+Path = tuple[Any, ...]
+"""The name of a global, and then keys, attributes and positions."""
+Twins = dict[int, object]
+"""The task's objects, by the ids of their copies."""
+
+_MOST_PARTS = 1000
+"""How far the caller searches each value, at each call."""
+_ATOMS = {bool, bytes, complex, float, int, str, type(None)}
+_PICKLING = ("__getstate__", "__reduce__", "__reduce_ex__")
+_Slot = tuple[object, Callable[[Any], object]]
+"""A value, and what assigns another in its place."""
+
+mentioned: set[str] = set()
+"""The script's globals that the functions of this process's calls have mentioned."""
+
+
+# The caller's side
+
+
+def paths_in(namespace: _globals.Namespace) -> dict[int, list[Path]]:
+    """By `id`, where it has each global, and the parts of those that tasks mention."""
+    found: dict[int, list[Path]] = {}
+    for name, whole in namespace.copy().items():
+        waiting: list[tuple[Path, Any]] = [((name,), whole)] if name[:2] != "__" else []
+        seen = set[int]()
+        for path, value in waiting:
+            if _is_data(value) and id(value) not in seen:
+                seen.add(id(value))
+                found.setdefault(id(value), []).append(path)
+                room = _MOST_PARTS - len(waiting) if name in mentioned else 0
+                waiting += (((*path, key), it) for key, it in islice(_entries_of(value), max(room, 0)))
+    return found
+
+
+def links_of(kept: list[object], paths: Callable[[], dict[int, list[Path]]]) -> list[tuple[Path, object]]:
+    """The objects in these values that the script's globals have too."""
+    links, seen, waiting = list[tuple[Path, object]](), set[int](), list(kept)
+    for value in waiting:
+        if _is_data(value) and id(value) not in seen:
+            seen.add(id(value))
+            links += ((it, value) for it in paths().get(id(value), ()))
+            waiting += islice(_parts_of(value), max(_MOST_PARTS - len(waiting), 0))
+    return links
+
+
+def kept_by(function: FunctionType) -> list[object]:
+    """Apart from its globals."""
+    cells = (value for value, _ in _cells_of(function))
+    return [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values(), *cells]
+
+
+# The worker's side
+
+
+def find(namespace: _globals.Namespace, path: Path) -> object:
+    """`None` if the task has nothing there."""
+    value: Any = namespace
+    for key in path:
+        if type(value) in (list, tuple):
+            value = value[key] if type(key) is int and key < len(value) else None
+        else:
+            value = dict.get(table, key) if (table := _table_of(value)) is not None else None
+    return value
+
+
+def stays_in_place(namespace: _globals.Namespace, path: Path) -> bool:
+    """Not an item of a list, which a task may sort, nor a value that is changed by replacing it."""
+    is_mutable = type(find(namespace, path)).__hash__ in (None, vars(object)["__hash__"])
+    return is_mutable and all(type(find(namespace, path[:end])) is not list for end in range(1, len(path)))
+
+
+def replace(code: Iterable[Any], values: Iterable[object], twins: Twins) -> None:
+    """In these functions and classes, and inside these values."""
+    slots = [it for each in code for it in _slots_of(each)]
+    waiting: list[Any] = [*values, *(value for value, _ in slots)]
+    seen = {*twins, *map(id, twins.values())}
+    for value in waiting:
+        if _is_data(value) and id(value) not in seen:
+            seen.add(id(value))
+            if not _ATOMS.issuperset(map(type, parts := list(_parts_of(value)))):
+                waiting += parts
+                if not twins.keys().isdisjoint(_ids_in(parts)):
+                    _replace_inside(value, twins)
+    for value, assign in slots:
+        if (new := twin_of(value, twins)) is not value:
+            assign(new)
+
+
+def _replace_inside(value: Any, twins: Twins) -> None:
+    if type(value) is list:
+        value[:] = [twin_of(it, twins) for it in value]
+    elif type(value) is set:
+        members = [twin_of(it, twins) for it in value]
+        value.clear()
+        value.update(members)
+    elif (table := _table_of(value)) is not None:
+        entries = [(twin_of(key, twins), twin_of(it, twins)) for key, it in table.items()]
+        table.clear()
+        for key, it in entries:
+            table[key] = it
+
+
+def twin_of(value: Any, twins: Twins) -> Any:
+    if id(value) in twins or type(value) is not tuple or twins.keys().isdisjoint(_ids_in(value)):
+        return twins.get(id(value), value)
+    return tuple(twin_of(it, twins) for it in value)
+
+
+def _ids_in(values: Iterable[Any]) -> Iterator[int]:
+    for value in values:
+        yield id(value)
+        yield from _ids_in(value) if type(value) is tuple else ()
+
+
+def _slots_of(code: Any) -> Iterator[_Slot]:
+    if type(code) is FunctionType:
+        yield code.__defaults__, functools.partial(setattr, code, "__defaults__")
+        yield code.__kwdefaults__, functools.partial(setattr, code, "__kwdefaults__")
+        yield from _cells_of(code)
+    else:
+        for name, value in dict(vars(code)).items():
+            if name[:2] != "__":
+                yield value, functools.partial(_classes.assign, code, name)
+
+
+# What a value is made of
+
+
+def leads_to(value: object, ids: Iterable[int]) -> bool:
+    waiting, seen = [value], set[int]()
+    for part in waiting:
+        if _is_data(part) and id(part) not in seen:
+            seen.add(id(part))
+            waiting += _parts_of(part)
+    return not seen.isdisjoint(ids)
+
+
+def _is_data(value: object) -> bool:
+    return type(value) not in _ATOMS and not _globals.is_code(value)
+
+
+def _cells_of(function: FunctionType) -> Iterator[_Slot]:
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # It is empty.
+            yield cell.cell_contents, functools.partial(setattr, cell, "cell_contents")
+
+
+def _table_of(value: Any) -> dict[Any, Any] | None:
+    """Its entries or its attributes. Not a library's, nor those that a pickle may leave out."""
+    kind, module = type(value), str(type(value).__module__)
+    if issubclass(kind, dict):
+        return value if module in ("builtins", "collections") else None
+    is_plain = module in ("__main__", "argparse", "types") or _classes.is_of_the_job(module)
+    has_hooks = is_plain and any(type(getattr(kind, it)) is FunctionType for it in _PICKLING)
+    return vars(value) if is_plain and kind.__dictoffset__ and not has_hooks else None
+
+
+def _entries_of(value: Any) -> Iterable[tuple[object, object]]:
+    """With the keys that find them in another process too."""
+    if type(value) in (list, tuple):
+        return enumerate(value)
+    entries = islice((_table_of(value) or {}).items(), _MOST_PARTS)
+    return [(key, it) for key, it in entries if type(key) in _ATOMS and type(it) not in _ATOMS]
+
+
+def _parts_of(value: Any) -> Iterable[object]:
+    if type(value) in (list, set, tuple):
+        return iter(value)
+    return () if (table := _table_of(value)) is None else chain.from_iterable(table.items())
