@@ -1,4 +1,4 @@
-# R142: Workers draw the same numbers from a module's generator, if its task is decorated (open)
+# R142: Workers draw the same numbers from a module's generator, if its task is decorated
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,23 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 A decorated function is pickled by value with the globals that it mentions. `Overlay._is_unchanged` (`_globals.py:220`) takes any difference from the worker's import for a change by the caller, so the driver's generator stands in for the worker's.
 
-## Proposed fix
+## Fix
 
-Send a decorated function of an importable module by its name, and leave its globals to the patches, as for an undecorated one. At least leave out the generators, locks and connections that the patches leave out.
+Such a function now goes by its name, as a plain one does (`_decorated.py`), also as an argument or under another decorator. The caller's
+changes reach it as patches, and `_heap` looks inside a remote function for that. One that mentions only code still goes by value, so no
+worker imports its module for nothing. A copy travels too, for a worker that cannot import the module, unless it has a lock or a generator.
+
+A module's closure, and a script's function after `from simulation import GENERATOR`, get the worker's generator too, unless the caller has
+seeded it or drawn from it.
+
+The overlay of `_globals.py` stays for closures and for the tasks of installed packages. No patch carries the caller's changes to those packages,
+so without it they would be dropped silently.
 
 ## Tests
 
-The cases of R142 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "draw_different_numbers or its_modules_lock"` runs those and their controls.
+`draw_different_numbers` and `its_modules_lock` in `test_everyday_scripts.py`. `own_import_has_made` and `by_every_route` in `test_one_object.py`.
+
+## Cost
+
+A decorated task now follows the guide's rules for modules, as a plain one does. So it no longer gets a generator that the driver has assigned
+or seeded in its module, nor the driver's value of what each import makes anew, such as a random id.

@@ -18,10 +18,24 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `make_function` and `Script.admit` (`_arguments.py:294`, `:146`) give an argument's functions the namespace of the task's function, and drop the copies of the globals that came with them (W18). Their defaults, closures, class attributes and other globals still refer to the dropped copies.
 
-## Proposed fix
+## Fix
 
-Pickle arguments with references to the objects of the function's pickle, as a pool's pieces do. Short of that, replace each dropped copy wherever the argument's code has it, as `_globals._replace_in` does.
+The caller looks for what an argument's functions and classes keep among the script's globals, and among the parts of those that its tasks
+mention. It sends each such object with its place, and the worker puts the task's own there before the task starts (`_twins.py`). For a `put`
+the two must be equal, or have been so when they were sent.
+
+## Still open
+
+The search runs at each call, so it stops after about 1,000 objects of each global, and does not enter slots or a library's objects. An unbounded
+one would read all of a large table in Python for every call. A `put` knows only the parts of the globals that earlier calls have mentioned,
+and a value that a running task fetches is left as it is.
 
 ## Tests
 
-The cases of R143 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "knows_its_own_default or sees_the_tasks_bump"` runs those and their controls.
+`knows_its_own_default` and `sees_the_tasks_bump` in `test_everyday_scripts.py`, and `from_call_to_call` in `test_one_object.py`.
+`late_entry_of_a_large_global` is expected to fail.
+
+## Cost
+
+Only calls whose arguments bring the script's code, and only if that keeps objects. On a busy machine, with a mentioned global of 2,000 dicts,
+such a call took 1 to 3 ms longer.

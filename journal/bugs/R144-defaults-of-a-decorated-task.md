@@ -1,4 +1,4 @@
-# R144: A decorated task's defaults are copies of its module's objects (open)
+# R144: A decorated task's defaults are copies of its module's objects
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,14 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `Overlay.drop_unchanged` (`_globals.py:203`) exchanges a default for the module's object only if the function's own code also mentions that global. A default is not in its code.
 
-## Proposed fix
+## Fix
 
-As for [R142](R142-a-decorated-tasks-generator.md): send the function by its name. Or add to its globals those that are the same objects as its defaults.
+The function goes by its name, so its defaults are the worker's own. See [R142](R142-a-decorated-tasks-generator.md).
 
 ## Tests
 
-The cases of R144 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "objects_for_its_defaults"` runs those and their controls.
+`objects_for_its_defaults` in `test_everyday_scripts.py`.
+
+## Cost
+
+A worker imports the module of such a function.

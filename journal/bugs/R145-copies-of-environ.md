@@ -1,4 +1,4 @@
-# R145: `from os import environ` gives a task a copy of the driver's environment (open)
+# R145: `from os import environ` gives a task a copy of the driver's environment
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,16 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 These are pickled by value, like any global. `ValuePickler.reducer_override` (`_pickling.py:82`) knows only the global random generators as objects of the process, and `unite` (`_sending.py:277`) only the job's own modules.
 
-## Proposed fix
+## Fix
 
-Send `os.environ`, `os.environb` and the current decimal context by reference, as the generators are. Look up other globals by identity in the modules of libraries, which covers `sys.path` and `sys.argv`.
+In the variables of a task's function and of an Executor's calls, `os.environ`, `os.environb` and the current decimal context go by reference
+(`_process.py`). So do `sys.path`, `sys.meta_path` and `sys.modules`, where one is the whole of a global. An argument or a result is still a copy.
+So are other objects of libraries, since a copy has the driver's changes to them, and the worker's own would not.
 
 ## Tests
 
-The cases of R145 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "in_environ or decimal_context_sets"` runs those and their controls.
+`in_environ` and `decimal_context_sets` in `test_everyday_scripts.py`, and `workers_path` in `test_one_object.py`.
+
+## Cost
+
+`environ` has only the variables that travel, as `os.environ` does. In an Executor it and the context are as at the pool's first call.

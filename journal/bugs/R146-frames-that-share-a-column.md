@@ -1,4 +1,4 @@
-# R146: A task's write to one global frame changes another (open)
+# R146: A task's write to one global frame changes another
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,15 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 Such frames share one extension array until either is written to. The function's pickle keeps the sharing, but not pandas' record of it. Only `_PiecePickler` (`_script.py:424`) copies frames for that reason, and `_TaskPickler` (`_sending.py:58`) does not.
 
-## Proposed fix
+## Fix
 
-Move that rule into the pickler of functions and arguments, for an extension array that a second frame of one pickle has.
+A pickle notes pandas' record of each block that it has. A later frame or series with the same record gets a copy of that column
+(`reduce_manager` in `_columns.py`). That holds for functions, arguments and results.
 
 ## Tests
 
-The cases of R146 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "one_global_frame"` runs those and their controls.
+`one_global_frame` in `test_everyday_scripts.py`, and `share_a_column` in `test_one_object.py`.
+
+## Cost
+
+Such a column is in the pickle once for each frame, as a column of numbers already was.

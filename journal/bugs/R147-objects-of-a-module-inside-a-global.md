@@ -1,4 +1,4 @@
-# R147: A module's object inside one of the script's values is a copy (open)
+# R147: A module's object inside one of the script's values is a copy
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,16 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 A piece looks for its home in a module only for its whole value (`_script.py:83`). Both `_homes_of` (`_script.py:518`) and `_globals.objects_of_modules` search only the modules' own variables, and not their classes.
 
-## Proposed fix
+## Fix
 
-Look for the homes of all of a piece's objects, as [W22](W22-objects-that-a-script-imports.md) does for tasks, and search the attributes of the modules' classes too.
+Both searches now go through the attributes of the modules' classes too (`variables_of` in `_globals.py`). In a pool, a module's object inside
+a value becomes a piece of its own, which gives way to the worker's object as a whole global does. One that refers back to the value stays a copy.
+Under joblib they are all copies, as with loky.
 
 ## Tests
 
-The cases of R147 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "modules_sentinel_is_itself or constant_of_a_modules_class"` runs those and their controls.
+`modules_sentinel_is_itself` and `constant_of_a_modules_class` in `test_everyday_scripts.py`.
+
+## Cost
+
+A pool's worker imports the module of such an object. The modules are searched once for each call that sends a new value, and no longer once for each value.

@@ -1,4 +1,4 @@
-# R148: A global of a built-in kind is converted twice, or loses its attributes (open)
+# R148: A global of a built-in kind is converted twice, or loses its attributes
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -16,10 +16,16 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 These are left to `pickle`, which calls the class and its `append` or `extend` again. `_originals.reduce_without_new`, `_script._is_made_of_its_attributes` (`_script.py:487`) and `_mappings.is_converting` exclude such bases. Cloudpickle's reducers for views (`_builtin_values.py:62`) make a new dict.
 
-## Proposed fix
+## Fix
 
-For the job's subclasses of built-in types, make the instance with the base's `__new__`, fill it with the base's methods, and send its attributes. Pickle a view as a call of its dict's method.
+`_subclasses.py` sends the built-in value and the attributes. The class's constructor still runs, since it may keep one instance of each value.
+If it gives another value, or raises, the built-in type's makes the instance. Collections are filled by the built-in type's methods. A class that
+says how to pickle it is left alone. A view of a dict in a variable brings its dict, if that can be sent.
 
 ## Tests
 
-The cases of R148 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "built_in_kind"` runs those and their controls.
+`built_in_kind` in `test_everyday_scripts.py`, and `like_the_originals` in `test_one_object.py`.
+
+## Cost
+
+Such instances are pickled and loaded by Python code, which is slower. A global `keys()` brings the dict's values too.

@@ -34,3 +34,5 @@ each such global once for the module and once for each load of the function.
 
 An independent search tried loaders with flags, paths, objects shared by two modules, and closures. It found W22, W23
 and W24, and also W17. They are fixed as far as their files say.
+
+Since [R142](R142-a-decorated-tasks-generator.md), a decorated function of the job's own modules goes by its name. This fix serves the others.

@@ -15,7 +15,7 @@ import math
 import sys
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -338,20 +338,20 @@ def reduce(reduced: Any) -> Any:
     return make_function, (is_drivers, *arguments), (state, _classes.now(), members), None, None, set_state
 
 
-def paths_in_the_script() -> dict[int, list[_twins.Path]]:
-    return _twins.paths_in(_put_globals.callers_globals())
+def new_search() -> _twins.Search:
+    return _twins.Search(_put_globals.callers_globals())
 
 
-def with_links(code: Any, reduced: Any, paths: Callable[[], dict[int, list[_twins.Path]]]) -> Any:
+def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:
     """Takes the reduction of one of the script's functions or classes. See `_twins`."""
     if type(reduced) is not tuple or len(reduced) < 6:
         return reduced
     make, arguments, state, *_, setter = reduced
     if type(code) is FunctionType:
         values = state[0][1]["__globals__"]
-        links = _twins.links_of([*_twins.kept_by(code), *values.values()], paths)
+        links = search.links_of([*_twins.kept_by(code), *values.values()])
     else:
-        links = _twins.links_of([it for name, it in state[1].items() if name[:2] != "__"], paths)
+        links = search.links_of([it for name, it in state[1].items() if name[:2] != "__"])
     if not links:
         return reduced
     return make, arguments, (setter, state, links, _classes.running is None), None, None, set_state_and_links

@@ -39,7 +39,7 @@ def reduce(function: Any, name: tuple[str, str]) -> Any:
 
     if _pickling.reach is not None:
         _pickling.reach.note(function, is_by_value=False)
-    copy = None
+    copy: _pickling.Pickled | None = None
     with contextlib.suppress(Exception):  # It uses a lock or a generator, which only an import can make.
         file = io.BytesIO()
         handles = _pickling.dump(_pickling._PicklerWithoutGenerators(file, protocol=5), function)

@@ -84,8 +84,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Whether frames that share a column each get their own. Those among arguments do too."""
 
     @functools.cached_property
-    def _paths(self) -> Callable[[], dict[int, list[_twins.Path]]]:
-        return functools.cache(_arguments.paths_in_the_script)
+    def _search(self) -> _twins.Search:
+        return _arguments.new_search()
 
     @functools.cached_property
     def _columns(self) -> set[int]:
@@ -113,9 +113,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 reach.note(obj, is_by_value=reduced is not NotImplemented)
             if type(self) is ValuePickler and type(obj) is FunctionType and _arguments.is_callers(obj):
                 reduced = reduced if reduced is NotImplemented else _arguments.reduce(reduced)
-                return _arguments.with_links(obj, reduced, self._paths)
+                return _arguments.with_links(obj, reduced, self._search)
             if type(self) is ValuePickler and is_class and obj.__module__ == "__main__":
-                return _arguments.with_links(obj, reduced, self._paths)
+                return _arguments.with_links(obj, reduced, self._search)
             if reduced is NotImplemented and _is_librarys_own_kind_of_module(obj):
                 return importlib.import_module, (obj.__name__,)
             return reduced

@@ -6,8 +6,9 @@ task's own object takes its place. Otherwise `rate is MISSING` would be false, a
 
 import contextlib
 import functools
+import gc
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain, compress, filterfalse, islice
 from types import FunctionType
 from typing import Any
 
@@ -32,30 +33,64 @@ mentioned: set[str] = set()
 # The caller's side
 
 
-def paths_in(namespace: _globals.Namespace) -> dict[int, list[Path]]:
-    """By `id`, where it has each global, and the parts of those that tasks mention."""
-    found: dict[int, list[Path]] = {}
-    for name, whole in namespace.copy().items():
-        waiting: list[tuple[Path, Any]] = [((name,), whole)] if name[:2] != "__" else []
-        seen = set[int]()
-        for path, value in waiting:
-            if _is_data(value) and id(value) not in seen:
-                seen.add(id(value))
-                found.setdefault(id(value), []).append(path)
-                room = _MOST_PARTS - len(waiting) if name in mentioned else 0
-                waiting += (((*path, key), it) for key, it in islice(_entries_of(value), max(room, 0)))
+class Search:
+    """Finds objects among the script's globals, and among the parts of those that tasks mention."""
+
+    def __init__(self, namespace: _globals.Namespace) -> None:
+        self._namespace = namespace
+
+    @functools.cached_property
+    def _variables(self) -> list[tuple[str, object]]:
+        return [
+            it for it in self._namespace.copy().items() if it[0][:2] != "__" and type(it[1]) not in _ATOMS
+        ]
+
+    @functools.cached_property
+    def _parts(self) -> list[tuple[str, object, dict[int, object]]]:
+        return [(name, it, _objects_in([it])) for name, it in self._variables if name in mentioned]
+
+    def links_of(self, kept: list[object]) -> list[tuple[Path, object]]:
+        """The objects in these values that the script has too, each with its place there."""
+        if not (held := _objects_in(kept)):
+            return []
+        links: list[tuple[Path, object]] = [((name,), it) for name, it in self._variables if id(it) in held]
+        for name, whole, parts in self._parts:
+            outside = _objects_in(kept, whole) if id(whole) in held else held
+            links += _links_into(name, whole, outside.keys() & parts.keys())
+        return links
+
+
+def _objects_in(level: list[Any], left_out: object = None) -> dict[int, object]:
+    """By `id`, the nearest. It runs at each call, so it goes by whole levels."""
+    found: dict[int, object] = {}
+    seen = {id(left_out)}
+    while level and len(found) < _MOST_PARTS:
+        level = level[: 2 * _MOST_PARTS]
+        samples = dict(zip(map(type, level), level, strict=True))
+        data = {kind for kind, it in samples.items() if _is_data(it)}
+        level = list(compress(level, map(data.__contains__, map(type, level))))
+        new = dict(zip(map(id, level), level, strict=True))
+        level = list(map(new.get, filterfalse(seen.__contains__, new)))
+        found.update(zip(map(id, level), level, strict=True))
+        seen.update(new)
+        plain = data & {list, set, tuple, dict}
+        tables = {it for it in data - plain if _table_of(samples[it]) is not None}
+        others = map(_table_of, compress(level, map(tables.__contains__, map(type, level))))
+        level = gc.get_referents(*compress(level, map(plain.__contains__, map(type, level))), *others)
     return found
 
 
-def links_of(kept: list[object], paths: Callable[[], dict[int, list[Path]]]) -> list[tuple[Path, object]]:
-    """The objects in these values that the script's globals have too."""
-    links, seen, waiting = list[tuple[Path, object]](), set[int](), list(kept)
-    for value in waiting:
+def _links_into(name: str, whole: object, ids: set[int]) -> Iterator[tuple[Path, object]]:
+    waiting, seen = list[tuple[Path, Any]]([((name,), whole)]), set[int]()
+    for path, value in waiting:
+        if not ids or len(seen) > 4 * _MOST_PARTS:
+            return
         if _is_data(value) and id(value) not in seen:
             seen.add(id(value))
-            links += ((it, value) for it in paths().get(id(value), ()))
-            waiting += islice(_parts_of(value), max(_MOST_PARTS - len(waiting), 0))
-    return links
+            waiting += (((*path, key), it) for key, it in islice(_entries_of(value), _MOST_PARTS))
+            if id(value) in ids:
+                ids.remove(id(value))
+                yield path, value
 
 
 def kept_by(function: FunctionType) -> list[object]:
@@ -180,5 +215,5 @@ def _entries_of(value: Any) -> Iterable[tuple[object, object]]:
 
 def _parts_of(value: Any) -> Iterable[object]:
     if type(value) in (list, set, tuple):
-        return iter(value)
+        return iter(value)  # type: ignore[no-any-return]
     return () if (table := _table_of(value)) is None else chain.from_iterable(table.items())

@@ -228,3 +228,18 @@ def test_subclasses_of_built_in_types_are_like_the_originals(run):
         assert call(lambda: show(VALUES)) == in_a_pool(lambda: show(VALUES)) == show(VALUES)
         assert call(show, VALUES) == show(call(lambda: VALUES)) == show(VALUES)
     """)
+
+
+def test_an_arguments_class_keeps_a_late_entry_of_a_large_global(run):
+    run("""
+        CURVES = {number: {"rate": 1} for number in range(5000)}
+
+        class Bond:
+            curve = CURVES[4999]
+
+        def bump(bond):
+            CURVES[4999]["rate"] += 1
+            return bond.curve["rate"]
+
+        assert call(bump, Bond()) == 2
+    """)
