@@ -20,7 +20,8 @@ A decorated function is pickled by value with the globals that it mentions. `Ove
 
 Such a function now goes by its name, as a plain one does (`_decorated.py`), also as an argument or under another decorator. The caller's
 changes reach it as patches, and `_heap` looks inside a remote function for that. One that mentions only code still goes by value, so no
-worker imports its module for nothing. A copy travels too, for a worker that cannot import the module, unless it has a lock or a generator.
+worker imports its module for nothing. A copy travels too, for a worker whose import fails or lacks one of the driver's files,
+unless it has a lock or a generator.
 
 A module's closure, and a script's function after `from simulation import GENERATOR`, get the worker's generator too, unless the caller has
 seeded it or drawn from it.

@@ -22,7 +22,7 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 The caller looks for what an argument's functions and classes keep among the script's globals, and among the parts of those that its tasks
 mention. It sends each such object with its place, and the worker puts the task's own there before the task starts (`_twins.py`). For a `put`
-the two must be equal, or have been so when they were sent.
+the two must be equal, or have been so when they were sent. An object that the argument's own data has too stays with that.
 
 ## Still open
 

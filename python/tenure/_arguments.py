@@ -95,6 +95,8 @@ class Script:
         """The task's inputs have been loaded, with these classes."""
         links, admitted, self._links, self._admitted = self._links, self._admitted, [], []
         twins = _twins.Twins()
+        of_puts = set[str]().union(self.namespace.get(_put_members.OF_THE_FUNCTION, ()), *self.members)
+        links = [it for it in links if it[0][0] not in of_puts]  # Those get the values' objects instead.
         # A global that came with an argument may be a part of one of the function's, which then counts.
         for path, copy, is_new in sorted(links, key=lambda it: it[0][0] in self._names):
             if (own := self._own_for(path, copy, is_new)) is not None and own is not copy:
@@ -338,8 +340,8 @@ def reduce(reduced: Any) -> Any:
     return make_function, (is_drivers, *arguments), (state, _classes.now(), members), None, None, set_state
 
 
-def new_search() -> _twins.Search:
-    return _twins.Search(_put_globals.callers_globals())
+def new_search(value: object) -> _twins.Search:
+    return _twins.Search(_put_globals.callers_globals(), value)
 
 
 def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:

@@ -1,7 +1,7 @@
 """A function that `remote` has decorated in one of the job's modules goes by its name, as a plain one does.
 
 So it has the worker's own generators, locks and defaults, and the caller's changes reach it as `_patches`.
-A copy travels with it, which serves only where the worker cannot import that module.
+A copy travels with it, for a worker whose import of that module fails, or lacks one of the driver's files.
 """
 
 import contextlib
@@ -39,20 +39,29 @@ def reduce(function: Any, name: tuple[str, str]) -> Any:
 
     if _pickling.reach is not None:
         _pickling.reach.note(function, is_by_value=False)
-    copy: _pickling.Pickled | None = None
-    with contextlib.suppress(Exception):  # It uses a lock or a generator, which only an import can make.
-        file = io.BytesIO()
-        handles = _pickling.dump(_pickling._PicklerWithoutGenerators(file, protocol=5), function)
-        copy = file.getvalue(), [], handles
-    return find, (*name, copy)
+    return find, (*name, copy_of(function))
+
+
+def copy_of(function: object) -> Any:
+    """`None` if it uses a lock or a generator, which only an import can make."""
+    from tenure import _pickling, _sending  # Those modules need this one.
+
+    with contextlib.suppress(Exception):
+        handles = _pickling.dump(_sending.CopyPickler(file := io.BytesIO(), protocol=5), function)
+        return file.getvalue(), [], handles
+    return None
 
 
 def find(module: str, name: str, copy: Any) -> Any:
+    from tenure._code import unsent  # That module needs this one.
+
     try:
         found = functools.reduce(getattr, name.split("."), importlib.import_module(module))
-    except (Exception, SystemExit):  # Then no code here shares its globals.
+    except (Exception, SystemExit):
         if copy is None:
             raise
+        return _native.unpickle(*copy)
+    if copy is not None and unsent.has_any_import_missed_a_file():
         return _native.unpickle(*copy)
     return found._function.function if _globals.is_remote(found) else found
 

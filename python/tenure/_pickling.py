@@ -82,10 +82,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Whether a view of a dict brings that dict, and follows it. It does in a variable."""
     parts_frames = False
     """Whether frames that share a column each get their own. Those among arguments do too."""
+    value: object = None
+    """What `dump_value` has been given."""
 
     @functools.cached_property
     def _search(self) -> _twins.Search:
-        return _arguments.new_search()
+        return _arguments.new_search(self.value)
 
     @functools.cached_property
     def _columns(self) -> set[int]:
@@ -210,7 +212,9 @@ MakePickler = Callable[..., ValuePickler]
 def dump_value(value: object, pickler: MakePickler = ValuePickler) -> Pickled:
     file = io.BytesIO()
     buffers: list[pickle.PickleBuffer] = []
-    handles = dump(writer := pickler(file, protocol=5, buffer_callback=buffers.append), value)
+    writer = pickler(file, protocol=5, buffer_callback=buffers.append)
+    writer.value = value
+    handles = dump(writer, value)
     if buffers and writer.wants_private_memory:
         file.write(_private_memory.MARK)
     if (code := sender.current) is not None:

@@ -34,7 +34,7 @@ from tenure import (
 from tenure._code import pins, sender
 from tenure._contents import PickleWatch
 from tenure._native import ObjectRef, checksum
-from tenure._pickling import FunctionPickler, Pickled, despite_threads, dump
+from tenure._pickling import FunctionPickler, Pickled, _PicklerWithoutGenerators, despite_threads, dump
 from tenure._put_trial import that_can_travel
 from tenure._watch import Watch, let_go_soon
 
@@ -45,7 +45,7 @@ _LARGE_BYTES = 32 << 10
 class _TaskPickler(FunctionPickler):
     """For the function of a task, which shares the globals of the worker's modules."""
 
-    skips_new = watches_torch = keeps_views = parts_frames = True
+    skips_new = watches_torch = keeps_views = parts_frames = uses_names = True
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -64,7 +64,7 @@ class _TaskPickler(FunctionPickler):
             return _originals.reduce_slice(obj)
         if type(obj) is _wrappers.Cached:
             _caches.watch(obj)
-        if (name := _decorated.name_of(obj)) is not None:
+        if self.uses_names and (name := _decorated.name_of(obj)) is not None:
             return _decorated.reduce(obj, name)
         reduced = _process.reduce(obj) or super().reducer_override(obj)
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
@@ -89,6 +89,12 @@ class _TaskPickler(FunctionPickler):
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return make, arguments, state, *rest
+
+
+class CopyPickler(_TaskPickler, _PicklerWithoutGenerators):
+    """For the copy that travels with a decorated function's name."""
+
+    uses_names = False
 
 
 class _Surroundings:

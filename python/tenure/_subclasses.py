@@ -30,6 +30,8 @@ def base_of(kind: type) -> Any:
     base: Any = next(it for it in bases if not _is_jobs(it))
     written = [it for it in bases[: bases.index(base)] if "_fields" not in vars(it)]  # Not a named tuple's.
     written += filter(_is_jobs, bases[bases.index(base) :])
+    if any(it not in base.__mro__ and not _is_jobs(it) for it in bases):  # As an enum is.
+        return None
     if any(_HOOKS & vars(it).keys() for it in written):
         return None
     if base.__module__ in _LIBRARIES and base.__name__ in _WITHOUT_ATTRIBUTES:

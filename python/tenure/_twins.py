@@ -36,8 +36,13 @@ mentioned: set[str] = set()
 class Search:
     """Finds objects among the script's globals, and among the parts of those that tasks mention."""
 
-    def __init__(self, namespace: _globals.Namespace) -> None:
-        self._namespace = namespace
+    def __init__(self, namespace: _globals.Namespace, value: object) -> None:
+        self._namespace, self._value = namespace, value
+
+    @functools.cached_property
+    def _of_the_value(self) -> dict[int, object]:
+        """The argument itself is a copy, and its code must go on sharing these with it."""
+        return _objects_in([self._value])
 
     @functools.cached_property
     def _variables(self) -> list[tuple[str, object]]:
@@ -57,7 +62,7 @@ class Search:
         for name, whole, parts in self._parts:
             outside = _objects_in(kept, whole) if id(whole) in held else held
             links += _links_into(name, whole, outside.keys() & parts.keys())
-        return links
+        return [it for it in links if id(it[1]) not in self._of_the_value]
 
 
 def _objects_in(level: list[Any], left_out: object = None) -> dict[int, object]:

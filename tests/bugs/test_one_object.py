@@ -24,10 +24,11 @@ def in_a_pool(function, *args):
 def run(script, tmp_path):
     """The program asserts what it expects."""
 
-    def run(source: str, cpus: int = 1, **modules: str) -> None:
+    def run(source: str, cpus: int = 1, **modules: str) -> str:
         for name, text in modules.items():
             (tmp_path / f"{name}.py").write_text(textwrap.dedent(text))
-        script(PRELUDE + textwrap.dedent(source), CPUS=str(cpus)).succeed()
+        (program := script(PRELUDE + textwrap.dedent(source), CPUS=str(cpus))).succeed()
+        return program.stdout
 
     return run
 
@@ -231,7 +232,7 @@ def test_subclasses_of_built_in_types_are_like_the_originals(run):
 
 
 def test_an_arguments_class_keeps_a_late_entry_of_a_large_global(run):
-    run("""
+    source = """
         CURVES = {number: {"rate": 1} for number in range(5000)}
 
         class Bond:
@@ -241,5 +242,19 @@ def test_an_arguments_class_keeps_a_late_entry_of_a_large_global(run):
             CURVES[4999]["rate"] += 1
             return bond.curve["rate"]
 
-        assert call(bump, Bond()) == 2
+        print(call(bump, Bond()))
+    """
+    assert run(source).split() == ["2"]
+
+
+def test_an_arguments_data_is_still_in_the_table_that_came_with_it(run):
+    run("""
+        class Desk:
+            def is_known(self):
+                return self.limits is BY_NAME["rates"]
+
+        desk = Desk()
+        LIMITS = desk.limits = [1]
+        BY_NAME = {"rates": LIMITS}
+        assert call(lambda desk: LIMITS and desk.is_known(), desk)
     """)

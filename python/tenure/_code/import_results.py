@@ -10,7 +10,7 @@ import sys
 from types import SimpleNamespace
 from typing import Any, cast
 
-from tenure import _changes, _globals, _modules, _pickling
+from tenure import _changes, _decorated, _globals, _modules, _pickling
 from tenure._reach import Variable
 
 _MOST_SETTINGS = 1000
@@ -26,7 +26,7 @@ def of_the_driver(module: str) -> Digests:
     with caller._lock:
         reached = list(caller.reach.variables)
     modules = _modules.with_dependents({module})
-    wanted = (it for it in reached if it.module in modules and _is_as_imported(it))
+    wanted = (it for it in reached if it.module in modules and _is_as_imported(it) and not _is_sent(it))
     return [(*it, digest) for it in wanted if (digest := _digest_of(it, id(it.read()))) is not None]
 
 
@@ -45,6 +45,14 @@ def _is_as_imported(variable: Variable) -> bool:
         return not _changes._is_changed(variable, is_thorough=True)
     except AttributeError:  # Its class is missing.
         return False
+
+
+def _is_sent(variable: Variable) -> bool:
+    """The copy of a module's remote function has the globals that it mentions."""
+    remotes = filter(_globals.is_remote, vars(sys.modules[variable.module]).copy().values())
+    functions = (it._function.function for it in remotes)
+    users = [it for it in functions if hasattr(it, "__code__") and variable.path[0] in it.__code__.co_names]
+    return bool(users) and all(_decorated.copy_of(it) is not None for it in users)
 
 
 @functools.lru_cache(maxsize=4096)

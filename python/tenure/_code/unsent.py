@@ -588,6 +588,12 @@ def _keep_only_the_drivers(files: dict[str, str]) -> None:
         del files[path]
 
 
+def has_any_import_missed_a_file() -> bool:
+    for files in list(missed_by_imports.values()):
+        _keep_only_the_drivers(files)
+    return any(missed_by_imports.values())
+
+
 def check_import(module: str) -> None:
     """Raises if the lack of a file has changed a variable that tasks can reach."""
     from tenure._code import import_results  # That module needs this one.
