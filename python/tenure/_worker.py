@@ -51,8 +51,8 @@ _IMPORT_POLL_S = 0.01
 _SHUTDOWN_SPREAD_S = 1
 """A shutdown may signal a worker before its node, which blames the task for a death until it drains."""
 
-_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
-"""The return codes of a process that SIGTERM has ended, and of a shell whose command it has."""
+_TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM, -signal.SIGHUP, 128 + signal.SIGHUP)
+"""The return codes of a process that a shutdown has ended, and of a shell whose command it has."""
 
 
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
@@ -65,6 +65,7 @@ def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: Loa
         preloaded.restore_environment()
     for number in SURVIVED_SIGNALS:
         signal.signal(number, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # So does this, and it cannot pass for `nohup`.
     descriptors = map(str, newborn.bequeath())
     os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
 
@@ -122,15 +123,39 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
+    _handle_interrupts(worker)
+
+
+def _handle_interrupts(worker: Worker) -> None:
+    """Python discards one that is raised in a finalizer. The task would run on, so it is raised again."""
+    report_discarded = sys.unraisablehook
+    interrupted = discarded = None  # Each is the latest turn that was.
 
     def interrupt(number: int, frame: FrameType | None) -> None:
-        if _is_importing(frame):
+        nonlocal interrupted, discarded
+        turn = Worker.turn_of_thread()
+        if _is_importing(frame) or (frame is not None and frame.f_code is on_discarded.__code__):
             # A module that is left half imported would fail the tasks that come after this one.
             _thread.start_new_thread(_interrupt_soon, (threading.get_ident(),))
-        elif worker.take_interrupt():
+        elif worker.take_interrupt() or (turn is not None and turn == discarded and _is_running(worker)):
+            interrupted, discarded = turn, None
             raise KeyboardInterrupt
 
+    def on_discarded(unraisable: Any) -> None:
+        nonlocal discarded
+        is_ours = unraisable.exc_type is KeyboardInterrupt and interrupted is not None
+        if is_ours and interrupted == Worker.turn_of_thread():
+            discarded = interrupted
+            _thread.start_new_thread(_interrupt_soon, (main,))
+        else:
+            report_discarded(unraisable)
+
+    main, sys.unraisablehook = threading.get_ident(), on_discarded
     signal.signal(INTERRUPT, interrupt)
+
+
+def _is_running(worker: Worker) -> bool:
+    return worker.client.is_open and worker.client.running_task() is not None
 
 
 def _die_with_subprocesses() -> None:

@@ -95,6 +95,11 @@ impl Session {
         Ok(())
     }
 
+    /// Does nothing while the session is open, since only then does it read or write the store.
+    pub fn leave_store(&self) -> io::Result<()> {
+        if self.channel.is_open() { Ok(()) } else { self.arena.leave_unless_viewed() }
+    }
+
     /// Takes charge of the first hold on one of this process's own results.
     pub fn first_handle(&self, seq: Seq) -> ObjectRef {
         ObjectRef::holding(self.owner.result(seq), &self.channel)
@@ -126,12 +131,19 @@ impl Session {
         let pins = copies.iter().map(|&(_, extent)| extent).collect();
         copies.retain(|&(copy, _)| seen.insert(copy));
         let mut outcomes = Vec::with_capacity(copies.len());
-        for (&(copy, _), outcome) in copies.iter().zip(py.detach(|| self.loader.load(&copies))) {
-            match outcome.transpose() {
-                Some(loaded) => outcomes.push(loaded.map(|loaded| (copy, Arc::new(loaded)))),
-                None => _ = self.channel.post(Request::Unreadable(copy)),
+        // One that is unreadable has all read again, so a long list would never be whole if the disk fails now and then.
+        let mut tried = usize::MAX;
+        while (1..tried).contains(&copies.len()) {
+            tried = copies.len();
+            let round = std::mem::take(&mut copies);
+            for (&spilled, outcome) in round.iter().zip(py.detach(|| self.loader.load(&round))) {
+                match outcome.transpose() {
+                    Some(loaded) => outcomes.push(loaded.map(|loaded| (spilled.0, Arc::new(loaded)))),
+                    None => copies.push(spilled),
+                }
             }
         }
+        copies.into_iter().for_each(|(copy, _)| _ = self.channel.post(Request::Unreadable(copy)));
         self.channel.post(Request::Unpin(pins));
         outcomes.into_iter().collect()
     }

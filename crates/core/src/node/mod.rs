@@ -179,6 +179,7 @@ impl Node {
             Event::Request(process, request) => self.on_request(process, request),
             Event::Spawned(process) => self.on_spawned(process),
             Event::Exited { process, exit, claimed } => self.on_exited(process, exit, claimed),
+            Event::Unkillable { process, claimed } => self.on_unkillable(process, claimed),
             Event::Revoked { process, claimed } => {
                 self.runner.on_revoked(process, claimed, &mut self.services)
             }
@@ -454,7 +455,10 @@ impl Node {
         self.route_signals();
         let dispatch = self.runner.poll(&mut self.services);
         if self.runner.is_draining() {
-            let has_only_workers = self.services.store.hand_over(&mut self.services.cx)
+            let is_withholding = self.runner.is_withholding();
+            let withheld =
+                if is_withholding { self.runner.withheld_outputs().collect() } else { Set::default() };
+            let has_only_workers = self.services.store.hand_over(&withheld, &mut self.services.cx)
                 && self.runner.has_parted()
                 && self.owners.is_empty();
             self.is_drained =
@@ -529,7 +533,8 @@ impl Node {
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());
-            if owns_nothing && self.services.processes.account(process).holds.is_empty() {
+            let borrows = !self.services.processes.account(process).holds.is_empty();
+            if owns_nothing && (!borrows || self.runner.may_retire_as_borrower(process)) {
                 self.runner.retire(process, &mut self.services.cx);
             }
         }
