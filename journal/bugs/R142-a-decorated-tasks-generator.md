@@ -27,7 +27,8 @@ A module's closure, and a script's function after `from simulation import GENERA
 seeded it or drawn from it.
 
 The overlay of `_globals.py` stays for closures and for the tasks of installed packages. No patch carries the caller's changes to those packages,
-so without it they would be dropped silently.
+so without it they would be dropped silently. There too a generator is the worker's own, but a lock still raises, and a default is still a copy
+unless the body mentions it.
 
 ## Tests
 

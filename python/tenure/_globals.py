@@ -239,6 +239,11 @@ class Overlay:
             return True
         if is_code(value):
             return _is_equal(value, fingerprint_of(current))
+        if type(value) is type(current) and not _classes.is_of_the_job(self.namespace["__name__"]):
+            from tenure._pickling import is_generator  # That module needs this one.
+
+            if is_generator(value):  # With copies, all workers would draw the same numbers.
+                return True
         return _is_equal(value, _fingerprint_as_imported(self.namespace, name))
 
     def apply(self) -> None:

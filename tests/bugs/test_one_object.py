@@ -258,3 +258,17 @@ def test_an_arguments_data_is_still_in_the_table_that_came_with_it(run):
         BY_NAME = {"rates": LIMITS}
         assert call(lambda desk: LIMITS and desk.is_known(), desk)
     """)
+
+
+def test_an_installed_packages_task_draws_from_the_workers_generator(site):
+    module = """
+        import random, tenure
+        GENERATOR = random.Random()
+        @tenure.remote
+        def draw(): return GENERATOR.random()
+    """
+    site.write("driver/site-packages/paths.py", module)
+    site.write("node/site-packages/paths.py", module)
+    site.add_nodes()
+    driver = site.start("import paths; report(tenure.get(paths.draw.remote()) != paths.GENERATOR.random())")
+    assert driver.read() is True, driver.output()
