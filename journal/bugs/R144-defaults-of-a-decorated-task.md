@@ -1,4 +1,4 @@
-# R144: A decorated task's defaults are copies of its module's objects
+# R144: A decorated task's defaults are copies of its module's objects (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -27,3 +27,8 @@ The function goes by its name, so its defaults are the worker's own. See [R142](
 ## Cost
 
 A worker imports the module of such a function.
+
+## Still open
+
+An installed package's task still goes by value. By name it would silently lose the driver's changes to that package, which no patch carries.
+`sentinel_for_a_default` in `test_one_object.py` is expected to fail.

@@ -272,3 +272,18 @@ def test_an_installed_packages_task_draws_from_the_workers_generator(site):
     site.add_nodes()
     driver = site.start("import paths; report(tenure.get(paths.draw.remote()) != paths.GENERATOR.random())")
     assert driver.read() is True, driver.output()
+
+
+def test_an_installed_packages_task_has_its_sentinel_for_a_default(site):
+    module = """
+        import tenure
+        MISSING = object()
+        def is_missing(value): return value is MISSING
+        @tenure.remote
+        def price(spread=MISSING): return is_missing(spread)
+    """
+    site.write("driver/site-packages/pricing.py", module)
+    site.write("node/site-packages/pricing.py", module)
+    site.add_nodes()
+    driver = site.start("import pricing; report(tenure.get(pricing.price.remote()))")
+    assert driver.read() is True, driver.output()
