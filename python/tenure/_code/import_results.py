@@ -10,7 +10,7 @@ import sys
 from types import SimpleNamespace
 from typing import Any, cast
 
-from tenure import _changes, _globals, _modules, _pickling
+from tenure import _changes, _decorated, _globals, _modules, _pickling
 from tenure._reach import Variable
 
 _MOST_SETTINGS = 1000
@@ -48,10 +48,11 @@ def _is_as_imported(variable: Variable) -> bool:
 
 
 def _is_sent(variable: Variable) -> bool:
-    """A module's remote function takes along the globals that it mentions."""
-    remotes = filter(_globals._is_remote, vars(sys.modules[variable.module]).copy().values())
-    codes = (getattr(it._function.function, "__code__", None) for it in remotes)
-    return any(variable.path[0] in it.co_names for it in codes if it is not None)
+    """The copy of a module's remote function has the globals that it mentions."""
+    remotes = filter(_globals.is_remote, vars(sys.modules[variable.module]).copy().values())
+    functions = (it._function.function for it in remotes)
+    users = [it for it in functions if hasattr(it, "__code__") and variable.path[0] in it.__code__.co_names]
+    return bool(users) and all(_decorated.copy_of(it) is not None for it in users)
 
 
 @functools.lru_cache(maxsize=4096)
