@@ -140,13 +140,13 @@ class _Function:
 
         One whose handles are all still the function's own stays, or its tasks would lose their state.
         """
-        if (sending := self.sending) is not None and sending.has_only_live_handles():
-            return True
         was_in_use, self._is_in_use = self._is_in_use, False
         for key in list(self._users):
             if (reference := self._users.pop(key, None)) and (user := reference()) is not None:
                 user._template = None
         if not was_in_use and (known := self._pickled) is not None and known.code.has_handles:
+            if known.sending is self.sending and known.sending.has_only_live_handles():
+                return True
             self._drop_pickle()
         return was_in_use
 
