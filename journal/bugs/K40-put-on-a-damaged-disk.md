@@ -16,15 +16,25 @@ still had a copy that it once read.
 ## Fix
 
 When a held value that its owner keeps starts for the disk, another node fetches a *mirror* (`owner/mirrors.rs`). That covers a `put`, a large argument, a result that is kept or cut,
-and a doubted result whose only copy is the owner's. It uses the messages of [second copies](../doubted-results.md#the-second-copy), and the repair that there was.
+and a doubted result whose only copy is the owner's. It is fetched like [second copies](../doubted-results.md#the-second-copy), and the repair that there was.
 
 - **Nothing waits for it.** Up to a quarter of the store stays in memory until its mirrors have been fetched, for 3 s at most, and other values are spilled instead (`store/lingering.rs`).
-- **It gives way.** It is a spare copy, goes to its node's disk, and is dropped when that is full. A node on the owner's machine is the last choice, and its mirrors are freed when the owner waits for its disk.
+- **It gives way.** It is a spare copy, goes to its node's disk, and has only [a share of that](#the-share-of-a-disk). A node on the owner's machine is the last choice, and its mirrors are freed when the owner waits for its disk.
 - **It costs no value.** A disk's errors are now waited out for as long as no reader waits, or a mirror's failed download would have started the 5 minutes after which a copy is given up.
 - **It is made again** if its node dies, drains or drops it, and is freed with the value's last hold.
 
+### The share of a disk
+
+At first a node declined a mirror only once its disk had refused a write, so mirrors left no room for its tasks' files. The review found that.
+
+The disk's thread now measures the free room four times a second, and tells the core of changes (`DiskMeasured`). Of the room that would be free without them, a node takes mirrors
+up to a quarter, and drops them beyond a half (`store/mirrors.rs`). A fixed reserve would be too large for a small disk, or too small for a large one.
+Mirrors are asked for with a message of their own, `TakeMirror`, so that no other copy is declined or dropped sooner than it was.
+
 ## What is left
 
+- A task that writes over three quarters of the free room faster than mirrors are dropped can still get `ENOSPC`. The share is each node's own, so several nodes on one disk take more together.
+- A value that is larger than a quarter of every node's free room has no mirror. Quotas are not measured, and the simulator's disks report no free room.
 - A value has no mirror while that is on its way, or while no other node has room. Closing that gap would make a `put` wait for the network, or fail.
 - A value that nothing holds has none, nor has a pack of recipes. Losing a result by those takes a second fault. A value that is held again after that gets none either.
 - `owners_disks` used to lose about 100 reads in a run. Seed 41077 lost one, of a `put` made 8 s before the damage. It was probably the first gap above: see the review. The judge does not excuse it.
@@ -40,7 +50,7 @@ and a doubted result whose only copy is the owner's. It uses the messages of [se
 
 ## Tests
 
-`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, `tests/bugs/test_mirrors.py`, and the simulator's `cases/mirrors.rs`.
+`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, `tests/bugs/test_mirrors.py`, `leave_a_nodes_disk` in `tests/bugs/test_mirrors_and_hangups.py`, `tests/bugs/test_share_of_mirrors.py`, and the simulator's `cases/mirrors.rs`.
 `repaired_from_another_nodes_cached_copy` shows the repair, as do `found_no_room` and `a_repair_waits_for` in the simulator's `cases/disks.rs`.
 
 Some older tests relied on there being one copy. Their assertions stand, and their setting now takes the mirror away:
@@ -50,12 +60,11 @@ Some older tests relied on there being one copy. Their assertions stand, and the
 | Four in the simulator's `cases/disks.rs`, with `with_only_copy_spilled` | The node's disk has damaged the mirrors. |
 | `a_task_whose_input_has_rotted_fails` | It waits until the mirror has rotted too. |
 | `what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes` | It counts the mirror's spill as well. |
-| Those with `faulty_driver` in `tests/test_disk_faults.py` | There is no node until the fault has begun, and all 20 values are read instead of one. |
+| Those with `faulty_driver` in `tests/test_disk_faults.py` | There is no node, or one whose disk is too small for a mirror. All 20 values are read instead of one. A lasting fault's 5 s begin when it first strikes, and every fault must have struck. |
 
 ## Cost
 
-Each held value that its owner spills crosses the owner's link once, 32 MiB at a time, and takes its size on another node's disk. Mirrors give way only to that store's own writes,
-so they can take room that a task's files, or another node on the same disk, would have had.
+Each held value that its owner spills crosses the owner's link once, 32 MiB at a time, and takes its size on another node's disk.
 
 On a very busy machine, in one run each, with a store of 64 MB and two nodes on loopback: 100 `put`s of 4 MB took 1.4 s instead of 0.9 s, and 40,000 of 4 kB took 4.0 s instead of 1.7 s.
 
@@ -63,9 +72,8 @@ While a repair waits for room, others that need room on that node may wait 3 s b
 
 ## Review
 
-**Found, and open: mirrors fill a node's disk, and its tasks then cannot write their files.** This is a regression, and needs no fault. After 30 `put`s of 4 MB, a task could not write
-100 MB to a disk of 150 MiB (`leave_a_nodes_disk` in `tests/bugs/test_mirrors_and_hangups.py`). A node declines a mirror only once its disk has refused a write. It should decline, and drop
-mirrors, while the disk has less than a reserve free. The core does not know that figure.
+**Found, and [since fixed](#the-share-of-a-disk): mirrors fill a node's disk, and its tasks then cannot write their files.** This is a regression, and needs no fault. After 30 `put`s of 4 MB, a task could not write
+100 MB to a disk of 150 MiB (`leave_a_nodes_disk` in `tests/bugs/test_mirrors_and_hangups.py`).
 
 **Seed 41077.** The value was made 8 s before the damage, but it most likely went to disk only as the damage struck. This is inferred from the record, which does not name spills:
 
@@ -87,4 +95,4 @@ The changed tests, judged by reading, by somebody who did not change them:
 | `a_task_whose_input_has_rotted_fails` | As strict. |
 | `what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes` | As strict about the owner's one spill. It does not pin which of its three timings has a mirror. |
 | `faulty_driver`, with `get`, `future` or a `put` | As strict or more. |
-| `faulty_driver`, with `task` | Weaker. A mirror's download may use up a `-once` fault, and the 5 s of `read-error` may pass before the node has joined. The task's own download may then meet no fault, and the test would not notice. |
+| `faulty_driver`, with `task` | Weaker. A mirror's download may use up a `-once` fault, and the 5 s of `read-error` may pass before the node has joined. The task's own download may then meet no fault, and the test would not notice. It has since been tightened, as the table of tests says. Nobody else has checked that. |

@@ -21,7 +21,8 @@ A driver had 20 MB of memory and 40 to 60 MB of disk, and its tasks returned spa
 The first is mended for that pattern. A result is now doubted in place of its inputs if it is much smaller, or if the dropped values exceed their budget (`replaces_inputs` in `owner/doubted.rs`).
 So it has a spare copy, and they are freed. Nobody else has attacked that. [Dropped values can still have no bound](../doubted-results.md#what-is-left) if their readers were ready before the drop.
 
-For the others none has been tried yet. The second needs the core to know how much of the disk is free, and the third that the owner hands its copies on when its disk refuses.
+For the others none has been tried yet. The core now [knows how much of the disk is free](K40-put-on-a-damaged-disk.md#the-share-of-a-disk), but only mirrors are limited by that.
+The same limit on second copies would leave a result with one copy whenever no other node took it. The second needs them moved, and never freed, when room is low, and the third that the owner hands its copies on when its disk refuses.
 
 ## Tests
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::mpsc;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tenure_core::{CopyId, DiskError, DiskOp, Event, Extent};
@@ -14,6 +15,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// Spills that lie within this much of the file wait for the device together.
 const BATCH_BYTES: u64 = 16 << 20;
+
+/// Other programs fill the disk too, so its free room is measured this often even if there is no work.
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 /// Once it is dropped, the thread ends with the operation that it is on.
 pub struct Disk {
@@ -65,10 +69,13 @@ fn work(
     queued: &mpsc::Receiver<Order>,
     finished: &UnboundedSender<Event>,
 ) {
-    let mut reporter =
-        Reporter { arena, finished, free_at_start_bytes: arena.free_disk_bytes(), last_failure: None };
+    let free_at_start_bytes = arena.free_disk_bytes().unwrap_or(0);
+    let mut reporter = Reporter { arena, finished, free_at_start_bytes, last_failure: None };
+    let mut gauge = Gauge { arena, finished, due: Instant::now(), reported_bytes: None };
     let mut next = None;
-    while let Some(order) = next.take().or_else(|| queued.recv().ok()).filter(|_| !finished.is_closed()) {
+    while let Some(order) =
+        next.take().or_else(|| gauge.measure_until_order(queued)).filter(|_| !finished.is_closed())
+    {
         let op = match order {
             Order::Op(op) => op,
             Order::Read(copy, extent) => {
@@ -103,6 +110,38 @@ fn work(
 fn kept_spill(order: Order) -> Option<(DiskOp, Range<u64>)> {
     let Order::Op(op @ DiskOp::Spill { to, is_kept: true, .. }) = order else { return None };
     Some((op, to.offset..to.offset + to.len))
+}
+
+/// Tells the core how much of the disk is free, whenever that has changed by a sixteenth.
+struct Gauge<'a> {
+    arena: &'a Arena,
+    finished: &'a UnboundedSender<Event>,
+    due: Instant,
+    reported_bytes: Option<u64>,
+}
+
+impl Gauge<'_> {
+    fn measure_until_order(&mut self, queued: &mpsc::Receiver<Order>) -> Option<Order> {
+        loop {
+            if Instant::now() >= self.due {
+                self.measure();
+                self.due = Instant::now() + MEASURE_EVERY;
+            }
+            match queued.recv_timeout(self.due.saturating_duration_since(Instant::now())) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                order => return order.ok(),
+            }
+        }
+    }
+
+    fn measure(&mut self) {
+        if let Some(free_bytes) = self.arena.free_disk_bytes()
+            && self.reported_bytes.is_none_or(|reported| reported.abs_diff(free_bytes) > reported / 16)
+        {
+            self.reported_bytes = Some(free_bytes);
+            let _ = self.finished.send(Event::DiskMeasured { free_bytes });
+        }
+    }
 }
 
 struct Reporter<'a> {

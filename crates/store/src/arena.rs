@@ -153,6 +153,12 @@ impl Arena {
         self.0.calls.oldest()
     }
 
+    /// The room that is left on the spill file's disk, unless the disk will not say.
+    pub fn free_disk_bytes(&self) -> Option<u64> {
+        let disk = self.0.calls.track(|| rustix::fs::fstatvfs(self.spill_file())).ok()?;
+        (disk.f_blocks > 0).then(|| disk.f_bavail * disk.f_frsize)
+    }
+
     /// Makes a system call on the file behind this extent.
     pub(crate) fn call<T>(&self, extent: Extent, call: impl FnOnce() -> T) -> T {
         if extent.is_on_disk() { self.0.calls.track(call) } else { call() }

@@ -46,11 +46,6 @@ pub fn classify(error: &io::Error) -> DiskError {
 }
 
 impl Arena {
-    /// The room that is left on the spill file's disk, or none if the disk will not say.
-    pub fn free_disk_bytes(&self) -> u64 {
-        fstatvfs(self.spill_file()).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
-    }
-
     /// Whether a write failed because the spill file itself has used up the disk. It has not if other files take most
     /// of the disk, and have left it under half of the room that there was when the store was made, unless
     /// the `bytes` would not fit even without them.

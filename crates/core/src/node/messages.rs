@@ -201,6 +201,7 @@ impl Node {
             Message::Adopted(copy) => self.on_adopted(from, copy),
 
             Message::TakeSecond(location) => services.store.take_second(&location, &mut services.cx),
+            Message::TakeMirror(location) => services.store.take_mirror(&location, &mut services.cx),
             Message::SecondTaken { copy, is_taken } => self.on_second_taken(from, copy, is_taken),
             Message::Crowded(copy) => self.on_crowded(from, copy),
 

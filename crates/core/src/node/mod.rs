@@ -205,6 +205,7 @@ impl Node {
                 self.runner.on_disk_hung(&mut self.services);
             }
             Event::DiskRecovered => store.on_disk_recovered(cx),
+            Event::DiskMeasured { free_bytes } => store.on_disk_measured(free_bytes, cx),
         }
         self.route_signals();
     }

@@ -2,7 +2,7 @@
 //!
 //! Such a *mirror* is asked for as the value starts for the disk. If that disk damages the value, `copies` repairs it from there.
 //!
-//! **Nothing waits for a mirror, or is refused for one.** It is a spare copy, which its node drops when its own disk is full.
+//! **Nothing waits for a mirror, or is refused for one.** It is a spare copy, which its node drops when its disk runs low (`store/mirrors.rs`).
 //! Another node is then asked, as it is when the mirror's node dies or drains. A mirror is freed with the value's last hold.
 
 use std::collections::BTreeSet;
@@ -167,7 +167,7 @@ fn advance(books: &mut Books, services: &mut Services) {
             bytes += request.size;
             store.linger(copy, cx.now);
             cx.expect(node);
-            cx.send(node, Message::TakeSecond(location));
+            cx.send(node, Message::TakeMirror(location));
         }
         books.mirrors.waiting.remove(&seq);
     }

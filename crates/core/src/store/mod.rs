@@ -17,6 +17,7 @@
 //! | `handover` | emptying a node that is draining |
 //! | `orphans` | what is kept for a driver that has been declared dead |
 //! | `archive` | what is kept only to shorten a rebuild |
+//! | `mirrors` | the share of the disk that other nodes' mirrors may take |
 //! | `audit` | the backstop against leaks |
 
 mod archive;
@@ -30,6 +31,7 @@ mod handover;
 mod health;
 mod lingering;
 mod meters;
+mod mirrors;
 mod orphans;
 mod restored;
 mod room;
@@ -46,6 +48,7 @@ use copies::Kind;
 use forwarding::{Deferred, Forward, Prospect};
 use handover::Handover;
 use lingering::Lingering;
+use mirrors::Mirrors;
 use orphans::Orphans;
 use room::{Applicant, Purpose, Room};
 use shelf::{Access, Finished, Lookup, Shelf};
@@ -165,6 +168,7 @@ pub(crate) struct Store {
     orphans: Orphans,
     archive: Archive,
     lingering: Lingering,
+    mirrors: Mirrors,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
@@ -181,6 +185,7 @@ impl Store {
             orphans: Orphans::default(),
             archive: Archive::default(),
             lingering: Lingering::default(),
+            mirrors: Mirrors::default(),
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
@@ -481,6 +486,14 @@ impl Store {
         }
     }
 
+    pub fn take_mirror(&mut self, location: &Location, cx: &mut Context) {
+        if self.mirrors.admit(location.copy, location.size) {
+            self.take_second(location, cx);
+        } else {
+            self.on_second_fetched(location.copy, location.job, None, cx);
+        }
+    }
+
     /// Ends the caller's pin.
     pub fn on_second_fetched(&mut self, copy: CopyId, job: JobId, extent: Option<Extent>, cx: &mut Context) {
         let owner = copy.result.owner.node;
@@ -629,6 +642,11 @@ impl Store {
         self.shelf.on_disk_recovered(cx);
     }
 
+    pub fn on_disk_measured(&mut self, free_bytes: u64, cx: &mut Context) {
+        self.mirrors.on_disk_measured(free_bytes, &self.shelf, cx.now);
+        self.mirrors.review_if_due(&self.arrivals, &mut self.shelf, cx);
+    }
+
     pub fn poll(&mut self, cx: &mut Context) {
         // These go first, or a copy that has just arrived could be dropped to make room.
         std::mem::take(&mut self.forwards).into_iter().for_each(|forward| self.serve(forward, cx));
@@ -670,6 +688,7 @@ impl Store {
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
         self.shelf.recheck(cx);
         self.lingering.tick(&mut self.shelf, cx.now);
+        self.mirrors.review_if_due(&self.arrivals, &mut self.shelf, cx);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
     }

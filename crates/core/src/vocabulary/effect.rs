@@ -72,6 +72,10 @@ pub enum Event {
     DiskHung,
     /// That call has returned.
     DiskRecovered,
+    /// The room that is left on the disk, for anybody's files. It comes at the start, and after each notable change.
+    DiskMeasured {
+        free_bytes: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -171,6 +171,8 @@ pub enum Message {
     // Second copies
     /// From an owner: fetch this if there is room to spare, and do not drop it unless told to. Always answered.
     TakeSecond(Location),
+    /// Like `TakeSecond`, and with the same answer, but only within the share of the disk that mirrors may take.
+    TakeMirror(Location),
     SecondTaken {
         copy: CopyId,
         is_taken: bool,
