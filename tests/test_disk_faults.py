@@ -1,10 +1,12 @@
 """Whatever a disk does, no reader sees wrong bytes, and a passing fault loses nothing."""
 
+import contextlib
 import shutil
 import subprocess
 
 import pytest
 
+from bugs.test_store import add_node
 from support import MIB
 
 needs_gcc = pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")
@@ -138,13 +140,14 @@ FAULTY_DISK = """
     #include <stdlib.h>
     #include <unistd.h>
 
-    /* A fault is on while the file of its name exists, and `NAME-once` strikes one call. */
+    /* A fault is on while the file of its name exists, which is empty until it strikes.
+       `NAME-once` strikes one call. */
     static int strikes(const char *name) {
         char path[4096];
         snprintf(path, sizeof path, "%s/%s-once", getenv("FAULTS"), name);
         if (unlink(path) == 0) return 1;
         snprintf(path, sizeof path, "%s/%s", getenv("FAULTS"), name);
-        return access(path, F_OK) == 0;
+        return truncate(path, 1) == 0;
     }
 
     ssize_t pread64(int fd, void *data, size_t size, off64_t at) {
@@ -165,13 +168,18 @@ FAULTY_DISK = """
     }
     """
 
-# A fault that is not `-once` lasts for 5 s.
+# A fault that is not `-once` lasts for 5 s from the first call that it strikes.
 STRIKE = """
         import threading
         def strike(fault):
             open(path := os.environ["FAULTS"] + "/" + fault, "w").close()
+            def end():
+                while not os.path.getsize(path):
+                    time.sleep(0.01)
+                time.sleep(5)
+                os.unlink(path)
             if not fault.endswith("-once"):
-                threading.Timer(5, os.unlink, [path]).start()
+                threading.Thread(target=end, daemon=True).start()
 """
 
 
@@ -197,7 +205,9 @@ def faulty_driver(site, monkeypatch):
             return site.start(STRIKE + script)
 
     yield start
-    assert not list(faults.glob("*-once")), "the fault never struck"
+    for fault in faults.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            assert fault.stat().st_size, "the fault never struck"
 
 
 READERS = {
@@ -213,17 +223,15 @@ READERS = {
     "fault", ["read-error", "wrong-bytes-once", "early-end-once", "interrupted-once", "short"]
 )
 def test_spilled_put_is_read_right_through_a_passing_fault(site, faulty_driver, fault, reader):
-    """The task's node joins after the fault has begun. All are read, since any one's mirror may meet it."""
+    """The task's node has too small a disk for a mirror, so only the reader can meet the fault."""
+    if reader == "task":
+        add_node(site, store_mib=512, disk_mib=8)
     driver = faulty_driver(f"""
         tenure.init(object_store_memory=20_000_000)
         refs = [tenure.put(bytes([n]) * 4_000_000) for n in range(20)]
         strike("{fault}")
-        report("struck")
         report(outcome(lambda: all({READERS[reader]} == bytes([n]) * 4_000_000 for n in range(20))))
         """)
-    assert driver.read() == "struck", driver.output()[:500]
-    if reader == "task":
-        site.add_nodes()
     assert driver.read() is True, driver.output()[:500]
 
 
