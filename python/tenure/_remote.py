@@ -128,6 +128,8 @@ class _Function:
     def _end_with_task(self) -> None:
         if (sending := self.sending) is not None:
             sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+        if (known := self._pickled) is not None and known.code.has_handles:
+            _expiry.expire_soon(self)
 
     def note_user(self, user: "RemoteFunction[Any]") -> None:
         """It has taken a template. If that has handles, the program may drop them and never call again."""
@@ -146,7 +148,7 @@ class _Function:
                 user._template = None
         if not was_in_use and (known := self._pickled) is not None and known.code.has_handles:
             if known.sending is self.sending and known.sending.has_only_live_handles():
-                return True
+                return _classes.running is None  # A timer that went on would hide that a task hangs.
             self._drop_pickle()
         return was_in_use
 
