@@ -128,6 +128,8 @@ class _Function:
     def _end_with_task(self) -> None:
         if (sending := self.sending) is not None:
             sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+        if (known := self._pickled) is not None and known.code.has_handles:
+            _expiry.expire_soon(self)
 
     def note_user(self, user: "RemoteFunction[Any]") -> None:
         """It has taken a template. If that has handles, the program may drop them and never call again."""
@@ -136,12 +138,17 @@ class _Function:
             _expiry.expire_soon(self)
 
     def expire(self) -> bool:
-        """Takes its users' templates away. Unless one comes back for it, the pickle goes the next time."""
+        """Takes its users' templates away. Unless one comes back for it, the pickle goes the next time.
+
+        One whose handles are all still the function's own stays, or its tasks would lose their state.
+        """
         was_in_use, self._is_in_use = self._is_in_use, False
         for key in list(self._users):
             if (reference := self._users.pop(key, None)) and (user := reference()) is not None:
                 user._template = None
         if not was_in_use and (known := self._pickled) is not None and known.code.has_handles:
+            if known.sending is self.sending and known.sending.has_only_live_handles():
+                return _classes.running is None  # A timer that went on would hide that a task hangs.
             self._drop_pickle()
         return was_in_use
 
@@ -230,19 +237,23 @@ class RemoteFunction(Generic[Handles_co]):
         if _put_globals.by_handle:
             self._function.note_arguments((*args, *kwargs.values()))
         handles: Handles_co = NotImplemented
-        while handles is NotImplemented:
-            self._function.look_for_changes()
-            known = self._template
-            if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
-                known = self._function.template(client, self._options)
-                self._template = None if _is_kept_by_a_worker(known[0]) else known
-                self._function.note_user(self)
-                if self._function.expires and _classes.running is not None:
-                    _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-            caller = _changes.caller
-            if caller is not None and caller.unsaid and caller.note_arguments((*args, *kwargs.values())):
-                continue
-            handles = client.submit(known[0], args, kwargs, known[1].is_current)
+        try:
+            while handles is NotImplemented:
+                self._function.look_for_changes()
+                known = self._template
+                if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
+                    known = self._function.template(client, self._options)
+                    self._template = None if _is_kept_by_a_worker(known[0]) else known
+                    self._function.note_user(self)
+                    if self._function.expires and _classes.running is not None:
+                        _loaded.at_end.append(functools.partial(setattr, self, "_template", None))
+                caller = _changes.caller
+                if caller is not None and caller.unsaid and caller.note_arguments((*args, *kwargs.values())):
+                    continue
+                handles = client.submit(known[0], args, kwargs, known[1].is_current)
+        finally:
+            if (caller := _changes.caller) is not None:
+                caller.end_call()
         return handles
 
     @overload

@@ -193,6 +193,11 @@ class Copy:
         values = ((key, name, _read(self._holders[key], name)) for key, name in names)
         return (variable for variable in values if variable[2] is not _MISSING)
 
+    def is_callers(self, key: int, name: str) -> bool:
+        """Whether the caller was the last to set or delete the variable."""
+        last = self._variables.get((key, name))
+        return _read(self._holders[key], name) is (_MISSING if last is None else last.value)
+
     def load(self, parcel: Parcel) -> Any:
         """A value that may refer to any piece that is loaded."""
         return _Unpickler(parcel, self.pieces()).load()
@@ -305,8 +310,9 @@ class Copy:
         """The script and its modules must have one object, or what either does to it is lost on the other."""
         modules = []
         for home, name in homes:
-            with contextlib.suppress(ImportError):  # Then no call can use it either.
-                modules.append((importlib.import_module(home), name))
+            with contextlib.suppress(ImportError, AttributeError):  # Then no call can use it either.
+                *classes, last = name.split(".")
+                modules.append((functools.reduce(getattr, classes, importlib.import_module(home)), last))
         theirs = [getattr(module, name) for module, name in modules if hasattr(module, name)]
         if theirs and not is_newer:
             if _native.digest(theirs[0]) == _native.digest(value):
@@ -421,6 +427,8 @@ class _Unpickler(pickle.Unpickler):
 
 
 class FingerprintPickler(_pickling.ValuePickler):
+    keeps_views = True
+
     def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
         if left_out:  # It is called for every object, which is slow.
             self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None

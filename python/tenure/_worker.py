@@ -29,6 +29,7 @@ from tenure import (
     _main_module,
     _output,
     _pool,
+    _script_copy,
     _session,
     _signals,
     _surroundings,
@@ -82,10 +83,10 @@ def run(newborn: Newborn) -> NoReturn:
         files = setup.apply(worker.client)
         _changes.start_afresh()
         _prepare(worker, setup)
-        is_draining = worker.serve(_has_work, _pool.has_this_worker, files)
+        must_finish = worker.serve(_has_work, _pool.has_this_worker, files)
         if _pool.has_this_worker():
             _pool.finish()
-        elif is_draining:
+        elif must_finish:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
             threading._shutdown()  # type: ignore[attr-defined]
             _pool.finish()
@@ -282,17 +283,18 @@ def _interrupt_soon(thread: int) -> None:
     signal.pthread_kill(thread, INTERRUPT)
 
 
-def _has_work(is_disrupted: bool) -> bool:
+def _has_work(is_early: bool) -> bool:
     """A worker with threads is not retired, unless it is a pool's own. That waits for them as it exits.
+    An open pool's only worker never is, since another might be unable to go on from it.
 
-    A disrupted one is retired at once and whatever it owns, so its tasks' futures and processes keep it too.
+    One that is disrupted or has handles is retired early, so its tasks' futures and processes keep it too.
     """
     if _pool.has_this_worker():
-        return False
+        return _script_copy.current.is_only_worker
     names = [it.name for it in threading.enumerate() if it is not threading.main_thread()]
     if not all(name.startswith("tenure-") for name in names):
         return True
-    return is_disrupted and (not _WORKING_THREADS.isdisjoint(names) or _has_live_processes())
+    return is_early and (not _WORKING_THREADS.isdisjoint(names) or _has_live_processes())
 
 
 def _has_live_processes() -> bool:

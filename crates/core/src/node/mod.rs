@@ -205,6 +205,7 @@ impl Node {
                 self.runner.on_disk_hung(&mut self.services);
             }
             Event::DiskRecovered => store.on_disk_recovered(cx),
+            Event::DiskMeasured { free_bytes } => store.on_disk_measured(free_bytes, cx),
         }
         self.route_signals();
     }
@@ -528,7 +529,7 @@ impl Node {
         for process in self.runner.overdue_workers(now) {
             self.hurry_for(process, |_, _| true);
         }
-        self.runner.enforce_time_limits(gap, &self.reads, &mut self.services.cx);
+        self.runner.enforce_time_limits(gap, &self.reads, &self.services.store, &mut self.services.cx);
         self.review_group_waits();
         self.descendants.tick(&self.owners, &mut self.services.cx);
         self.runner.retire_dismissed(&mut self.services.cx);
@@ -560,6 +561,7 @@ impl Node {
         (self.has_had_events && (depends_on_others() || self.runner.is_shared()))
             || cx.suspicion.is_watching()
             || self.reads.is_postponing()
+            || !self.group_waits.is_empty()
             || borrows.has_news()
             || store.needs_ticks()
             || self.runner.needs_ticks()

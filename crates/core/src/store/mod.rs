@@ -17,6 +17,7 @@
 //! | `handover` | emptying a node that is draining |
 //! | `orphans` | what is kept for a driver that has been declared dead |
 //! | `archive` | what is kept only to shorten a rebuild |
+//! | `mirrors` | the share of the disk that other nodes' mirrors may take |
 //! | `audit` | the backstop against leaks |
 
 mod archive;
@@ -30,6 +31,7 @@ mod handover;
 mod health;
 mod lingering;
 mod meters;
+mod mirrors;
 mod orphans;
 mod restored;
 mod room;
@@ -38,7 +40,6 @@ mod sources;
 mod space;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use archive::Archive;
 use arrivals::Arrivals;
@@ -47,6 +48,7 @@ use copies::Kind;
 use forwarding::{Deferred, Forward, Prospect};
 use handover::Handover;
 use lingering::Lingering;
+use mirrors::Mirrors;
 use orphans::Orphans;
 use room::{Applicant, Purpose, Room};
 use shelf::{Access, Finished, Lookup, Shelf};
@@ -65,9 +67,6 @@ use crate::{
 
 /// The writer of a smaller value would be through most of its blocks before other threads could help.
 const HELPED_ABOVE_BYTES: u64 = 8 * BLOCK_BYTES;
-
-/// A disk that has been full takes no second copies for this long, since they would soon have to be moved again.
-const REFUSAL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// Who wants a copy pinned on this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +168,7 @@ pub(crate) struct Store {
     orphans: Orphans,
     archive: Archive,
     lingering: Lingering,
+    mirrors: Mirrors,
     audit: Audit,
     uploads: Map<TransferId, Extent>,
     forwards: Vec<Forward>,
@@ -185,6 +185,7 @@ impl Store {
             orphans: Orphans::default(),
             archive: Archive::default(),
             lingering: Lingering::default(),
+            mirrors: Mirrors::default(),
             audit: Audit::default(),
             uploads: Map::default(),
             forwards: Vec::new(),
@@ -485,6 +486,14 @@ impl Store {
         }
     }
 
+    pub fn take_mirror(&mut self, location: &Location, cx: &mut Context) {
+        if self.mirrors.admit(location.copy, location.size) {
+            self.take_second(location, cx);
+        } else {
+            self.on_second_fetched(location.copy, location.job, None, cx);
+        }
+    }
+
     /// Ends the caller's pin.
     pub fn on_second_fetched(&mut self, copy: CopyId, job: JobId, extent: Option<Extent>, cx: &mut Context) {
         let owner = copy.result.owner.node;
@@ -633,6 +642,11 @@ impl Store {
         self.shelf.on_disk_recovered(cx);
     }
 
+    pub fn on_disk_measured(&mut self, free_bytes: u64, cx: &mut Context) {
+        self.mirrors.on_disk_measured(free_bytes, &self.shelf, cx.now);
+        self.mirrors.review_if_due(&self.arrivals, &mut self.shelf, cx);
+    }
+
     pub fn poll(&mut self, cx: &mut Context) {
         // These go first, or a copy that has just arrived could be dropped to make room.
         std::mem::take(&mut self.forwards).into_iter().for_each(|forward| self.serve(forward, cx));
@@ -672,7 +686,9 @@ impl Store {
         self.orphans.tick(&mut self.shelf, cx);
         self.arrivals.tick(&mut self.shelf, cx);
         self.arrivals.retry_due(&mut self.shelf, &mut self.room, cx);
+        self.shelf.recheck(cx);
         self.lingering.tick(&mut self.shelf, cx.now);
+        self.mirrors.review_if_due(&self.arrivals, &mut self.shelf, cx);
         self.shelf.restored.expire(&mut self.shelf.extents, cx.now);
         self.shelf.extents.trim(self.room.budget, cx);
     }
@@ -706,9 +722,19 @@ impl Store {
         self.room.waiting() > 0 && self.is_disk_full(cx) && !self.shelf.is_disk_hung
     }
 
-    /// Whether the disk has refused nothing lately. It is tried again much sooner for what must have room.
+    /// Whether the store's own copies have lately filled the disk.
+    pub fn was_filled_lately(&self, cx: &Context) -> bool {
+        self.shelf.was_filled_lately(cx.now)
+    }
+
+    /// Whether the disk's last refusal was for a fault that has passed, or still may.
+    pub fn may_fault_pass(&self, cx: &Context) -> bool {
+        self.shelf.may_fault_pass(cx.now)
+    }
+
+    /// Whether the disk is worth trying for a precaution. One that has been full is tried much sooner for what must have room.
     pub fn is_disk_accepting(&self, cx: &Context) -> bool {
-        !self.shelf.has_refused_within(REFUSAL_REMEMBERED_FOR, cx.now)
+        !self.is_disk_full(cx) && !self.was_filled_lately(cx)
     }
 
     /// Whether a copy of this size could probably be had without another's being dropped for it.
@@ -764,6 +790,11 @@ impl Store {
         self.has(copy) || self.arrivals.hops(copy).is_some()
     }
 
+    /// When bytes of a copy that is on its way last arrived.
+    pub fn progressed(&self, copy: CopyId) -> Option<Time> {
+        self.arrivals.progressed(copy)
+    }
+
     /// Whether a wait that began then may be some other node's fault.
     pub fn has_had_slow_source(&self, since: Time) -> bool {
         self.arrivals.crawled.is_some_and(|crawled| crawled > since)
@@ -778,6 +809,7 @@ impl Store {
         self.room.waiting() > 0
             || self.arrivals.is_waiting()
             || !self.forwards.is_empty()
+            || self.shelf.has_unreadable_copies()
             || self.orphans.is_spilling()
             || self.shelf.extents.is_trimming()
     }
