@@ -5,6 +5,7 @@ as each of its imports begins.
 """
 
 import contextlib
+import functools
 import importlib
 import io
 import operator
