@@ -52,10 +52,10 @@ def script_calls(name: str) -> bool:
 
 
 def sources_of_the_script() -> list[str | bytes]:
-    """A notebook has one for each cell that has run."""
+    """A notebook has one for each cell that has run. IPython may also be running a file beside them."""
     namespace = script_globals()
     cells = namespace.get("_ih")
-    return list(cells) if type(cells) is list else [_source_at(str(namespace.get("__file__")))]
+    return [*(cells if type(cells) is list else ()), _source_at(str(namespace.get("__file__")))]
 
 
 @functools.cache
