@@ -219,6 +219,14 @@ impl Reads {
         Some(read.short > 0 && on_their_way.take(read.short).count() == read.short)
     }
 
+    /// Whether a read needs a value that is not being fetched. If it [`has_finished`](Self::has_finished), that one is lost or out of reach.
+    pub fn lacks_source(&self, id: ReadId) -> bool {
+        self.open.get(&id).is_some_and(|read| {
+            let fetched = read.items.iter().filter(|(_, progress)| matches!(progress, Progress::Fetching(_)));
+            fetched.take(read.short).count() < read.short
+        })
+    }
+
     /// When a read was opened, or bytes last arrived for it.
     pub fn progressed(&self, id: ReadId, store: &Store) -> Option<Time> {
         let read = self.open.get(&id)?;

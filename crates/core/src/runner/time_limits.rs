@@ -61,7 +61,7 @@ impl Runner {
 }
 
 /// `None` unless the task waits only for the runtime. For results that have finished, it is the time since any of their bytes
-/// arrived. A wait for a lease, or to have back what it has lent, is left out however short it is.
+/// arrived. A wait for a rebuild, for a lease, or to have back what it has lent, is left out however short it is.
 fn held_up_for(
     worker: &Worker,
     held_answers: &[HeldAnswer],
@@ -75,7 +75,7 @@ fn held_up_for(
     let id = |request: &RequestId| ReadId { process: worker.id, request: *request };
     let for_values = |read| {
         reads.has_finished(read).filter(|&has_finished| has_finished)?;
-        Some(now - reads.progressed(read, store)?)
+        Some(if reads.lacks_source(read) { Duration::MAX } else { now - reads.progressed(read, store)? })
     };
     let for_read = |read| {
         if held_answers.iter().any(|held| held.has_values_of(read)) {
