@@ -376,7 +376,7 @@ impl Node {
         services.cx.drop_unsent(node);
         services.cx.brief_again(node);
         services.hubs.forget(node);
-        services.prints.forget(JobId::of_driver(node));
+        services.prints.forget(node);
         services.store.abort_downloads(|source| source == node, &mut services.cx);
         if let Departure::MayReturn { .. } = departure {
             self.runner.retain_unsettled(node, &mut services.cx);

@@ -193,7 +193,7 @@ impl Node {
             Message::Draining => services.placement.on_draining(from, &services.cx),
             Message::Parting => services.cx.send(from, Message::Farewell),
             Message::Farewell => {
-                services.prints.forget(JobId::of_driver(from));
+                services.prints.on_farewell(JobId::of_driver(from));
                 self.runner.on_farewell(from)
             }
             Message::Offer(copy) => self.on_offer(from, copy),
@@ -208,7 +208,10 @@ impl Node {
             Message::Pong => self.on_pong(from),
             Message::Probe(stamp) => services.cx.send(from, Message::ProbeAck(stamp)),
             Message::ProbeAck(stamp) => self.membership.on_probe_ack(from, stamp, &mut services.cx),
-            Message::Print(printed) => self.tell_driver(Reply::Print { node: from, printed }),
+            Message::Print(printed) => {
+                services.prints.note_sender(from);
+                self.tell_driver(Reply::Print { node: from, printed })
+            }
             Message::PrintsSent { bytes } => services.cx.send(from, Message::PrintsReceived { bytes }),
             Message::PrintsReceived { bytes } => {
                 services.prints.on_confirmed(JobId::of_driver(from), bytes, &mut services.cx)
@@ -218,7 +221,10 @@ impl Node {
             Message::HasRepeats => self.repeats.note(from),
             Message::FinishRepeats => self.on_finish_repeats(from),
             Message::RepeatsFinished => self.repeats.on_finished(from),
-            Message::Warn(warning) => self.tell_driver(Reply::Warn(warning)),
+            Message::Warn(warning) => {
+                services.prints.note_sender(from);
+                self.tell_driver(Reply::Warn(warning))
+            }
         }
     }
 

@@ -244,6 +244,7 @@ impl Node {
         // The verdict will not say that it left by choice, and its tasks would be suspected of bringing it down.
         self.runner.submitters().for_each(|node| self.services.cx.send(node, Message::Draining));
         self.services.placement.say_farewell(&mut self.services.cx);
+        self.services.prints.say_farewell(&mut self.services.cx);
         self.membership.leave(&mut self.services.cx);
         self.has_left = true;
     }
