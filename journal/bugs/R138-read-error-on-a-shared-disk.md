@@ -1,4 +1,4 @@
-# R138: a read error that passes drops both copies of a doubted result
+# R138: a read error that passes drops both copies of a doubted result (open)
 
 A loss. Found by a tester, in the review of 2abdb65e.
 
@@ -31,3 +31,11 @@ and says `Unstuck` when that succeeds. Errors no longer count towards the two ch
 
 A copy on a disk that never recovers takes its room for 5 minutes, and a drain of its node may wait for it. The readers of a value that has no other copy and no matching
 rebuild wait that long for their error. A node with a stuck copy is shunned for a while, as after a hang.
+
+## Review
+
+Plain results are rebuilt at once on a cluster's only node, though its disk reads nothing and it has their stuck copies.
+
+Still open, and a regression: a node with 4,000 results drained while its disk failed to read 1,924 of them. It used to drop those, and hand over the rest in 0.2 s.
+Now their offers fill the window (`store/handover.rs`), and the same ones are made again until the drain runs out of time. So 3,468 tasks ran again.
+Stuck copies should be offered after the others, and leave the window at once. The test is `though_its_disk_reads_nothing` in `tests/bugs/test_waits_and_drains.py`.

@@ -32,3 +32,8 @@ The owner reviews a dropped doubted value every 3 s until it has a copy. Until t
 ## Cost
 
 If the owner's memory is full, its disk is failing or full of other files, and no other node has room, doubted results are late by up to 270 s. They are then ready with one copy.
+
+## Review
+
+A driver's disk was full of other files, and it made 24 doubted results of 2 MB with a store of 16 MiB. With two nodes nothing waited. With one, the job took 271 s where it had taken 0.6 s,
+which is the cost above, paid once. It went on within 2 s when the files were removed. The only warning is that of `NoRoomToKeep`, which does not say that results wait. That was left.

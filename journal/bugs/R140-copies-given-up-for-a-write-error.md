@@ -35,3 +35,7 @@ A `put`, or a task's output, may wait for up to 270 s for a failing disk where i
 
 The store does not tell a failing disk from one that other files fill. So any refusal still drops the results of a driver that has been declared dead, and archived
 copies. An owner still frees the mirrors on its own machine, while its own copies are sound, and asks for them again afterwards.
+
+## Review
+
+With two nodes, a `put` and a `get` did not wait beside dropped doubted values, though the driver's disk was full of other files. Nothing was found.

@@ -25,4 +25,10 @@ however long it takes, and a lost, silent or stuck value does not. A task whose 
 
 ## Cost
 
-A slow download uses up a time limit again, as it did before R25's fix. So does a rebuild that takes under a second. A kill may be a second late.
+A slow download uses up a time limit again, as it did before R25's fix. A kill may be a second late.
+
+## Review
+
+A node was killed, and a task with `timeout=6` read 24 of its results, each of which took 0.7 s to rebuild. It raised `TaskTimeoutError`, whether it read them at once or in turn,
+since no wait lasted a second. That was a regression. The wait for a finished value that has no source is now left out however short it is.
+The test is `many_short_rebuilds` in `tests/bugs/test_waits_and_drains.py`.

@@ -26,3 +26,9 @@ The cost: a silent driver holds up the drain of a node on which only its tasks' 
 In `tests/bugs/test_moves_and_departures.py`:
 
 - `test_what_a_child_prints_on_a_draining_node_reaches_a_driver_that_was_paused`
+
+## Review
+
+With no head, a node on which only children had printed waited out its drain for a job that had ended well, since [R162](R162-farewell-of-an-ended-job.md)'s farewell did not go there.
+That was a regression. A driver now also says farewell to each node that has sent it output, and a later line does not undo that. By reading, a line that came after the driver's verdict would
+have held up every later drain, so it is no longer relayed. The test is `only_children_ran` in `tests/bugs/test_waits_and_drains.py`.

@@ -27,3 +27,7 @@ The cost: one message to each such node as a job ends.
 In `tests/bugs/test_moves_and_departures.py`:
 
 - `test_an_idle_node_drains_after_its_last_job_has_ended_well`
+
+## Review
+
+Nodes drained at once after a job had ended or been killed while its tasks printed, and after a worker had printed as it ended. See also [R161](R161-output-of-a-drained-child.md#review).

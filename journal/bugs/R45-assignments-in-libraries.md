@@ -1,4 +1,4 @@
-# R45: an assignment in a library does not travel from a notebook or an alias
+# R45: an assignment in a library does not travel from a notebook or an alias (open)
 
 Found by a tester, in the review of e9aff426.
 
@@ -26,3 +26,10 @@ The cost: a notebook's first call after each cell parses all its cells again.
 ## Tests
 
 They are in `test_client.py`. `pytest tests/bugs -k "has_assigned_in_a_library or repeats_a_cache_clear"` runs those and their controls.
+
+## Review
+
+Under `ipython job.py` and `%run -i`, the file's assignments no longer travelled, since only the cells were read. That was a regression, and now the file is read too.
+
+Still open: an alias that is annotated, one whose name was bound to another part of a library before, and a star import of a library that is first imported after a call.
+A name has only one meaning in `_assigned_by`, and its result is cached. The tests are `file_that_ipython_runs` and `through_an_alias`, in `tests/bugs/test_waits_and_drains.py`.

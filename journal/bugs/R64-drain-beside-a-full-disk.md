@@ -20,3 +20,8 @@ The heir still tries, since every other may be full too. So a value may be fetch
 ## Tests
 
 They are in `test_operating.py`, and were expected failures. `pytest tests/bugs -k "drains_in_time_though"` runs those and their controls.
+
+## Review
+
+A node with 250 doubted and plain results drained in 3 s beside two full nodes and two sound ones. One of the sound ones was then killed, and every value was right.
+With only full heirs the drain runs out of time, as before, and nothing is lost.
