@@ -1,4 +1,4 @@
-# R138: a read error that passes drops both copies of a doubted result (open)
+# R138: a read error that passes drops both copies of a doubted result
 
 A loss. Found by a tester, in the review of 2abdb65e.
 
@@ -36,6 +36,6 @@ rebuild wait that long for their error. A node with a stuck copy is shunned for 
 
 Plain results are rebuilt at once on a cluster's only node, though its disk reads nothing and it has their stuck copies.
 
-Still open, and a regression: a node with 4,000 results drained while its disk failed to read 1,924 of them. It used to drop those, and hand over the rest in 0.2 s.
-Now their offers fill the window (`store/handover.rs`), and the same ones are made again until the drain runs out of time. So 3,468 tasks ran again.
-Stuck copies should be offered after the others, and leave the window at once. The test is `though_its_disk_reads_nothing` in `tests/bugs/test_waits_and_drains.py`.
+A regression, since mended: a node with 4,000 results drained while its disk failed to read 1,924 of them. It used to drop those, and hand over the rest in 0.2 s.
+With the fix their offers filled the window (`store/handover.rs`), and the same ones were made again until the drain ran out of time. So 3,468 tasks ran again.
+A stuck copy's offer no longer counts towards the window. The drain still waits for those until its time runs out. Nobody else has read that mend. The test is `though_its_disk_reads_nothing` in `tests/bugs/test_waits_and_drains.py`.

@@ -31,5 +31,5 @@ They are in `test_client.py`. `pytest tests/bugs -k "has_assigned_in_a_library o
 
 Under `ipython job.py` and `%run -i`, the file's assignments no longer travelled, since only the cells were read. That was a regression, and now the file is read too.
 
-Still open: an alias that is annotated, one whose name was bound to another part of a library before, and a star import of a library that is first imported after a call.
+An annotated alias has been mended since. Still open: an alias whose name was bound to another part of a library before, and a star import of a library that is first imported after a call.
 A name has only one meaning in `_assigned_by`, and its result is cached. The tests are `file_that_ipython_runs` and `through_an_alias`, in `tests/bugs/test_waits_and_drains.py`.

@@ -123,9 +123,13 @@ def _assigned_by(sources: list[str | bytes]) -> dict[_Path, bool]:
     """
     nodes = [it for source in sources for it in _outside_functions(source, other_than="main")]
     imported = dict(name for node in nodes for name in _names_bound_by(node))
-    for node in (it for it in nodes if isinstance(it, ast.Assign)):
-        if isinstance(name := node.targets[0], ast.Name) and (path := _path_of(node.value, imported)):
-            imported.setdefault(name.id, path)
+    for node in nodes:
+        match node:
+            case ast.Assign([ast.Name(alias), *_], value) | ast.AnnAssign(
+                ast.Name(alias), _, ast.expr() as value
+            ):
+                if path := _path_of(value, imported):
+                    imported.setdefault(alias, path)
     targets = (
         it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store
     )

@@ -452,7 +452,7 @@ impl Store {
     pub fn hand_over(&mut self, withheld: &Set<CopyId>, cx: &mut Context) -> bool {
         // Nobody is there to find them a new home.
         self.orphans.drop_all(&mut self.shelf);
-        self.handover.advance(&self.shelf.copies, withheld, cx) && self.uploads.is_empty()
+        self.handover.advance(&self.shelf, withheld, cx) && self.uploads.is_empty()
     }
 
     pub fn adopt(&mut self, location: &Location, cx: &mut Context) {
