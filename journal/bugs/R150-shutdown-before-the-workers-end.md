@@ -20,7 +20,7 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 Every call reports its node, so `shutdown(wait=True)` waits for the pool's workers on all of them. The node asks at once, and no longer only at its next tick.
 
-The cost: `shutdown` takes a round trip for each node, and waits up to 8 s for one that is silent.
+The cost: `shutdown` takes a round trip, and waits up to 8 s if nodes are silent.
 
 ## Tests
 
@@ -31,5 +31,7 @@ They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "print_to_their_ow
 Each `shutdown` took 0.4 to 1 s, since an idle node ticks only with its heartbeat, both to retire the workers and to ask again. The workers are now retired when their node is asked,
 and the asking node ticks while it waits. It takes 0.05 s.
 
-`shutdown` returned after a node was killed, restarted or paused, and with no head. The waits for silent nodes add up while no head can declare them dead: three of four took 16 to 24 s.
-It does not return while an idle worker is stopped by `SIGSTOP`.
+`shutdown` returned after a node was killed, restarted or paused, and with no head. Two more faults are mended, and their tests are in `test_pool_endings.py`:
+
+- The waits for silent nodes added up while no head could declare them dead: three of four took 16 to 24 s. All the nodes are now asked before any is waited for.
+- It did not return while an idle worker was stopped by `SIGSTOP`. Once its pool has ended, such a worker is now retired and continued, as in a drain.

@@ -189,9 +189,8 @@ def await_workers(client: Client, group: int, nodes: set[int]) -> None:
     """Until a pool that has ended has no worker on those nodes."""
     # A task lends out its CPU meanwhile, since those workers' threads may wait for tasks.
     with _waiting.blocked(client, lambda: not nodes):
-        for node in list(nodes):
-            client.await_group(group, node)
-            nodes.discard(node)
+        client.await_group(group, list(nodes))
+        nodes.clear()
 
 
 def _end_group(group: int) -> None:

@@ -236,10 +236,13 @@ impl Client {
         }
     }
 
-    /// Waits until that node has no worker of a stateful group left, or the session is over.
-    fn await_group(&self, py: Python<'_>, id: u64, node: u64) -> PyResult<()> {
-        let (runner, group) = (NodeId(node), WorkerGroup { id, is_stateful: true });
-        ask(py, &self.session.channel, |request| Request::AwaitGroup { request, runner, group })
+    /// Waits until those nodes have no worker of a stateful group left, or the session is over.
+    fn await_group(&self, py: Python<'_>, id: u64, nodes: Vec<u64>) -> PyResult<()> {
+        let (channel, group) = (&self.session.channel, WorkerGroup { id, is_stateful: true });
+        // All are asked first, or the waits for silent nodes would add up.
+        let post = |runner| post_question(channel, |request| Request::AwaitGroup { request, runner, group });
+        let requests: Vec<_> = nodes.into_iter().map(NodeId).filter_map(post).collect();
+        requests.into_iter().try_for_each(|request| await_answer(py, channel, request))
     }
 
     /// If `is_current()` is false once the arguments are pickled, this submits nothing and returns `NotImplemented`.
@@ -377,12 +380,18 @@ impl Client {
 
 /// Waits for an answer that says nothing else, or for the channel's end. An error is a signal's exception.
 fn ask(py: Python<'_>, channel: &Channel, question: impl FnOnce(RequestId) -> Request) -> PyResult<()> {
-    if channel.is_open() {
-        let request = channel.new_request();
-        channel.post(question(request));
-        while let Ok(None) = py.detach(|| channel.receive(Topic::Answer(request), Some(SIGNAL_CHECK))) {
-            py.check_signals()?;
-        }
+    post_question(channel, question).map_or(Ok(()), |request| await_answer(py, channel, request))
+}
+
+fn post_question(channel: &Channel, question: impl FnOnce(RequestId) -> Request) -> Option<RequestId> {
+    let request = channel.is_open().then(|| channel.new_request())?;
+    channel.post(question(request));
+    Some(request)
+}
+
+fn await_answer(py: Python<'_>, channel: &Channel, request: RequestId) -> PyResult<()> {
+    while let Ok(None) = py.detach(|| channel.receive(Topic::Answer(request), Some(SIGNAL_CHECK))) {
+        py.check_signals()?;
     }
     Ok(())
 }

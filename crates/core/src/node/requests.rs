@@ -40,7 +40,7 @@ impl Node {
             Request::EndGroup(group) => services.placement.end_group(group, &mut services.cx),
             Request::AwaitGroup { request, runner, group } => {
                 self.group_waits.push(GroupWait { process, request, runner, group });
-                // A pool waits for its nodes one by one, and a tick for each would add up.
+                // An idle node's next tick may be a heartbeat away.
                 services.cx.send(runner, Message::IsGroupGone(group));
             }
             Request::Site(site) => owner.add_site(site),

@@ -25,8 +25,8 @@ impl Runner {
         let is_draining = self.is_draining();
         let Some(worker) = self.pool.get_mut(process) else { return };
         worker.is_frozen = true;
-        // The drain waits for its exit, and killing it would lose what its threads have yet to write.
-        if is_draining && worker.state == State::Retiring {
+        // A drain or a pool's shutdown waits for its exit, and killing it would lose what its threads have yet to write.
+        if (is_draining || worker.is_dismissed) && worker.state == State::Retiring {
             return cx.effects.push(Effect::Continue(process));
         }
         if worker.state == State::Idle {

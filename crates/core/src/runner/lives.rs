@@ -231,7 +231,8 @@ impl Runner {
     pub fn retire_dismissed(&mut self, cx: &mut Context) {
         let dismissed = self.pool.iter().filter(|worker| match worker.state {
             State::Idle => worker.is_dismissed,
-            State::Suspended => worker.has_declined && (worker.is_dismissed || !worker.has_named),
+            State::Suspended if worker.has_declined => worker.is_dismissed || !worker.has_named,
+            State::Suspended => worker.is_dismissed && worker.is_frozen && worker.doubts.is_empty(),
             _ => false,
         });
         for process in dismissed.map(|worker| worker.id).collect::<Vec<_>>() {
