@@ -21,3 +21,7 @@ A pool's `__main__` looks a missing name up among the functions and classes that
 ## Tests
 
 They are in `test_everyday_scripts.py`. `pytest tests/bugs -k "pickle_its_argument"` runs those and their controls.
+
+## Review
+
+The look-up was a `__getattr__` among the script's globals, so a call that went through `globals()` found a function too many. It is now a method of the module's class (`globals_have_no_function`).

@@ -324,7 +324,8 @@ def is_of_the_job(name: str) -> bool:
 @functools.cache
 def _has_local_file(name: str) -> bool:
     module = sys.modules.get(name)
-    file = vars(module).get("__file__") if type(module) is ModuleType else None
+    is_plain = type(module) is ModuleType or (name == "__main__" and isinstance(module, ModuleType))
+    file = vars(module).get("__file__") if is_plain else None
     return isinstance(file, str) and local.is_local(file)
 
 

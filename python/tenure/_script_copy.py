@@ -465,15 +465,23 @@ def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) 
     vars(obj).update(state[1])
 
 
+class _Main(ModuleType):
+    def __getattr__(self, name: str) -> object:
+        """`pickle` looks up the class of an argument here, which no code need have mentioned."""
+        return _main_module.finder_of(current.definitions)(name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Picklers know a module only by its exact type."""
+        return __import__, ("__main__",)
+
+
 def make_namespace(attributes: dict[str, Any]) -> dict[str, Any]:
     """The script's is that of `__main__`, so that `sys.modules[__name__]` leads to it."""
     if attributes.get("__name__") != "__main__":
         return attributes
-    main = ModuleType("__main__")
+    main = _Main("__main__")
     # With this process's own spec, a child that is spawned does not run the script.
     vars(main).update(attributes, __spec__=sys.modules["__main__"].__spec__)
-    # `pickle` looks up the class of an argument here, which no code need have mentioned.
-    vars(main)["__getattr__"] = _main_module.finder_of(current.definitions)
     sys.modules["__main__"] = main
     return vars(main)
 
