@@ -14,7 +14,7 @@ about 1,050 lines out, for 370 in. joblib's workers have never had changes to mo
 A pool stands in for a fork, so it differs from tasks in these ways:
 
 - Nothing is left out or refused for its cost, or because no code names it.
-- A generator that has been made, seeded or drawn from travels, and so do flags and scratch names. An untouched generator is each worker's own.
+- Flags and scratch names travel. To an Executor, so does a generator that has been made, seeded or drawn from. An untouched generator is each worker's own.
 - The script's functions and classes in a module are those of the calls, with the same globals. A copy of shared memory is read-only.
 - Plugins are imported at once, as before, since one may also have set up a library. What one has added and cannot be sent is left to that import.
 - An import has the values of its time also beside a thread, as before.
@@ -81,11 +81,30 @@ Three regressions are mended:
 - The stand-in for a value that cannot be sent could not be unpickled. An inner pool then refused the whole object that had it, and an `Executor(1)` broke when its worker was lost.
 - One change to a module that no call imports kept every dropped object alive, so a file stayed unflushed. A worker now keeps only what the waiting patches can lead to.
 
-Three regressions are left, since the right program looks the same as one that the patches have mended:
+Two regressions are left, since the right program looks the same as one that the patches have mended:
 
 - A client that cannot be pickled raises, in place of `None` and also of the import's own client, event or stream in an object or a dict.
   To keep the worker's own, as before, is silently wrong for `if OVERRIDE: ...` or for a client with another address.
 - A set-up of a library is skipped if it is noted in a default's dict or a decorator's list, or by an object with a lock. That is W86, for notes that pools did not get before.
-- Under Dask, each worker repeats the draws of an unseeded generator in a closure or a default, if the driver has drawn from it. A global one did so before.
 
 An older bug is left too: a pool's worker does not pass on the changes to a module that it has not imported itself.
+
+## Generators under Dask
+
+The review also found that each of Dask's workers repeated the draws of an unseeded generator in a closure or a default, if the driver had drawn from it. A global one did so before the patches.
+Dask's reference is not a fork, so its patches now treat generators as those of tasks do (`is_for_a_fork`). The tests are `draws_of_an_unseeded_default` and `keep_their_own_generator`.
+
+The cost is that of tasks ([W38](W38-generators-of-modules.md)): a graph ignores the seed that the driver has given to a module's generator. With that seed, every worker drew the same numbers.
+A generator that the script puts in place of `None` stays behind too, and a new object with a generator in a module's dict raises where a call uses it.
+
+## The set-ups that need opposite answers
+
+In each of these the driver has run `set_up` once, and the note is in a default's dict, in a `once` decorator's list or in an object with a lock. The notes look the same, and only the effect differs.
+
+| `set_up` | The note travels, as now | The note stays, as before the patches | Test |
+|---|---|---|---|
+| Sets a logger's level | The call has the old level | Right | `set_up_that_runs_on_first_use` |
+| Begins a report, to which the driver then adds a row | Right | The driver's row is erased | `set_up_that_has_begun_a_report` |
+
+Both rows were run on both builds, and both faults are silent. A fork is right in both because it copies the library too, which [W86](W86-effects-that-ran-once.md#a-fifth-attempt) has tried.
+The note goes on travelling, since the other choice loses data. A `once` list with only constants in it, such as `None` or `True`, stays behind on both builds, and so has the other fault.

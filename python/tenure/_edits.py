@@ -70,6 +70,7 @@ class Heap:
         self.originals: dict[int, _heap.Original] = {}
         """Those of the objects that the imports made."""
         self.is_for_a_pool = False
+        self.is_for_a_fork = False
         self.stand_in_for: Callable[[Any], object] = lambda _: None
         """What is pickled in place of an object that travels by other means."""
         known = {key: found for key, (it, _) in self.objects.items() if (found := _heap.original_of(it))}
@@ -85,16 +86,16 @@ class Heap:
                 self.originals[key] = known[key]
                 waiting += map(id, _heap.parts_in_place(_heap.noted_state(known[key]), self.objects[key][1]))
 
-    def serve_a_pool(self) -> bool:
-        """Its workers get the generators that have been drawn from. True if the patches may differ."""
+    def serve_a_pool(self, is_fork: bool = True) -> bool:
+        """A fork gets the generators that have been drawn from. True if the patches may differ."""
         own = [key for key, (it, _) in self.objects.items() if _heap.form_of(it) is Form.OWN]
-        for key in own:
+        for key in own if is_fork else ():
             if _heap.position_of(self.objects[key][0]) not in (None, _heap.positions.get(key)):
                 self.originals.pop(key, None)
         vars(self).pop("difference", None)
         # One of the script's functions may be the initializer, and connect only if a module has not.
         self.functions += (it for _, it in _modules.variables_of("__main__") if type(it) is FunctionType)
-        self.is_for_a_pool = True
+        self.is_for_a_pool, self.is_for_a_fork = True, is_fork
         return not all(it in self.originals for it in own)
 
     def original_of(self, value: object) -> _heap.Original | None:

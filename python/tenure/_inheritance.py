@@ -1,8 +1,8 @@
 """A pool's workers begin with their caller's modules as they were at its first call, as after a fork.
 
 The changes are the `_patches` that tasks get. They are sent only once, and a later call may run any code, so
-none is left out for its cost or its name. Unlike a task's worker, a pool's also gets the random generators
-and scratch names.
+none is left out for its cost or its name. Unlike a task's worker, a pool's also gets the scratch names, and
+an Executor's gets the random generators.
 """
 
 import contextlib
@@ -67,13 +67,14 @@ class _Part(NamedTuple):
 def of_this_process(
     pack: Pack, script: _script.Script | None = None, *, is_fork: bool = True
 ) -> Inheritance | None:
-    """Unless `is_fork`, imports see the final environment and directory, as in a process that is spawned."""
+    """Unless `is_fork`, imports see the final environment and directory, as in a process that is spawned,
+    and each worker keeps its own generators."""
     _modules.note_unwatched()
     records = {name: it for name, it in _modules.records.copy().items() if _modules.is_loaded(name)}
     _modules.look(records, is_thorough=True)
     for record in records.values():
         record.is_program |= record.marks is None
-    final, earlier, parts = _patches_now(pack, script)
+    final, earlier, parts = _patches_now(pack, script, is_fork)
     imports = {name: record.snapshots for name, record in records.items() if len(record.snapshots) == 2}
     contexts = _import_context.contexts_of(imports, lambda it: records[it].source(), is_fork=is_fork)
     subclasses = _subclasses(records)
@@ -94,11 +95,11 @@ def of_this_process(
 @_pickling.despite_threads
 @_heap.without_collections()
 def _patches_now(
-    pack: Pack, script: _script.Script | None
+    pack: Pack, script: _script.Script | None, is_fork: bool
 ) -> tuple[Patches, dict[str, Patches], list[Packed]]:
     _patching.compare_with_sources()
     heap, packed = Heap(_heap.loaded_roots().values()), list[Packed]()
-    heap.serve_a_pool()
+    heap.serve_a_pool(is_fork)
     left = _left_to_the_worker(heap)
     known = dict[int, tuple[object, _Part]]()
 
@@ -121,7 +122,9 @@ def _patches_now(
     final, earlier = (*before.final, *own.values()), dict[str, Patches]()
     never_sent = _changes._names_of(left)
     for module in _heap.loaded_roots():
-        found = _patching.found.get(module, {}) | _patching.found_by_pools.get(module, {})
+        of_forks = _patching.found_by_pools.get(module, {}).items()  # These may have generators.
+        usable = {name: it for name, it in of_forks if is_fork or it == by_value.get(name)}
+        found = _patching.found.get(module, {}) | usable
         same = {name for name, it in found.items() if not it.data or it == by_value.get(name)}
         current = same | never_sent
         then = (own.get(name) if name in current else found.get(name) for name in found | own)

@@ -259,7 +259,7 @@ class _Writer:
         return edit._replace(attributes=attributes, entries=entries)
 
     def _is_own(self, key: int, name: Any, value: object, is_entry: bool) -> bool:
-        if _pickling.is_generator(value) and not self.heap.is_for_a_pool:
+        if _pickling.is_generator(value) and not self.heap.is_for_a_fork:
             return not self.difference.is_sent_by_address(value)
         if _is_a_wrapper(value) and type(name) is str and not self.difference.is_sent_by_address(value):
             return self._is_named_by_a_cached_function(name)
@@ -413,7 +413,7 @@ def _is_a_wrapper(value: object) -> bool:
 class _Pickler(_pickling._PicklerWithoutGenerators):
     def __init__(self, writer: _Writer, file: object, has_generators: bool) -> None:
         super().__init__(file, protocol=5)
-        self._writer, self._has_generators = writer, has_generators or writer.heap.is_for_a_pool
+        self._writer, self._has_generators = writer, has_generators or writer.heap.is_for_a_fork
         self._script = _globals.Borrowing()
         self.needs: dict[str, Patch] = {}
         self.modules: set[str] = set()

@@ -186,3 +186,69 @@ def test_a_change_reaches_a_module_that_only_the_innermost_call_imports(run, whe
         show({where}, read)
         """
     assert run(main, config="RATE = 1") == "2"
+
+
+DICE = {
+    "global": "OWN = random.Random()\ndef draw(): return OWN.random()",
+    "attribute": "class Dice: own = random.Random()\ndef draw(): return Dice.own.random()",
+    "first_use": """OWN = None
+def draw():
+    global OWN
+    OWN = OWN or random.Random()
+    return OWN.random()""",
+}
+
+
+@pytest.mark.parametrize("holder", DICE)
+def test_graphs_keep_their_own_generator_behind_a_later_import(run, holder):
+    main = """
+        import dice
+        dice.draw()
+        import game
+        print(in_a_graph(game.play) != in_a_graph(game.play))
+        """
+    game = "from dice import *\ndef play(): return draw()"
+    assert run(main, dice="import random\n" + DICE[holder], game=game) == "True"
+
+
+@pytest.mark.parametrize("note", ["default", "once", "object_with_a_lock"])
+def test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report(run, note):
+    """These look the same as the set-ups of `runs_on_first_use`, and need the opposite."""
+    report = f"""
+        import pathlib, threading
+        FILE = pathlib.Path(__file__ + ".csv")
+        def default(made={{}}):
+            if "risk" not in made:
+                made["risk"] = FILE.write_text("head")
+        def run_once(function):
+            done = []
+            def wrapper():
+                if not done:
+                    done.append(function())
+            return wrapper
+        @run_once
+        def once(): return [FILE.write_text("head")]
+        class Log:
+            def __init__(self): self.lock, _ = threading.Lock(), FILE.write_text("head")
+        LOG = None
+        def object_with_a_lock():
+            global LOG
+            LOG = LOG or Log()
+        def add():
+            {note}()
+            FILE.write_text(text := FILE.read_text() + " row")
+            return text
+        """
+    assert run("import report\nreport.add()\nshow(in_a_pool, report.add)", report=report) == "head row row"
+
+
+@pytest.mark.parametrize("where", ["in_a_pool", "in_two_pools"])
+def test_a_calls_globals_have_no_function_that_the_script_lacks(run, where):
+    main = f"""
+        this = sys.modules[__name__]
+        def look():
+            copy = tenure.get(tenure.put(this))
+            return [name for name in globals() if name.endswith("getattr__")], copy is this
+        show({where}, look)
+        """
+    assert run(main) == "([], True)"
