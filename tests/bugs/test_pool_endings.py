@@ -32,22 +32,22 @@ def test_shutdown_continues_a_stopped_worker_and_waits_for_its_finalizer(site, t
 
 def test_shutdown_waits_for_all_its_silent_nodes_at_once(site):
     """With no head to declare them dead, each is given up after 8 s."""
-    nodes = site.add_nodes(6)
+    nodes = site.add_nodes(9)
     (met := site.root / "met").mkdir()
     driver = site.start(f"""
         def meet(_):
             open(f"{met}/{{os.getpid()}}", "w").close()
-            while len(os.listdir("{met}")) < 6:
+            while len(os.listdir("{met}")) < 9:
                 time.sleep(0.05)
 
-        with tenure.Executor(6) as pool:
-            report(list(pool.map(meet, range(6))))
+        with tenure.Executor(9) as pool:
+            report(list(pool.map(meet, range(9))))
             pause()
         report("ended")
         """)
     driver.read()
     site.cluster.head.kill()
-    for node in nodes:
+    for node in nodes[3:]:
         node.process.send_signal(signal.SIGSTOP)
     driver.go_on()
     assert driver.read(30) == "ended"
