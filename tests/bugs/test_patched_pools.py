@@ -211,7 +211,7 @@ def test_graphs_keep_their_own_generator_behind_a_later_import(run, holder):
     assert run(main, dice="import random\n" + DICE[holder], game=game) == "True"
 
 
-@pytest.mark.parametrize("note", ["default", "once", "object_with_a_lock"])
+@pytest.mark.parametrize("note", ["default", "once", "once_with_no_result", "object_with_a_lock"])
 def test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report(run, note):
     """These look the same as the set-ups of `runs_on_first_use`, and need the opposite."""
     report = f"""
@@ -228,6 +228,8 @@ def test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report(run, note):
             return wrapper
         @run_once
         def once(): return [FILE.write_text("head")]
+        @run_once
+        def once_with_no_result(): FILE.write_text("head")
         class Log:
             def __init__(self): self.lock, _ = threading.Lock(), FILE.write_text("head")
         LOG = None
