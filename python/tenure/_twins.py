@@ -119,9 +119,8 @@ def find(namespace: _globals.Namespace, path: Path) -> object:
 
 
 def stays_in_place(namespace: _globals.Namespace, path: Path) -> bool:
-    """Not an item of a list, which a task may sort, nor a value that is changed by replacing it."""
-    is_mutable = type(find(namespace, path)).__hash__ in (None, vars(object)["__hash__"])
-    return is_mutable and all(type(find(namespace, path[:end])) is not list for end in range(1, len(path)))
+    """Not a part of a global, where a task may have put another, nor a value that is changed that way."""
+    return len(path) == 1 and type(find(namespace, path)).__hash__ in (None, vars(object)["__hash__"])
 
 
 def replace(code: Iterable[Any], values: Iterable[object], twins: Twins) -> None:
