@@ -1,24 +1,26 @@
-"""A function that `remote` has decorated in one of the job's modules goes by its name, as a plain one does.
+"""A function that `remote` has decorated in a job's module goes by its name, if a copy would be wrong.
 
 So it has the worker's own generators, locks and defaults, and the caller's changes reach it as `_patches`.
+Any other goes by value, and keeps what the caller's import has made, such as the id of a run.
 A copy travels with it, for a worker whose import of that module fails, or lacks one of the driver's files.
 """
 
 import contextlib
 import functools
 import importlib
+import inspect
 import io
 import sys
 from types import FunctionType
 from typing import Any
 
-from tenure import _classes, _globals, _heap, _native
+from tenure import _classes, _globals, _heap, _native, _twins
 from tenure._reach import has_identity
 from tenure._wrappers import Cached
 
 
-def name_of(function: Any) -> tuple[str, str] | None:
-    """`None` for others, and for one that has nothing but code, whose module a worker need not import."""
+def name_of(function: Any, copier: Any = None) -> tuple[str, str] | None:
+    """`None` for others, and for one whose copy will do. See `copy_of` for `copier`."""
     if type(function) not in (FunctionType, Cached) or function.__module__ not in _heap.job_modules:
         return None
     module, name = function.__module__, getattr(function, "__qualname__", "")
@@ -27,11 +29,20 @@ def name_of(function: Any) -> tuple[str, str] | None:
     found = _read(sys.modules[module], name)
     if not _globals.is_remote(found) or found._function.function is not function:
         return None
-    if type(function) is Cached or function.__closure__ or vars(function):
-        return module, name
-    defaults = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
-    has_data = _globals.data_names(function) or any(type(it) is tuple or has_identity(it) for it in defaults)
-    return (module, name) if has_data else None
+    return (module, name) if _keeps_objects(function) or copy_of(function, copier) is None else None
+
+
+def _keeps_objects(function: Any) -> bool:
+    """Apart from its globals. The copies of these would not be the module's."""
+    kept = _twins.kept_by(function) if type(function) is FunctionType else []
+    kept += _twins.kept_by(inner) if type(inner := inspect.unwrap(function)) is FunctionType else ()
+    return type(function) is Cached or any(map(_has_objects, kept))
+
+
+def _has_objects(value: Any) -> bool:
+    if type(value) is tuple:
+        return any(map(_has_objects, value))
+    return has_identity(value) and not _globals.is_code(value)
 
 
 def reduce(function: Any, name: tuple[str, str]) -> Any:
@@ -42,12 +53,16 @@ def reduce(function: Any, name: tuple[str, str]) -> Any:
     return find, (*name, copy_of(function))
 
 
-def copy_of(function: object) -> Any:
-    """`None` if it uses a lock or a generator, which only an import can make."""
+def copy_of(function: object, copier: Any = None) -> Any:
+    """`None` if it uses a lock or a generator, which only an import can make.
+
+    `copier` is the pickler's class. That of a task leaves out the generators that are the worker's own.
+    """
     from tenure import _pickling, _sending  # Those modules need this one.
 
     with contextlib.suppress(Exception):
-        handles = _pickling.dump(_sending.CopyPickler(file := io.BytesIO(), protocol=5), function)
+        pickler = (copier or _sending.CopyPickler)(file := io.BytesIO(), protocol=5)
+        handles = _pickling.dump(pickler, function)
         return file.getvalue(), [], handles
     return None
 

@@ -102,7 +102,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return handle_at, (self.handles.setdefault(obj, len(self.handles)),)
         if type(obj) in _WRAPPERS and (wrapper := _wrappers.reduce(obj)) is not None:
             return wrapper
-        if type(self) is ValuePickler and (name := _decorated.name_of(obj)) is not None:
+        if type(self) is ValuePickler and (name := _decorated.name_of(obj, _PicklerWithoutGenerators)):
             return _decorated.reduce(obj, name)
         if type(obj) is FunctionType:
             _quoted.note(obj)

@@ -34,10 +34,10 @@ def run(script, tmp_path):
 
 
 SIMULATION = """
-    import functools, os, pathlib, random, time, uuid
+    import functools, os, pathlib, random, time
     import tenure
 
-    GENERATOR, TOKEN = random.Random(), uuid.uuid4()
+    GENERATOR = random.Random()
 
     def meet(own, other):
         pathlib.Path(own).touch()
@@ -60,8 +60,8 @@ SIMULATION = """
         return meet(own, other) or generator.random()
 
     @tenure.remote
-    def token(*files):
-        return meet(*files) or TOKEN
+    def plain(*files):
+        return meet(*files) or GENERATOR.random()
 
     def closure():
         return tenure.remote(lambda *files: meet(*files) or GENERATOR.random())
@@ -74,10 +74,22 @@ def test_each_worker_has_what_its_own_import_has_made(run):
         from simulation import GENERATOR, meet
 
         imported = tenure.remote(lambda *files: meet(*files) or GENERATOR.random())
-        tasks = simulation.wrapped, simulation.default, simulation.token, simulation.closure(), imported
+        tasks = simulation.wrapped, simulation.default, simulation.closure(), imported
         for number, task in enumerate(tasks):
             one, other = os.path.abspath(f"one{number}"), os.path.abspath(f"other{number}")
             assert len(set(tenure.get([task.remote(one, other), task.remote(other, one)]))) == 2, number
+    """
+    run(source, cpus=2, simulation=SIMULATION)
+
+
+def test_a_decorated_task_in_an_argument_has_the_workers_generator(run):
+    source = """
+        import simulation
+
+        parent = tenure.remote(lambda task, *files: tenure.get(task.remote(*files)))
+        files = os.path.abspath("one"), os.path.abspath("other")
+        draws = [parent.remote(simulation.plain, *it) for it in (files, files[::-1])]
+        assert len(set(tenure.get(draws))) == 2
     """
     run(source, cpus=2, simulation=SIMULATION)
 
