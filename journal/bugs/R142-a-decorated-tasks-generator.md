@@ -1,4 +1,4 @@
-# R142: Workers draw the same numbers from a module's generator, if its task is decorated
+# R142: Workers draw the same numbers from a module's generator, if its task is decorated (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -38,3 +38,19 @@ unless the body mentions it.
 
 A decorated task now follows the guide's rules for modules, as a plain one does. So it no longer gets a generator that the driver has assigned
 or seeded in its module, nor the driver's value of what each import makes anew, such as a random id.
+
+## Review
+
+Programs were compared with one process and with 2abdb65e: values made at import, seeds, reloads, edits, redefined and swapped tasks, mocks,
+changed tables and handles, and tasks as children and as arguments.
+
+**Found and mended.** By name, every decorated task that mentions any data silently got the worker's import instead of the driver's. So it had another
+run id, start time, output folder, order of a set and unseeded weights, a file's later contents, and no variable of `__main__`. After a reload it ran
+the old code, with a warning. All were right before. Now a task goes by name only if its copy would be wrong: it cannot be copied without a lock
+or a generator, it has a cache, or it has an object in a default or a closure. Any other goes by value again, without its unused generators.
+
+`own_import_has_made` expected each worker to have its own `uuid4()`. One process and a forked pool have the driver's, so that case is replaced by
+`id_of_the_run` in `test_what_stays_the_drivers.py`. Workers share the driver's `mkdtemp` folder again, as forked ones do.
+
+**Left.** The tasks that still go by name have the cost above, and miss a reload: the `with_a_default` cases and `driver_has_seeded`.
+A copy of a seeded generator would be right for one call, but would make all workers draw alike.

@@ -39,3 +39,14 @@ and a value that a running task fetches is left as it is.
 
 Only calls whose arguments bring the script's code, and only if that keeps objects. On a busy machine, with a mentioned global of 2,000 dicts,
 such a call took 1 to 3 ms longer.
+
+## Review
+
+Tried: bumps, rebound and swapped globals, closures, class attributes, puts and results, over several calls in one worker.
+
+**Found and mended.** A task had set `MARKET["curve"] = scenario`. A later call's argument kept the base curve, which the script has in that place,
+and was given the earlier task's scenario instead: a profit of 2 for 6. It was right before. Once a function has run, a part of a global must now
+equal the copy to take its place for the first time (`stays_in_place`). Test: `put_in_its_place` in `test_what_stays_the_drivers.py`.
+
+**Left.** A `put` is matched by equality, so it gets an equal object that the script has since assigned to the global (`has_been_given_another`).
+And what an argument's code writes to a shared object now lasts into the worker's later calls, as a task's own writes do.

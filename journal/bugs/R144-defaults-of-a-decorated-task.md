@@ -32,3 +32,7 @@ A worker imports the module of such a function.
 
 An installed package's task still goes by value. By name it would silently lose the driver's changes to that package, which no patch carries.
 `sentinel_for_a_default` in `test_one_object.py` is expected to fail.
+
+## Review
+
+Defaults with objects still go by name after the [review of R142](R142-a-decorated-tasks-generator.md#review). A tuple of constants no longer does.

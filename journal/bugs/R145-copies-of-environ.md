@@ -29,3 +29,8 @@ So are other objects of libraries, since a copy has the driver's changes to them
 ## Cost
 
 `environ` has only the variables that travel, as `os.environ` does. In an Executor it and the context are as at the pool's first call.
+
+## Review
+
+Tried `environ` and a kept decimal context in tasks, Executors, Dask and joblib, with changes between calls, traps, and local and replaced contexts.
+Nothing was found beyond the cost above. `from sys import path` lacks the driver's later entries, as `sys.path` does.

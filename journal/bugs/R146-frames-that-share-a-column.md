@@ -28,3 +28,7 @@ A pickle notes pandas' record of each block that it has. A later frame or series
 ## Cost
 
 Such a column is in the pickle once for each frame, as a column of numbers already was.
+
+## Review
+
+Tried nine frames and series that share columns of five kinds, as globals, arguments, results and puts, and in an Executor. Nothing was found.

@@ -29,3 +29,7 @@ Under joblib they are all copies, as with loky.
 ## Cost
 
 A pool's worker imports the module of such an object. The modules are searched once for each call that sends a new value, and no longer once for each value.
+
+## Review
+
+Tried a module's tables and its classes' attributes inside a global, changed and rebound between the calls of tasks and of an Executor. Nothing was found.

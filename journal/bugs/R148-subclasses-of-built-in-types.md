@@ -29,3 +29,8 @@ says how to pickle it is left alone. A view of a dict in a variable brings its d
 ## Cost
 
 Such instances are pickled and loaded by Python code, which is slower. A global `keys()` brings the dict's values too.
+
+## Review
+
+Tried 17 values of subclasses, among them cyclic, interned and counted ones, as globals, arguments and results, and in an Executor. Views of plain, ordered
+and derived dicts were tried too. Nothing was found.
