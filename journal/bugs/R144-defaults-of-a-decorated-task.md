@@ -35,4 +35,5 @@ An installed package's task still goes by value. By name it would silently lose 
 
 ## Review
 
-Defaults with objects still go by name after the [review of R142](R142-a-decorated-tasks-generator.md#review). A tuple of constants no longer does.
+Defaults with objects still go by name after the [review of R142](R142-a-decorated-tasks-generator.md#review). A tuple of constants no longer does, nor a path or a date
+that the module has no name for.

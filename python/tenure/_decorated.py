@@ -29,20 +29,24 @@ def name_of(function: Any, copier: Any = None) -> tuple[str, str] | None:
     found = _read(sys.modules[module], name)
     if not _globals.is_remote(found) or found._function.function is not function:
         return None
-    return (module, name) if _keeps_objects(function) or copy_of(function, copier) is None else None
+    is_copy_wrong = _keeps_objects(function) or copy_of(function, copier) is None
+    return (module, name) if is_copy_wrong else None
 
 
 def _keeps_objects(function: Any) -> bool:
     """Apart from its globals. The copies of these would not be the module's."""
     kept = _twins.kept_by(function) if type(function) is FunctionType else []
     kept += _twins.kept_by(inner) if type(inner := inspect.unwrap(function)) is FunctionType else ()
-    return type(function) is Cached or any(map(_has_objects, kept))
+    named = set(map(id, vars(sys.modules[function.__module__]).copy().values()))
+    return type(function) is Cached or any(_has_objects(it, named) for it in kept)
 
 
-def _has_objects(value: Any) -> bool:
+def _has_objects(value: Any, named: set[int]) -> bool:
+    """A date or a path counts only if the module has a name for it, since only then can `is` tell a copy."""
     if type(value) is tuple:
-        return any(map(_has_objects, value))
-    return has_identity(value) and not _globals.is_code(value)
+        return any(_has_objects(it, named) for it in value)
+    is_value = type(value).__hash__ not in (None, vars(object)["__hash__"]) and id(value) not in named
+    return has_identity(value) and not is_value and not _globals.is_code(value)
 
 
 def reduce(function: Any, name: tuple[str, str]) -> Any:
