@@ -6,6 +6,7 @@ the files that are still as the first left them.
 
 import contextlib
 import functools
+import marshal
 import os
 import stat
 from collections.abc import Callable, Iterator
@@ -14,6 +15,8 @@ from typing import Any, NamedTuple
 
 from tenure import _native, _open_files, _unpicklable
 from tenure._code import writes
+
+_ATOMS = {bool, bytes, float, int, str, type(None)}
 
 Files = dict[str, tuple[int, int] | None]
 """By path, the size and the time of the last change."""
@@ -28,18 +31,37 @@ class Effects(NamedTuple):
     files: Files
 
 
-def mark_of(value: Any, outer: tuple[int, ...] = ()) -> object:
-    """Is equal for equal values in any worker. Of a lock or a connection, it has only the class."""
+def mark_of(value: Any) -> object:
+    """Is equal for equal values in any worker. Of a lock or a connection, it has only the class.
+
+    One that cannot be pickled is taken apart completely, since each of its parts may lead back to the whole.
+    """
     with contextlib.suppress(Exception):
         return _native.digest(value)
-    if id(value) in outer:
-        return None
+    marks, seen, waiting = list[object](), dict[int, tuple[object, int]](), [value]
+    while waiting:
+        if type(part := waiting.pop()) in _ATOMS:
+            marks.append(part)
+            continue
+        if id(part) not in seen:
+            parts = _parts_of(part)
+            waiting += parts
+            marks.append((type(part).__qualname__, len(parts), None if parts else _digest_of(part)))
+            seen[id(part)] = part, len(seen)
+        marks.append(seen[id(part)][1])
+    return _native.checksum(marshal.dumps(marks, 2))
+
+
+def _parts_of(value: Any) -> list[object]:
     if type(value) is FunctionType:
-        parts = [value.__defaults__, *(_contents_of(it) for it in value.__closure__ or ())]
-    else:
-        parts = list(_unpicklable.parts_of(value))
-    marks = [mark_of(it, (*outer, id(value))) for it in parts]
-    return _native.digest((type(value).__qualname__, marks))
+        return [value.__code__, value.__defaults__, *map(_contents_of, value.__closure__ or ())]
+    return [*_unpicklable.parts_of(value), *(dict.keys(value) if issubclass(type(value), dict) else ())]
+
+
+def _digest_of(value: object) -> int | None:
+    with contextlib.suppress(Exception):
+        return _native.digest(value)
+    return None
 
 
 def _contents_of(cell: Any) -> object:
