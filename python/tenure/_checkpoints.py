@@ -122,6 +122,8 @@ class Checkpoint(NamedTuple):
 class _Tracker:
     def __init__(self) -> None:
         self._worker = os.urandom(16)
+        self._owned = put(None)
+        """A node asks no owner to retire. A call that came before the refusal would start another worker."""
         self._turn: int | None = None
         """That of the last call that has run here."""
         self._has_returned = False
