@@ -75,7 +75,7 @@ class Loaded:
             self._script.is_loading_arguments = False
         if self._classes and (task := _classes.running) is not None:
             task.settled = dict.fromkeys(self._classes, self._time) | task.settled
-            task.of_the_function, task.origins = self._as_sent, self._as_sent | task.origins
+            task.of_the_function, task.origins = self._as_sent, task.origins | self._as_sent
 
     def start(self) -> Callable[..., object]:
         task = _classes.running
