@@ -43,3 +43,12 @@ A move now raises if the initializer keeps the time, its process's id or an unse
 
 Native code, subprocesses and servers raise no audit event, so a table that the initializer drops is lost with no error (`drops_a_table`). Refusing every move after an initializer would
 mend that, and would break those that are right. By reading, a draw that is kept only in a library's variable or inside a native object is not compared either ([W4d](W4d-state-that-does-not-move.md)).
+
+## Review
+
+Sixteen initializers were tried, with and without a loss. The cases are in `tests/bugs/test_kept_workers_and_pickles.py`.
+
+- Mended, a regression with no loss: the digest of a value that cannot be pickled followed every path through it, by recursion. The first call hung if 12 objects with locks knew each other,
+  and the pool broke for a chain of 2,000 (`initializer_has_made`). Each part is now visited once, and a dict's keys count too.
+- Left, as before the fix: rows are lost with no error if the initializer makes a `NamedTemporaryFile`, renames a folder, or calls `truncate` on an open file (`rows_of_earlier_calls`).
+  A draw in a `queue.Queue`, a `threading.local` or a database in memory is not compared.

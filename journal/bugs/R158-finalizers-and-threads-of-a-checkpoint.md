@@ -39,3 +39,7 @@ In `tests/bugs/test_moves_and_departures.py`:
 
 Some moves that happened to be right now raise: with a daemon thread that runs the job's code, or after a kill with an initializer's finalizer that is the job's code.
 While a worker has other threads or finalizers, each call looks at its variables once more.
+
+## Review
+
+No thread or finalizer was found to raise where no worker was lost. The cost is larger than one more look: beside a library's daemon and a table of 100,000 lists, a call took 106 ms for 14 ms.

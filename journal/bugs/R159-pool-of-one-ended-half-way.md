@@ -37,3 +37,9 @@ In `tests/bugs/test_moves_and_departures.py`:
 
 Each open `Executor(1)` keeps a process, as a standard pool does. If its owner dies, that lasts until the job ends. A thread that only a later call would have stopped holds the drain up,
 like any that never ends ([R59](R59-drain-and-a-pools-threads.md#cost)).
+
+## Review
+
+Mended, a regression with no loss: a crowded node asked the worker to retire after each half second of idleness, and a call that came before the refusal started another worker.
+Beside 20 idle pools, 13 of 15 calls raised `BrokenProcessPool`, since the initializer kept the time (`pauses_between_its_calls`). The worker now owns a small value, and a node asks no owner.
+It would be more direct to tell the node which groups have one worker.

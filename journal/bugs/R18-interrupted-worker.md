@@ -87,3 +87,6 @@ A worker with a thread that never ends stays until its job ends, and does no wor
 ## A case that depends on a race
 
 `leaves_no_half_filled_table_beside_a_thread` passed once in about 130 runs. It shows the bug only if its second task gets the same worker, so its mark now allows a pass. Its body is unchanged.
+
+A review could not repeat that pass: in about 2,500 rounds on a busy machine, the second task always got the same worker. By reading, it gets another only if the first is
+suspended, as after a pause, or is still being asked for its line. So the race is possible, but nobody has shown that it caused the pass.

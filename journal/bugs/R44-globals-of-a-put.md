@@ -48,3 +48,11 @@ About 20 programs were compared with one process and with the build before. Chil
 Both have been mended, by the checksum and by the look for shared objects above.
 
 A global that is defined after the `put` is taken to be for handles. If a method mentions the script's later list of results, each call carries all the earlier ones: 1,500 calls took 2.8 s for 0.5 s.
+
+A second review, of the checksum, is in `tests/bugs/test_kept_workers_and_pickles.py`. Five results with changed classes were rebuilt, and none was refused. It found two regressions where a parent changes a class's number:
+
+- Mended: a child that was given an instance took the origin from that, so its result did not count for the next child (`starts_from_an_instance`). The function's settings now come first.
+- Left: a child's result does not count for a function of the driver's, since the parent's settings look like a bump that was undone (`parents_child_has_fitted`).
+  By reading, the same goes for a child whose function does not mention the class.
+
+A restored bump of a date, a `Decimal`, a tuple or a `numpy.float64` still comes back, since the checksum leaves those out.

@@ -43,3 +43,9 @@ With the timer's period at 2 ms, three threads made 3,240 calls while they repla
 - SQLite refuses the commit of a finalizer that runs on the collector's thread (`finalizer_commits`).
 
 A task that has called a function with handles also has the timer's thread for 10 s, which a loop on `threading.active_count()` waits for. [R65](R65-handles-in-a-modules-variable.md#review) has a hang that was mended.
+
+A second review dropped handles from a global, an array of objects, a reducer and a `put` value's global, and all were freed. It left these:
+
+- A regression: the timer's thread now lasts while the handle is in use, so that loop on `threading.active_count()` never ends (`no_other_threads` in `tests/bugs/test_kept_workers_and_pickles.py`).
+- A regression: the timer runs the `__getstate__` of the function's variables on its own thread. If that raises there, as SQLite does, the pickle goes and a chain's count starts again.
+- A handle in a subclass that the script had deleted was still held after 22 s, where the function calls `__subclasses__`.
