@@ -46,7 +46,7 @@ mend that, and would break those that are right. By reading, a draw that is kept
 
 ## Review
 
-Sixteen initializers were tried, with and without a loss. The cases are in `tests/bugs/test_kept_workers_and_pickles.py`.
+About 15 initializers were tried, with and without a loss. The cases are in `tests/bugs/test_kept_workers_and_pickles.py`.
 
 - Mended, a regression with no loss: the digest of a value that cannot be pickled followed every path through it, by recursion. The first call hung if 12 objects with locks knew each other,
   and the pool broke for a chain of 2,000 (`initializer_has_made`). Each part is now visited once, and a dict's keys count too.

@@ -43,3 +43,5 @@ like any that never ends ([R59](R59-drain-and-a-pools-threads.md#cost)).
 Mended, a regression with no loss: a crowded node asked the worker to retire after each half second of idleness, and a call that came before the refusal started another worker.
 Beside 20 idle pools, 13 of 15 calls raised `BrokenProcessPool`, since the initializer kept the time (`pauses_between_its_calls`). The worker now owns a small value, and a node asks no owner.
 It would be more direct to tell the node which groups have one worker.
+
+That mend moved a garbage collection, and so showed an older race: a piece that was freed between the look and the pickle made the checkpoint unmovable (`script_has_assigned_again`). It is now left out.

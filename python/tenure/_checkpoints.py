@@ -440,6 +440,8 @@ def _objects_of_pieces(besides: Container[_Place]) -> dict[int, tuple[int, int]]
 
 def _pack(values: dict[_Place, object], most_bytes: int) -> Parcel:
     pieces, others = _script_copy.current.pieces(), _objects_of_pieces(besides=values)
+    # The garbage collector may have freed a piece since the look at the variables.
+    values = {it: value for it, value in values.items() if it[0] is not None or it[1] in pieces}
     values |= {it: (values[it], pieces[it[1]].objects) for it in values if it[0] is None}
     values |= {it: _contents_of(values[it]) for it in values if type(it[0]) is _Inside}
     data, buffers, handles = _pickling.dump_value(values, functools.partial(_Pickler, others))
