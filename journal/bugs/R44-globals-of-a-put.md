@@ -52,7 +52,7 @@ A global that is defined after the `put` is taken to be for handles. If a method
 A second review, of the checksum, is in `tests/bugs/test_kept_workers_and_pickles.py`. Five results with changed classes were rebuilt, and none was refused. It found two regressions where a parent changes a class's number:
 
 - Mended: a child that was given an instance took the origin from that, so its result did not count for the next child (`starts_from_an_instance`). The function's settings now come first.
-- Left: a child's result does not count for a function of the driver's, since the parent's settings look like a bump that was undone (`parents_child_has_fitted`).
-  By reading, the same goes for a child whose function does not mention the class.
+- Mended since, and read by nobody else: a child's result did not count for a function of the driver's, since the parent's settings looked like a bump that was undone (`parents_child_has_fitted`).
+  A child's function now has its parent's checksum, so a parent's own restored bump is as it was before the fix.
 
 A restored bump of a date, a `Decimal`, a tuple or a `numpy.float64` still comes back, since the checksum leaves those out.

@@ -138,8 +138,8 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
         arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
-    if is_dated and running is not None and cls in running.origins:
-        extras["origin"] = running.origins[cls]
+    if is_dated:
+        add_origin(cls, extras)
     if issubclass(cls, enum.Enum):
         members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
         arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
@@ -148,6 +148,12 @@ def reduce(cls: type, is_dated: bool) -> Any:
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def add_origin(cls: type, extras: dict[str, Any]) -> None:
+    """What a task sends on stems from what it was sent, whatever it has changed."""
+    if running is not None and cls in running.origins:
+        extras["origin"] = running.origins[cls]
 
 
 def _whole_body(cls: type, body: Attributes) -> Attributes:

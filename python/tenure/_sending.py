@@ -6,7 +6,7 @@ import pickle
 import weakref
 from collections.abc import Callable, Iterable
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, cast
 
 from cloudpickle import cloudpickle
 
@@ -67,6 +67,8 @@ class _TaskPickler(FunctionPickler):
         if self.uses_names and (name := _decorated.name_of(obj)) is not None:
             return _decorated.reduce(obj, name)
         reduced = _process.reduce(obj) or super().reducer_override(obj)
+        if type(reduced) is tuple and reduced[-1] is _classes.set_state:
+            _classes.add_origin(cast(type, obj), reduced[2][2])
         if type(obj) is not FunctionType or reduced is NotImplemented or _wrappers.is_wrapper(obj):
             return reduced
         home = self._homes[id(obj.__globals__)] = self._homes.get(id(obj.__globals__)) or _globals.home_of(
