@@ -218,7 +218,7 @@ READERS = {
 
 
 @needs_gcc
-@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("reader", ["get", "future", pytest.param("task", marks=pytest.mark.privileged)])
 @pytest.mark.parametrize(
     "fault", ["read-error", "wrong-bytes-once", "early-end-once", "interrupted-once", "short"]
 )
