@@ -35,6 +35,7 @@ Mirrors are asked for with a message of their own, `TakeMirror`, so that no othe
 
 - A task that writes over three quarters of the free room faster than mirrors are dropped can still get `ENOSPC`. The share is each node's own, so several nodes on one disk take more together.
 - A value that is larger than a quarter of every node's free room has no mirror. Quotas are not measured, and the simulator's disks report no free room.
+- Each time that such a value is declined, its owner leaves that node alone for 10 s. So with one node, other values wait up to 10 s for each such value before they get a mirror.
 - A value has no mirror while that is on its way, or while no other node has room. Closing that gap would make a `put` wait for the network, or fail.
 - A value that nothing holds has none, nor has a pack of recipes. Losing a result by those takes a second fault. A value that is held again after that gets none either.
 - `owners_disks` used to lose about 100 reads in a run. Seed 41077 lost one, of a `put` made 8 s before the damage. It was probably the first gap above: see the review. The judge does not excuse it.
@@ -50,7 +51,7 @@ Mirrors are asked for with a message of their own, `TakeMirror`, so that no othe
 
 ## Tests
 
-`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, `tests/bugs/test_mirrors.py`, `leave_a_nodes_disk` in `tests/bugs/test_mirrors_and_hangups.py`, `tests/bugs/test_share_of_mirrors.py`, and the simulator's `cases/mirrors.rs`.
+`outlasts_damage_to_its_owners_disk` in `tests/bugs/test_disks.py`, `tests/bugs/test_mirrors.py`, `leave_a_nodes_disk` in `tests/bugs/test_mirrors_and_hangups.py`, `tests/bugs/test_share_of_mirrors.py`, `tests/bugs/test_queue_of_mirrors.py`, and the simulator's `cases/mirrors.rs`.
 `repaired_from_another_nodes_cached_copy` shows the repair, as do `found_no_room` and `a_repair_waits_for` in the simulator's `cases/disks.rs`.
 
 Some older tests relied on there being one copy. Their assertions stand, and their setting now takes the mirror away:
@@ -95,4 +96,20 @@ The changed tests, judged by reading, by somebody who did not change them:
 | `a_task_whose_input_has_rotted_fails` | As strict. |
 | `what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes` | As strict about the owner's one spill. It does not pin which of its three timings has a mirror. |
 | `faulty_driver`, with `get`, `future` or a `put` | As strict or more. |
-| `faulty_driver`, with `task` | Weaker. A mirror's download may use up a `-once` fault, and the 5 s of `read-error` may pass before the node has joined. The task's own download may then meet no fault, and the test would not notice. It has since been tightened, as the table of tests says. Nobody else has checked that. |
+| `faulty_driver`, with `task` | Weaker. A mirror's download may use up a `-once` fault, and the 5 s of `read-error` may pass before the node has joined. The task's own download may then meet no fault, and the test would not notice. It has since been tightened: see below. |
+
+### Review of the share
+
+By somebody who did not write it.
+
+**Found and mended: one value that was too large for the share kept all later ones from getting a mirror.** The owner always asked for its oldest value first, and one of 32 MiB or more goes alone. That was declined,
+the node rested, and then it was first again. After a `put` of 40 MB, none of 16 of 1 MB had a mirror in 30 s, though 34 MiB were free for them, and damage lost them. At 528503c2 it lost none.
+Turns now go on after the value that was last declined (`tests/bugs/test_queue_of_mirrors.py`). The delay that remains is under [What is left](#what-is-left).
+
+No error or wrong value showed when a node's `fstatfs` failed, took 0.5 s each time, or hung once for 25 s. During that hang a task with a small result ran at once, and those whose results needed the disk waited, with a warning.
+The measurement shares the disk's thread, so a slow one delays spills: 30 results of 4 MB took 0.9 s instead of 0.35 s. A file system that cannot punch holes was not tried.
+
+**`faulty_driver` is now stricter than it was, with every reader.** With the `task` case's node and no reader, three faults stayed unstruck for 12 s, and the fixture failed each time, as it should. Two remarks:
+
+- The `task` cases mount a disk, but were not marked `privileged`, so they would have failed instead of being skipped where that is not allowed. They are marked now.
+- The faults strike any `pread` of the driver. One whose heartbeat is overdue reads `/proc` that way, which could use up a `-once` fault. That was not seen.

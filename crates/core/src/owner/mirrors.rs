@@ -6,6 +6,7 @@
 //! Another node is then asked, as it is when the mirror's node dies or drains. A mirror is freed with the value's last hold.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use super::books::Books;
@@ -28,6 +29,8 @@ const CANDIDATES: usize = 8;
 pub(super) struct Mirrors {
     /// The values that may need one. Each is looked at again when its turn comes.
     waiting: BTreeSet<Seq>,
+    /// Turns go on from here, or a value that no node has room for would take them all.
+    last_declined: Option<Seq>,
     asked: Map<Seq, Request>,
     holders: Map<Seq, NodeId>,
     /// The nodes that are not asked, and until when.
@@ -66,6 +69,11 @@ impl Mirrors {
     pub fn len(&self) -> usize {
         self.waiting.len() + self.holders.len()
     }
+
+    fn next_in_turn(&self) -> Option<Seq> {
+        let later = (self.last_declined.map_or(Unbounded, Excluded), Unbounded);
+        self.waiting.range(later).next().or(self.waiting.first()).copied()
+    }
 }
 
 /// A copy that the owner keeps is on its disk, or on its way there.
@@ -85,6 +93,7 @@ pub(super) fn on_answer(books: &mut Books, copy: CopyId, is_taken: bool, service
         books.waiters.wake(seq);
     } else {
         books.mirrors.resting.insert(node, services.cx.now + NODE_REST);
+        books.mirrors.last_declined = Some(seq);
     }
     books.mirrors.waiting.insert(seq);
     // If the owner's copy has been damaged meanwhile, this one must not be dropped until that is repaired.
@@ -143,7 +152,7 @@ fn free_those_on_this_machine(books: &mut Books, services: &mut Services) {
     }
 }
 
-/// Asks for the oldest values' mirrors, while there is a node to ask and room on the link.
+/// Asks for mirrors in turn, while there is a node to ask and room on the link.
 fn advance(books: &mut Books, services: &mut Services) {
     if books.mirrors.waiting.is_empty() || books.is_suspended() {
         return;
@@ -151,7 +160,7 @@ fn advance(books: &mut Books, services: &mut Services) {
     let mut bytes: u64 = books.mirrors.asked.values().map(|request| request.size).sum();
     while bytes < BYTES_IN_FLIGHT
         && books.mirrors.asked.len() < COPIES_IN_FLIGHT
-        && let Some(&seq) = books.mirrors.waiting.first()
+        && let Some(seq) = books.mirrors.next_in_turn()
     {
         if let Some(copy) = kept_copy(books, seq, services).filter(|&copy| !has_second(books, copy)) {
             // A download that waited for a failing disk would count as a reader, for whom the store gives the copy up in the end.
