@@ -650,3 +650,38 @@ Each was run once, by somebody who wrote none of the changes. No judge was chang
 
 Since then, the load has the process id in that key (1), and that base is called `TaskErrorBase`, so the judge is unchanged (2). Seed 9432206 passes, with the mend on [R120](bugs/R120-last-copy-in-reach.md)'s page (5).
 Neither the check nor the audit has been run again. (3) is untraced, and (4) is open under [R41](bugs/R41-routes-to-a-modules-setting.md).
+
+## The check, the audit, the fault scenarios and new seeds at ecb877d5
+
+These are all the runs, by somebody who wrote none of the changes. No judge was changed. They shared 16 cores of a machine with a load of 27 to 120. **On real processes, no read gave a wrong value, or an error that its judge does not allow.** "Before" is 2abdb65e.
+
+| Run | Seed | Result |
+|---|---|---|
+| `check.py --jobs 5`: `owners_disks` and 17 more of the 20 themes | 51877 | Clean. B1 held in 754,691 cases in all 20. |
+| `partitions` | 51877 | D4, 4 times (1). |
+| `partitions`, before | 51877, 51880 | D4, 25 times. Clean. |
+| `majority`, twice | 51877 | C7, once in each: a worker outlived its driver by 57 and 55 s. It is [K12](bugs/K12-workers-of-a-driver-that-died-with-most.md). |
+| `majority`, before | 51877 | Clean, but C7 was not exercised. |
+| `audit.py` | 51878 | No findings in 6,930 reads and 64 faults. |
+| `faults/run.py --jobs 3` | 51879 | All 40 passed. |
+| `tenure-sim run --seeds 20000` | From 9510000 | **9 failed.** Five of them pass before. |
+| `tenure-sim run --seeds 20000 --doubts` | From 9540000 | **7 failed.** Two of them pass before. |
+
+Only the 16 failing seeds were run before, so seeds that fail there alone were not counted. Seeds above 9540000 need `--doubts`.
+
+| Seeds | Broke | Before | What is known |
+|---|---|---|---|
+| 9513177, 9517984, 9521046, 9526861, 9549079, 9551737 | `NoStarvation` | Pass | **A regression, from the fix for [R112](bugs/R112-second-attempt-that-raises.md)** (2). |
+| 9522331 | `NoStarvation` | Passes | It fails from e9619a34, which added mirrors. An attempt returned, its output was freed at once, and the task counted as ready for 5 s. The cause was not found. |
+| 9512500 | `NeverFreedWhileHeld` | Fails | A driver that was cut off from the head is declared dead. A process on another node gets a handle to its value 0.1 ms after that node hears so, and its loan is refused. Not traced further. |
+| 9522393 | `Progress` | Fails | Ten nodes crash in silence, one by one, and the head still withholds its verdicts at 200 s. A `get` waits for one of them until the run ends at 241 s. The guarantees allow those verdicts 5 minutes. |
+| 9520952, 9548770 | `ErrorsHaveCause` | Fail | Four nodes crash under one task, as in [L8](bugs/L8-innocent-tasks.md). |
+| 9511916, 9549346 | `ErrorsHaveCause` | Fail | A task's last try was not kept for another node. Not traced. |
+| 9544411, 9559304 | `Reclaimed` | Fail | A value is still held 30 s after its last reference went. Not traced. |
+| 9555014 | `NoNeedlessRebuild` | Fails | Not traced. |
+
+1. The tasks waited for 12 to 19 s, until the fifth cut healed. That began 2 s after the fourth had ended, so it is probably what is left of [K11](bugs/K11-partition-taken-for-overload.md). That is inferred.
+2. Five fail from 998f0c79, and 9521046 from 0bfe997b. In each the task asks another attempt to stop if it has stalled, and waits for it beside a node with room. Five do so after an attempt has raised.
+   R112's page describes that wait, but the simulator has no exemption for it. So about one new seed in 7,000 now fails for it.
+
+[The review of the mirrors' share](bugs/K40-put-on-a-damaged-disk.md#review-of-the-share) found a loss that none of these runs did. Its mend came after them, and the 16 seeds fail with it as without.
