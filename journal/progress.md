@@ -1,58 +1,79 @@
 # Progress on the bugs from R1 on
 
-There are 137. R1 to R74 were found in a review of e9aff426, and R75 to R105 by the first testers and reviewers. At fb957a63, three more testers found R107 to R118 in the clients,
-R119 to R127 in the core, and R128 to R136 in the operator's tools. The test suite found R106 and R137. What the reviewers of a fix found is under that bug's id.
-Each has a page in [bugs](bugs). The README lists the open ones, beside 99 older bugs. W120, W136, W240 to W243, W246, W249 and W330 have been closed.
+There are 163. R1 to R74 were found in a review of e9aff426, R75 to R105 by the first testers and reviewers, and R106 to R137 at fb957a63. At 2abdb65e, three more testers found R138 to R141 in the core,
+R142 to R156 in the clients, and R157 to R163 in the operator's tools. What the reviewers of a fix found is under that bug's id.
+Each has a page in [bugs](bugs). The README lists the open ones, beside 94 older bugs. W104, W120, W136, W181, W240 to W243, W245, W246, W248, W249 and W330 have been closed, and K40 has been narrowed.
 
 | | Bugs |
 |---|---|
-| Fixed (71) | R1 to R4, R6, R7, R9, R11, R12, R15, R16, R19, R20, R22, R26 to R32, R36, R37, R40, R42, R50, R52 to R58, R73 to R76, R79 to R82, R84, R86, R87, R91 to R93, R95, R96, R98, R99, R101, R103, R106 to R111, R113, R116 to R119, R122, R123, R125, R127, R129, R131, R137 |
-| The reported case is fixed, and a narrower one or a regression is open (24) | R5, R8, R10, R13, R14, R17, R18, R21, R23 to R25, R34, R38, R39, R41, R51, R59, R60, R72, R83, R85, R94, R114, R120 |
-| Some of its cases are fixed (6) | R45 to R47, R49, R105, R115 |
+| Fixed (116) | All that are not below. |
+| The reported case is fixed, and a narrower one or a regression is open (32) | R5, R8, R10, R13, R14, R17, R18, R21, R23 to R25, R34, R38, R39, R41, R45, R51, R59, R60, R65, R71, R72, R83, R85, R94, R112, R114, R120, R142 to R144, R157 |
+| Some of its cases are fixed (7) | R44, R49, R68, R105, R115, R126, R154 |
 | A fix was tried, and failed (2) | R33, R43 |
-| No fix has been tried (34) | R35, R44, R48, R61 to R71, R77, R78, R88 to R90, R97, R100, R102, R104, R112, R121, R124, R126, R128, R130, R132 to R136 |
+| We believe that no fix exists (1) | R160 |
+| No fix has been tried (5) | R77, R78, R102, R124, R151 |
 
-The silently wrong runs of 157 programs, as tasks and in a pool, went from 105 to 92 of 314, and with [patches for modules](bugs/R41-routes-to-a-modules-setting.md) to 49. Eleven of those are tasks, and pools have no patches yet.
-That was measured before the reviewers' mends.
+The silently wrong runs of 157 programs, as tasks and in a pool, went from 105 of 314 to 49 with [patches for tasks](bugs/R41-routes-to-a-modules-setting.md), and to 23 with [patches for pools](bugs/R41-patches-for-pools.md).
+The goal was 10. Comparing inside thread-locals, `ContextVar`s, queues and weak dicts mended 8 more, but broke ordinary programs, and was undone.
+`python/tenure` has 25,500 lines, for 19,800 at e9aff426. It was meant to shrink, and the pools' patches deleted only 1,050.
 
 ## Regressions that are kept
 
-Each came with the fix of a wrong answer, a loss or a hole, and has a row in the README and a test.
+Each came with the fix of a wrong answer, a loss or a hole, and has a row in the README and a test unless it says otherwise.
 
-- [R41](bugs/R41-routes-to-a-modules-setting.md), the patches. **Two give wrong answers**: a singleton's set-up is skipped, and a worker's copy of the script's globals starts again after an unrelated change.
-  Others raise for a variable that only a computed name reaches, start a worker for each call, or import a plugin that no task needs. For that last reason, two of the 40 fault scenarios fail ([checks](checks.md)).
-  And every call pays for all that the job's modules hold.
-- [R51](bugs/R51-pool-of-one-that-moves.md): some moves of an `Executor(1)` that were right now raise `BrokenProcessPool`.
+**With a wrong answer and no error:**
+
+- [R41](bugs/R41-routes-to-a-modules-setting.md), for tasks: a singleton's set-up is skipped, and a worker's copy of the script's globals starts again after an unrelated change.
+- [R41](bugs/R41-patches-for-pools.md#review), for pools: a set-up that is noted in a default, in a decorator's list or by an object with a lock is skipped. The other choice erases the driver's rows.
+  A Dask graph now ignores the driver's seed for a module's generator, as a task does (W38).
+- [R142](bugs/R142-a-decorated-tasks-generator.md): a decorated task that goes by its name has its worker's import, and so misses a seed, a reload or the id of the run.
+- [R143](bugs/R143-arguments-parted-from-globals.md): a `put` function's default is united with an equal object that the script has since assigned.
+- [R68](bugs/R68-handles-in-deleted-globals.md#review): if a `__getstate__` raises on the timer's thread, a chain's state starts again. That was seen once, and has no test.
+
+**With an error or a delay:**
+
+- R41 again: a variable that only a computed name reaches raises, some programs start a worker for each call, a pool raises for a client that cannot be pickled, and every call pays for all that the job's modules hold.
+  Workers import plugins that no task needs, so the fault scenarios `poison_task` and `task_stalls_its_machine` may fail.
+- [R112](bugs/R112-second-attempt-that-raises.md): a task whose second attempt raises never ends while its first polls for ever. That wait also fails about one new seed of the simulator in 7,000.
+- [R139](bugs/R139-refusal-that-is-remembered.md): with one node, and a driver's disk that other files have filled, a job with kept results waits 270 s. That is a stated cost, and has no row.
+- [R51](bugs/R51-pool-of-one-that-moves.md), R157 and R158: some moves of an `Executor(1)` that were right now raise `BrokenProcessPool`.
 - [R21](bugs/R21-modules-that-are-not-frozen.md): a module that the program generates again keeps its first text, with a warning. A job that adds `"."` to `sys.path` has its results copied.
 - [R114](bugs/R114-bump-that-is-undone.md): a function that an Executor's worker has kept loses a global that the script deletes.
 - [R105](bugs/R105-copies-fill-the-driver.md), [R120](bugs/R120-last-copy-in-reach.md) and [R124](bugs/R124-second-copies-with-no-back-pressure.md): second copies can fill a small disk behind a slow link, and a `put` or a task then fails.
-- [R18](bugs/R18-interrupted-worker.md#what-is-left): cancels can leave idle workers.
-- [R5](bugs/R5-a-folder-that-a-cleaner-removed.md): a temporary folder with mode 777 is refused.
-- Smaller ones are under R14, R34, R38 and R72.
+- Smaller ones are under R5, R14, R18, R34, R38 and R72.
 
-New versions of a package's data ([W331](bugs/W331-data-that-the-script-rewrites.md), R33) were built and undone, since they made right programs silently wrong.
+## Built and undone
+
+- [Stand-ins for plugins](bugs/R41-routes-to-a-modules-setting.md#the-stand-ins-are-undone). They mended the two fault scenarios, but made 22 of a reviewer's 35 programs silently wrong.
+- [Collecting garbage beside a long task](bugs/R68-handles-in-deleted-globals.md#still-open), which lost a finalizer's commit.
+- New versions of a package's data ([W331](bugs/W331-data-that-the-script-rewrites.md), R33).
 
 ## What was checked
 
-Each mechanism was attacked by somebody who had not written it, and every reviewer found regressions. Their pages have what was mended. A further reviewer attacked some of those mends, and found six more bugs.
-**These have not been attacked**: the mends that the reviewers of R41 and R120 made, the last ones to R21 and R118, the undoing of the data's versions with its mends to R34, R137, and the last versions of R106 and of the watch on modules.
-The mends to R59, and the fixes to R129 and R131, were only read.
+Each mechanism was attacked by somebody who had not written it, and every reviewer found regressions. Their pages have what was mended.
+**Nobody has attacked the reviewers' own mends**, which are under R35, R41, R44, R45, R47, R62, R65, R112, R132, R136, R138, R141 to R143, R150, R152, R157, R159, R161 and K40, nor the undoing of the stand-ins.
+The fixes to R66, R67, R71, R88 to R90, R100, R126, R134, R135 and R163 were only read. Of the earlier work, nobody has attacked the last mends to R21, R34, R106, R118 and R120, nor R137.
 
-The replaced tests have verdicts in [the audit](audit.md) and on their bugs' pages. Those that were found weaker were restored, two of them as expected failures of R41.
-Nobody has checked the expected failures that came back with W331, nor the simulator's oracle for a worker that has declined a task.
+The replaced tests have verdicts in [the audit](audit.md) and on their bugs' pages. One strict expected failure of R18 now allows a pass, since it passed once. Its reviewer could not show the race.
+A reviewer removed the case `token` from a new test of R142, since it required what one process does not give.
 
-[The check, the audit and the fault scenarios](checks.md) ran at 862436bb, and gave no wrong value. Not run: the model checks, the planted bugs, and the decoders' fuzzers.
-Doubted values are in the simulator's plans only with `--doubts`. These seeds failed and have no case of their own: 13697, 700183, 702825, 703417 and 9415076, and with `--doubts` 3945, 4556, 6001, 7330503,
-7331179, 7331492 and 9431023. Not all were run on the last code. None shows a wrong value.
+[The check, the audit and the fault scenarios](checks.md) ran at ecb877d5, and gave no wrong value. That was before the stand-ins were undone, and `task_stalls_its_machine` has failed twice since.
+Not run: the model checks, the planted bugs, and the decoders' fuzzers. The simulator has no worker that cannot be killed, no measured disk and no end of a pool's group.
+The seeds that fail are in [the checks](checks.md), and have no case of their own. Nor have 13697, 700183, 702825, 703417, 7701807, 8201978 and 9415076, and with `--doubts` 3945, 4556, 6001, 7330503,
+7331179, 7331492, 8100966, 8102777, 8103824, 8103888, 8105432, 8106497, 8107798 and 9431023. Not all were run on the last code. None shows a wrong value, but 9512500 breaks `NeverFreedWhileHeld`, and is only partly traced.
+
+All the Python tests outside `tests/bugs` ran once on Python 3.13. Seven failed: five assume an older NumPy, one that scikit-learn can be preloaded, and one ran out of time on a busy machine.
+`make test-versions` runs those that depend on the version on 3.12 and 3.13.
 
 A case in `tests/bugs/open.txt` counts as expected only if its own comparison fails. The older expected failures still accept any error, and neither kind has been run with a broken `init`.
-What is left of R13 and R24 has no test, and R61's is skipped, as are the cases that need Numba, statsmodels or pydantic.
+What is left of R13, R24 and R126 has no test, and the cases that need Numba, statsmodels or pydantic are skipped.
 
 ## Next
 
-1. R41's regressions, the needless imports first. Then patches for pools, and the deletion of what they replace: `python/tenure` has grown by 4,700 lines, and was meant to shrink.
-2. The wrong answers and losses with no attempt: R44, R48, R61, R62, R115, K40, and W86, W106 and W134, which patches do not reach.
-3. The hangs on a frozen disk (R121, R126, R130), R112, the operator's tools, and the leaks and deadlines (R65 to R71).
+1. The silent regressions above, and what is left of R157, R44 and R45. Seed 9512500.
+2. R151, which loses work. The older wrong answers that have had no attempt of their own in this round, such as W82, W134, W224 and W302.
+3. Leave a worker's imports out of an attempt's length (`policy/strikes.rs`), for the two fault scenarios. R112's wait, R77, R78, R102 and R124.
+4. Make the older expected failures strict about their error, run the model checks, adopt the longer list of promises, and group the README's known issues.
 
 ## Leads
 
@@ -70,5 +91,12 @@ Each was seen once, or only read in the code.
 - A call that is lost while a pool's worker exits does not change the driver's status. A lost call turns `sys.exit(3)` into 1, and skips earlier handlers of the C library.
 - A second copy that another node downloads straight to its disk is not flushed. Rebuilds that a hung disk began are not stopped when it is back.
 - A node's own directory below a team's folder silently becomes `/` for tasks. With a sticky `--dir`, another user can make `tenure.lock` first. An `up.lock` of e9aff426, made with umask 000, is refused.
-- A replaced head without etcd that wakes and keeps one member may declare the rest dead after 5 minutes. `tenure drain` says "has left" of a node that crashed.
+- `tenure drain` says "has left" of a node that crashed.
 - One `os.path.exists` of an absent file in the job's folder doubts that worker for life. Arrow's unions compare times only to the microsecond.
+- On overlayfs, a kept spill syncs the whole file, which on a busy disk may count as a hang. A nested task that waits 20 s for a lease with no head may be killed as hung.
+- A recursive cancel reaches the unfinished children of a finished child. `copy.deepcopy` of a task's error raises. A recursive generic `type` alias cannot be sent.
+- Two threads that import at once in a worker can miss a patch. A task that a pool's call starts misses the driver's changes to variables that it writes.
+- `dask.array.ma.empty_like` differs from run to run. With `retry_exceptions=True`, a failing initializer runs four times. A module that calls `get` as it is imported never finishes.
+- An `Executor` that a task leaves open with large `initargs` holds up a drain. A drain makes the driver the heir of every value that it has cached.
+- After a whole fleet is replaced on an old folder, each member asks for every withheld profile in every heartbeat. A token file that everybody can read is accepted.
+- A child that was forked with a view keeps a killed driver's whole store. A well-formed but false message from a driver is believed.
