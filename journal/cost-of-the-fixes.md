@@ -139,3 +139,18 @@ This adds the patches for modules, and the other fixes up to R137. The host kept
 
 **Empty tasks run at 58% of their rate**, and a call takes 14% longer. The main job's median is 2% lower, within its range, but its share of the limit is lower in every run.
 The benchmarks' modules are small. [Each call pays for all that a job's modules hold](bugs/R41-routes-to-a-modules-setting.md#cost).
+
+## At 41e8e9c3, against e9aff426 (seed 10)
+
+This adds the patches for pools, the mirrors, and the other fixes up to R163. The host kept the machine waiting for 3 to 35 CPU seconds in each run, and both commits were slower than in the runs above.
+
+| | e9aff426 | 41e8e9c3 |
+|---|---|---|
+| `nightly`: million tasks an hour | 25.7, 30.9, 28.1 | 27.8, 26.8, 28.1 |
+| the same, as a share of the limit | 0.80, 0.89, 0.84 | 0.85, 0.83, 0.83 |
+| `tasks`: thousand a second | 63, 56, 64 | 26, 25, 41 |
+| `latency` p50, ms | 0.36, 0.39, 0.40 | 0.41, 0.41, 0.40 |
+| `latency` p99, ms | 0.63, 0.82, 0.74 | 0.82, 0.77, 0.77 |
+
+**Empty tasks run at 41% of their rate**, by the medians. Which fix costs what was not measured. A call takes 3% longer, and the main job's median is 1% lower, within its range.
+Nothing spills in these benchmarks, so they do not show what [a mirror](bugs/K40-put-on-a-damaged-disk.md) costs.
