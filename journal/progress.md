@@ -2,7 +2,7 @@
 
 There are 163. R1 to R74 were found in a review of e9aff426, R75 to R105 by the first testers and reviewers, and R106 to R137 at fb957a63. At 2abdb65e, three more testers found R138 to R141 in the core,
 R142 to R156 in the clients, and R157 to R163 in the operator's tools. What the reviewers of a fix found is under that bug's id.
-Each has a page in [bugs](bugs). The README lists the open ones, beside 94 older bugs. W104, W120, W136, W181, W240 to W243, W245, W246, W248, W249 and W330 have been closed, and K40 has been narrowed.
+Each has a page in [bugs](bugs). The README lists the open ones, beside 95 older bugs, counting K95. W104, W120, W136, W181, W240 to W243, W245, W246, W248, W249 and W330 have been closed, and K40 has been narrowed.
 
 | | Bugs |
 |---|---|
@@ -33,7 +33,7 @@ Each came with the fix of a wrong answer, a loss or a hole, and has a row in the
 **With an error or a delay:**
 
 - R41 again: a variable that only a computed name reaches raises, some programs start a worker for each call, a pool raises for a client that cannot be pickled, and every call pays for all that the job's modules hold.
-  Workers import plugins that no task needs, so the fault scenarios `poison_task` and `task_stalls_its_machine` may fail.
+  Workers import plugins that no task needs, so the fault scenarios `poison_task` and `task_stalls_its_machine` fail.
 - [R112](bugs/R112-second-attempt-that-raises.md): a task whose second attempt raises never ends while its first polls for ever. That wait also fails about one new seed of the simulator in 7,000.
 - [R139](bugs/R139-refusal-that-is-remembered.md): with one node, and a driver's disk that other files have filled, a job with kept results waits 270 s. That is a stated cost, and has no row.
 - [R51](bugs/R51-pool-of-one-that-moves.md), R157 and R158: some moves of an `Executor(1)` that were right now raise `BrokenProcessPool`.
@@ -57,7 +57,7 @@ The fixes to R66, R67, R71, R88 to R90, R100, R126, R134, R135 and R163 were onl
 The replaced tests have verdicts in [the audit](audit.md) and on their bugs' pages. One strict expected failure of R18 now allows a pass, since it passed once. Its reviewer could not show the race.
 A reviewer removed the case `token` from a new test of R142, since it required what one process does not give.
 
-[The check, the audit and the fault scenarios](checks.md) ran at ecb877d5, and gave no wrong value. That was before the stand-ins were undone, and `task_stalls_its_machine` has failed twice since.
+[The check, the audit and the fault scenarios](checks.md) ran at ecb877d5, and gave no wrong value. That was before the stand-ins were undone, and at 41e8e9c3 `poison_task` and `task_stalls_its_machine` fail again, with no outcome in 60 s.
 Not run: the model checks, the planted bugs, and the decoders' fuzzers. The simulator has no worker that cannot be killed, no measured disk and no end of a pool's group.
 The seeds that fail are in [the checks](checks.md), and have no case of their own. Nor have 13697, 700183, 702825, 703417, 7701807, 8201978 and 9415076, and with `--doubts` 3945, 4556, 6001, 7330503,
 7331179, 7331492, 8100966, 8102777, 8103824, 8103888, 8105432, 8106497, 8107798 and 9431023. Not all were run on the last code. None shows a wrong value, but 9512500 breaks `NeverFreedWhileHeld`, and is only partly traced.
