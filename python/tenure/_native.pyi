@@ -6,6 +6,7 @@ from typing import Any, Generic, Self, TypeVar, final
 from tenure._options import Options
 
 __all__ = [
+    "LEAVES_COMMANDS",
     "NONE_HASH",
     "Buffer",
     "Client",
@@ -45,6 +46,7 @@ _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
 
 __version__: str
+LEAVES_COMMANDS: int
 NONE_HASH: int
 
 @final

@@ -9,12 +9,13 @@ import logging
 import os
 import posix
 import signal
+import stat
 import subprocess
 import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -34,7 +35,7 @@ from tenure import (
     _signals,
     _surroundings,
 )
-from tenure._native import Newborn, Worker, add_audit_hook
+from tenure._native import LEAVES_COMMANDS, Newborn, Worker, add_audit_hook
 from tenure._preload import LoadedFiles, Preloaded
 from tenure._setup import Setup
 
@@ -46,6 +47,8 @@ SURVIVED_SIGNALS = (signal.SIGINT, signal.SIGTERM, INTERRUPT)
 
 _WORKING_THREADS = {"tenure-executor", "tenure-futures"}
 """Those of the runtime's threads that exist only while a task's calls or futures are pending."""
+
+_DISCARD = "import posix\nwhile posix.read(0, 1 << 16): pass"
 
 _IMPORT_POLL_S = 0.01
 _SHUTDOWN_SPREAD_S = 1
@@ -90,7 +93,7 @@ def run(newborn: Newborn) -> NoReturn:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
             threading._shutdown()  # type: ignore[attr-defined]
             _pool.finish()
-        code = 0
+        code = LEAVES_COMMANDS if _pool.has_this_worker() and _hand_over_commands() else 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
         if not isinstance(request.code, int | None):
@@ -294,10 +297,10 @@ def _has_work(is_early: bool) -> bool:
     names = [it.name for it in threading.enumerate() if it is not threading.main_thread()]
     if not all(name.startswith("tenure-") for name in names):
         return True
-    return is_early and (not _WORKING_THREADS.isdisjoint(names) or _has_live_processes())
+    return is_early and (not _WORKING_THREADS.isdisjoint(names) or any(_live_processes()))
 
 
-def _has_live_processes() -> bool:
+def _live_processes() -> Iterator[int]:
     """Its children, and the rest of its process group, which the node kills when the worker has exited.
 
     It reaps none, since a task may yet ask how one has ended. The two helpers of `multiprocessing` only wait
@@ -310,5 +313,27 @@ def _has_live_processes() -> bool:
         with contextlib.suppress(OSError, ValueError), open(f"/proc/{process}/stat", "rb") as status:
             state, parent, group, *_ = status.read().rpartition(b")")[2].split()
             if int(process) not in idle and pid in (int(parent), int(group)) and state != b"Z":
-                return True
+                yield int(process)
+
+
+def _hand_over_commands() -> bool:
+    """Whether calls have left processes that can go on without this worker, as they do after a standard pool.
+
+    A fork that has a view cannot, since the store will give that memory to other values.
+    """
+    processes = list(_live_processes())
+    if not processes or any(map(_maps_the_store, processes)):
+        return False
+    for stream in (1, 2):  # A write to a pipe that nobody reads would kill them.
+        with contextlib.suppress(OSError):
+            if stat.S_ISFIFO(os.fstat(stream).st_mode):
+                actions = [(os.POSIX_SPAWN_OPEN, 0, f"/proc/self/fd/{stream}", os.O_RDONLY, 0)]
+                actions += [(os.POSIX_SPAWN_OPEN, it, os.devnull, os.O_WRONLY, 0) for it in (1, 2)]
+                os.posix_spawn(sys.executable, [sys.executable, "-ISc", _DISCARD], os.environ, file_actions=actions)
+    return True
+
+
+def _maps_the_store(process: int) -> bool:
+    with contextlib.suppress(OSError), open(f"/proc/{process}/maps", "rb") as maps:
+        return b"/memfd:tenure-store" in maps.read()
     return False

@@ -48,6 +48,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     versions::note_package(module.py())?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add("NONE_HASH", worker::NONE_HASH)?;
+    module.add("LEAVES_COMMANDS", tenure_node::wire::LEAVES_COMMANDS)?;
     module.add_class::<value::Buffer>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;

@@ -376,6 +376,10 @@ impl Node {
         self.services.cx.roster.get(node).is_some()
     }
 
+    pub fn is_dead(&self, node: NodeId) -> bool {
+        self.services.cx.roster.is_dead(node)
+    }
+
     /// Whether this node takes that one for slow or unreliable, and so sends it little work.
     pub fn is_avoiding(&self, node: NodeId) -> bool {
         self.services.placement.policy.is_avoiding(node)

@@ -2,6 +2,7 @@
 //!
 //! Nothing outlives the node. The fork server watches the node's process, and kills whatever a task started with
 //! its worker's process group. If the fork server dies first, the kernel kills the workers and their groups.
+//! A worker that exits with [`LEAVES_COMMANDS`] leaves its group to the node, which is given the lifeline.
 
 use std::fs::{self, File};
 use std::io;
@@ -29,6 +30,9 @@ const WORKER_NICENESS: i32 = 5;
 const WORKER_OOM_SCORE: &str = "1000";
 /// How often it asks the kernel which workers are stopped. A pidfd tells only of a death.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+/// The exit code of a worker that has ended in order, and whose process group should go on.
+pub const LEAVES_COMMANDS: i32 = 117;
 
 /// All that a worker has of its node. The channel blocks, and `Welcome` is the first thing on it.
 #[derive(Debug)]
@@ -60,7 +64,7 @@ pub fn serve_forks(
             Wakeup::CheckDue => server.report_frozen(),
             Wakeup::WorkerDied(index) => {
                 let child = server.children.swap_remove(index);
-                server.report_end(child.process, bury(child.pid))
+                server.report_death(child)
             }
             Wakeup::Asked => {
                 let Ok((Fork(process), attached)) = packets::receive(&server.socket) else { break };
@@ -100,7 +104,7 @@ struct Child {
     /// It is counted in checks, so a pause of the whole machine adds nothing.
     stopped_for: Option<Duration>,
     /// A sandbox may refuse it.
-    _lifeline: Option<Lifeline>,
+    lifeline: Option<Lifeline>,
 }
 
 enum Wakeup {
@@ -154,7 +158,7 @@ impl ForkServer {
             pid: forked.pid,
             pidfd: forked.pidfd,
             stopped_for: None,
-            _lifeline: lifeline,
+            lifeline,
         });
         sent
     }
@@ -172,6 +176,17 @@ impl ForkServer {
             }
         }
         Ok(())
+    }
+
+    fn report_death(&self, Child { process, pid, lifeline, .. }: Child) -> io::Result<()> {
+        let status = waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok().flatten();
+        match lifeline {
+            Some([one, other]) if status.is_some_and(|it| it.exit_status() == Some(LEAVES_COMMANDS)) => {
+                let report = Report::Ended { process, exit: reap(pid) };
+                packets::send(&self.socket, &report, &[one.as_fd(), other.as_fd()])
+            }
+            _ => self.report_end(process, bury(pid)),
+        }
     }
 
     fn report_end(&self, process: ProcessId, exit: Exit) -> io::Result<()> {
@@ -271,6 +286,10 @@ fn kill(pid: Pid) {
 /// Kills whatever is left of a worker, and says how it ended.
 fn bury(pid: Pid) -> Exit {
     kill(pid);
+    reap(pid)
+}
+
+fn reap(pid: Pid) -> Exit {
     let Ok(Some((_, status))) = retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty())) else {
         return Exit::Unknown;
     };

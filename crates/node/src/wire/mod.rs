@@ -11,7 +11,7 @@ mod frames;
 pub mod packets;
 mod pass;
 
-pub use fork_server::{Lifeline, WorkerKit, serve_forks};
+pub use fork_server::{LEAVES_COMMANDS, Lifeline, WorkerKit, serve_forks};
 pub(crate) use frames::READ_BYTES;
 pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};
 pub use pass::Pass;

@@ -28,7 +28,7 @@ pub enum Report {
     Forked { process: ProcessId, pid: u32 },
     /// A signal has stopped the worker for this long.
     Frozen { process: ProcessId, span: Duration },
-    /// The worker is dead, or could not be forked.
+    /// The worker is dead, or could not be forked. If its process group has been spared, this comes with the lifeline.
     Ended { process: ProcessId, exit: Exit },
 }
 

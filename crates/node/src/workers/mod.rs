@@ -5,6 +5,7 @@
 
 mod bells;
 mod channel;
+mod leftovers;
 mod nursery;
 mod pressure;
 mod stalls;
@@ -20,10 +21,11 @@ use std::task::Context;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use tenure_core::{Event, Exit, ProcessId, Reply};
+use tenure_core::{Event, Exit, JobId, ProcessId, Reply};
 use tenure_store::Arena;
 
 use self::bells::Bells;
+use self::leftovers::Leftovers;
 pub use self::nursery::Launch;
 use self::nursery::{News, Nursery};
 use self::pressure::PressureWatch;
@@ -44,6 +46,7 @@ pub struct Workers {
     unflushed: Vec<ProcessId>,
     /// Those that have been seen dead, each with when to stop waiting for its fork server.
     dead: VecDeque<(Instant, ProcessId)>,
+    leftovers: Leftovers,
     pressure: PressureWatch,
     stalls: StallWatch,
 }
@@ -56,6 +59,7 @@ impl Workers {
             bells: Bells::default(),
             unflushed: Vec::new(),
             dead: VecDeque::new(),
+            leftovers: Leftovers::default(),
             pressure: PressureWatch::new(memory),
             stalls: StallWatch::new(),
         }
@@ -82,6 +86,7 @@ impl Workers {
     /// Kills them all, with what their tasks started, and waits until they are dead. Do not gather afterwards.
     pub fn stop(&mut self) {
         self.live.values_mut().for_each(Worker::kill);
+        self.leftovers = Leftovers::default();
         self.nursery.stop_servers();
     }
 
@@ -141,6 +146,11 @@ impl Workers {
         }
     }
 
+    /// Kills the commands that the workers of ended jobs have left.
+    pub fn review_leftovers(&mut self, has_ended: impl Fn(JobId) -> bool) {
+        self.leftovers.review(Instant::now(), has_ended);
+    }
+
     /// Reports those of these workers that do nothing at all.
     pub fn find_stalled(
         &mut self,
@@ -185,6 +195,13 @@ impl Workers {
                 }
             }
             News::Frozen(process, span) => events.push(Event::Frozen(process, span)),
+            News::Spared(process, lifeline) => {
+                if let Some(worker) = self.live.get(&process)
+                    && let Some(job) = worker.job_if_leaving()
+                {
+                    self.leftovers.keep(job, worker.pid(), lifeline);
+                }
+            }
             News::Ended(process, exit) => match self.live.remove(&process) {
                 Some(worker) => worker.bury(self.pressure.explain(exit), events),
                 None => events.push(never_ran(process, exit)),

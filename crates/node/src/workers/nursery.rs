@@ -23,8 +23,8 @@ use tokio::io::unix::AsyncFd;
 use super::stalls;
 use crate::QueuedStderr;
 use crate::watch::watch;
-use crate::wire::Pass;
 use crate::wire::packets::{self, Fork, Report};
+use crate::wire::{Lifeline, Pass};
 
 /// Few enough that the fork server's socket always has room for them.
 const FORKS_IN_FLIGHT: usize = 32;
@@ -47,6 +47,8 @@ pub enum News {
         descriptors: Vec<OwnedFd>,
     },
     Frozen(ProcessId, Duration),
+    /// It is dead, and its process group lasts as long as this is kept. `Ended` follows.
+    Spared(ProcessId, Lifeline),
     /// It is dead, or was never forked.
     Ended(ProcessId, Exit),
     /// Its fork server has died, and cannot say when it does.
@@ -291,7 +293,8 @@ impl ForkServer {
                     }
                 }
                 (Report::Frozen { process, span }, _) => news.push(News::Frozen(process, span)),
-                (Report::Ended { process, exit }, _) => {
+                (Report::Ended { process, exit }, descriptors) => {
+                    news.extend(descriptors.try_into().ok().map(|lifeline| News::Spared(process, lifeline)));
                     let is_news = self.unborn.remove(&process).is_some() || self.children.remove(&process);
                     self.renew_at =
                         (self.unborn.is_empty() && self.children.is_empty()).then(|| now + RENEW_AFTER);

@@ -11,7 +11,7 @@ use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, pidfd_send_signal};
-use tenure_core::{Event, Exit, Printed, ProcessId, Reply, Request};
+use tenure_core::{Event, Exit, JobId, Printed, ProcessId, Reply, Request};
 use tenure_store::Turnstile;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -43,6 +43,9 @@ pub struct Worker {
     /// When it counts as unkillable, if it has been killed and that has yet to be reported.
     dead_by: Option<Instant>,
     is_written_off: bool,
+    job: Option<JobId>,
+    /// It has been asked to exit, and has had no task since.
+    is_leaving: bool,
 }
 
 /// It has been given up, and lives only to finish the files that it is writing.
@@ -80,6 +83,8 @@ impl Worker {
             reprieve: None,
             dead_by: None,
             is_written_off: false,
+            job: None,
+            is_leaving: false,
         })
     }
 
@@ -93,6 +98,10 @@ impl Worker {
 
     pub fn is_flushed(&self) -> bool {
         self.channel.outbox.is_empty()
+    }
+
+    pub fn job_if_leaving(&self) -> Option<JobId> {
+        self.job.filter(|_| self.is_leaving)
     }
 
     pub fn is_orphan(&self) -> bool {
@@ -123,6 +132,12 @@ impl Worker {
     }
 
     pub fn reply(&mut self, reply: &Reply) {
+        match reply {
+            Reply::Welcome { job, .. } => self.job = Some(job.id),
+            Reply::Retire | Reply::Finish => self.is_leaving = true,
+            Reply::Run(_) => self.is_leaving = false,
+            _ => {}
+        }
         if self.life == Life::Running {
             self.owes_signal |= matches!(reply, Reply::Interrupt { .. });
             let outcome = self.channel.outbox.push(reply);
