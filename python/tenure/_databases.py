@@ -39,8 +39,10 @@ def _is_named(path: str) -> bool:
 class Guard:
     """For one import, with those within it. `is_the_drivers` is asked only before rows would be removed."""
 
-    def __init__(self, is_the_drivers: Callable[[str], bool]) -> None:
-        self._is_the_drivers, self._refused = is_the_drivers, ""
+    def __init__(
+        self, is_the_drivers: Callable[[str], bool], is_watched: Callable[[str], bool] = _is_named
+    ) -> None:
+        self._is_the_drivers, self._is_watched, self._refused = is_the_drivers, is_watched, ""
         self._watched: list[tuple[Any, weakref.ref[Any]]] = []
         kind = getattr(sys.modules.get("sqlite3"), "Connection", ())
         for it in gc.get_objects() if _of_earlier_imports else ():
@@ -94,12 +96,13 @@ class Guard:
         with contextlib.suppress(Exception):  # It is closed, or another thread's.
             cursor = sys.modules["sqlite3"].Cursor(connection)
             path = os.fsdecode(cursor.execute("pragma database_list").fetchall()[0][2])
-            if _is_named(path):
+            if self._is_watched(path):
                 connection.set_authorizer(authorize)
                 self._watched.append((connection, weakref.ref(authorize)))
                 _of_earlier_imports[id(connection)] = is_shared
 
-    def finish(self) -> None:
+    def stop(self) -> str:
+        """Returns the database from which it has refused to remove rows, if any."""
         while self._watched:
             connection, authorize = self._watched.pop()
             if authorize() is None:  # It is closed, or shared, or has the import's own authorizer.
@@ -109,7 +112,10 @@ class Guard:
                 connection.set_authorizer(None)
                 if self._refused:  # It must not keep the driver's database locked.
                     connection.rollback()
-        if self._refused:
+        return self._refused
+
+    def finish(self) -> None:
+        if self.stop():
             raise ImportError(
                 f"This import would remove rows from {self._refused}, which the driver uses. Reset the "
                 "database in a function, and not at import."

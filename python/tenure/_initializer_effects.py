@@ -9,11 +9,12 @@ import functools
 import marshal
 import os
 import stat
+import tempfile
 from collections.abc import Callable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _native, _open_files, _unpicklable
+from tenure import _databases, _native, _open_files, _unpicklable
 from tenure._code import writes
 
 _ATOMS = {bool, bytes, float, int, str, type(None)}
@@ -55,6 +56,8 @@ def mark_of(value: Any) -> object:
 def _parts_of(value: Any) -> list[object]:
     if type(value) is FunctionType:
         return [value.__code__, value.__defaults__, *map(_contents_of, value.__closure__ or ())]
+    if type(value) is tempfile._TemporaryFileWrapper:
+        return [value.name]
     return [*_unpicklable.parts_of(value), *(dict.keys(value) if issubclass(type(value), dict) else ())]
 
 
@@ -79,32 +82,65 @@ def watching_files(earlier: Files | None) -> Iterator[Files]:
     global _on_change
     written, refusals = Files(), list[Exception]()
 
+    kept = Files()  # Those that a second run opens as they are, as it found them.
+
     def on_change(path: str, event: str) -> None:
-        if event not in ("open", "os.remove", "os.rename", "os.truncate") or _open_files.is_left_to_imports(
-            path
-        ):
+        if _open_files.is_left_to_imports(path) or path in written:
             return
-        if earlier is not None and path not in written and _status_of(path) not in (None, earlier.get(path)):
-            refusals.append(
-                RuntimeError(f"it would destroy {path}, which a lost worker's calls may have written")
-            )
-            raise refusals[-1]
-        written[path] = None
+        if event == "update" and earlier is not None:
+            kept.setdefault(path, _status_of(path))
+        elif event in ("open", "os.remove", "os.rename", "os.truncate"):
+            is_as_left = earlier is None or _status_of(path) in (None, earlier.get(path))
+            if not is_as_left or (earlier is not None and _is_a_full_folder(path)):
+                refusals.append(
+                    RuntimeError(f"it would destroy {path}, which a lost worker's calls may have written")
+                )
+                raise refusals[-1]
+            written[path] = None
 
     _install_hook()
     _on_change = on_change
     try:
-        yield written
+        with contextlib.nullcontext() if earlier is None else _keeping_rows():
+            yield written
     finally:
         _on_change = None
     if refusals:  # The initializer has caught it.
         raise refusals[0]
+    for path, status in kept.items():  # No event comes before the `truncate` of an open file.
+        if status is not None and path not in written and (_status_of(path) or (0, 0))[0] < status[0]:
+            raise RuntimeError(f"it has cut {path} short, which a lost worker's calls may have written")
     written |= {path: _status_of(path) for path in written}
+
+
+@contextlib.contextmanager
+def _keeping_rows() -> Iterator[None]:
+    """SQLite raises no audit event for its writes, and so is made to ask."""
+    is_running = True
+    guard = _databases.Guard(lambda _: is_running, is_watched=lambda path: is_running and bool(path))
+    with contextlib.ExitStack() as stack:
+        for (module, name), stand_in in guard.stand_ins().items():
+            stack.callback(setattr, module, name, real := getattr(module, name))
+            setattr(module, name, functools.update_wrapper(functools.partial(stand_in, real), real))
+        try:
+            yield
+        finally:
+            is_running = False
+            if refused := guard.stop():
+                raise RuntimeError(
+                    f"it would remove rows from {refused}, which a lost worker's calls may have added"
+                )
 
 
 @functools.cache
 def _install_hook() -> None:
     writes.watch_all(lambda path, event: _on_change(path, event) if _on_change else None, tells_appends=True)
+
+
+def _is_a_full_folder(path: str) -> bool:
+    with contextlib.suppress(OSError):
+        return not os.path.islink(path) and bool(os.listdir(path))
+    return False
 
 
 def _status_of(path: str) -> tuple[int, int] | None:

@@ -53,6 +53,7 @@ from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
+_JOIN_POLL_S = 0.1
 _INLINE_START_BYTES = 8 << 10
 _PROCESS_POOLS = (
     "concurrent.futures.process",
@@ -355,6 +356,35 @@ def has_threads_or_finalizers() -> bool:
 def has_threads() -> bool:
     """Whether this process has any that its exit waits for."""
     return any(not it.daemon for it in threading.enumerate() if it is not threading.main_thread())
+
+
+def finish_threads() -> None:
+    """As `threading._shutdown`, but executors are closed last, since the other threads may still use them."""
+    internals, main = vars(threading), vars(threading.main_thread())
+    if "_tstate_lock" in main:  # A thread may be waiting for this one to end.
+        main["_tstate_lock"].release()
+        internals["_main_thread"]._stop()
+    elif "_handle" in main:
+        main["_handle"]._set_done()
+    else:
+        internals["_shutdown"]()
+        return
+    _join_threads(but=_is_an_executors)
+    internals["_SHUTTING_DOWN"] = True
+    for close in reversed(internals["_threading_atexits"]):
+        close()
+    _join_threads(but=lambda _: False)
+
+
+def _join_threads(but: Callable[[threading.Thread], bool]) -> None:
+    while left := [it for it in threading.enumerate() if it.is_alive() and not it.daemon and not but(it)]:
+        left[0].join(_JOIN_POLL_S)  # An executor lists its thread only after it has started it.
+
+
+def _is_an_executors(thread: threading.Thread) -> bool:
+    modules = map(sys.modules.get, ("concurrent.futures.thread", *_PROCESS_POOLS))
+    lists = (getattr(it, name, ()) for it in modules for name in ("_threads_queues", "_threads_wakeups"))
+    return thread.name.startswith("tenure-") or any(thread in it for it in lists)
 
 
 def finish() -> None:

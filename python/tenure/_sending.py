@@ -169,7 +169,7 @@ class Sending:
     def has_only_live_handles(self) -> bool:
         """Whether the function still leads to all the handles that its pickle has."""
         patches = () if self.changes is None else (self.changes.final, *self.changes.earlier.values())
-        return not any(it.handles for each in patches for it in each) and not self.watch.has_changed()
+        return not any(it.handles for each in patches for it in each) and not self.watch.has_surely_changed()
 
     def has_all_changes(self) -> bool:
         """It is asked again once a call's arguments are pickled, since their code may reach further."""

@@ -226,6 +226,12 @@ class Watch:
         _note_cost(time.thread_time() - start_s)
         return is_changed or self._is_spent
 
+    def has_surely_changed(self) -> bool:
+        """For another thread than the caller's, on which a reducer may raise."""
+        if self._has_other_parts() or self._is_spent:
+            return True
+        return (checksum := self._checksum) is not None and checksum[0]() not in (None, checksum[1])
+
     def _has_other_parts(self) -> bool:
         (namespaces, names, variables), (objects, attributes, values) = self._variables, self._attributes
         (views, items), (sized, lengths) = self._items, self._lengths

@@ -91,7 +91,7 @@ def run(newborn: Newborn) -> NoReturn:
             _pool.finish()
         elif must_finish:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
-            threading._shutdown()  # type: ignore[attr-defined]
+            _pool.finish_threads()
             _pool.finish()
         code = LEAVES_COMMANDS if _pool.has_this_worker() and _hand_over_commands() else 0
     except SystemExit as request:
@@ -329,7 +329,9 @@ def _hand_over_commands() -> bool:
             if stat.S_ISFIFO(os.fstat(stream).st_mode):
                 actions = [(os.POSIX_SPAWN_OPEN, 0, f"/proc/self/fd/{stream}", os.O_RDONLY, 0)]
                 actions += [(os.POSIX_SPAWN_OPEN, it, os.devnull, os.O_WRONLY, 0) for it in (1, 2)]
-                os.posix_spawn(sys.executable, [sys.executable, "-ISc", _DISCARD], os.environ, file_actions=actions)
+                os.posix_spawn(
+                    sys.executable, [sys.executable, "-ISc", _DISCARD], os.environ, file_actions=actions
+                )
     return True
 
 

@@ -122,6 +122,19 @@ def test_a_new_worker_has_what_a_thread_assigned_between_two_calls(site):
     assert driver.read() == 30
 
 
+def test_a_second_run_of_an_initializer_whose_command_empties_a_file_loses_no_rows(site):
+    body = "with open(OUT / 'rows', 'a') as file: return file.write('x') and file.tell()"
+    got = four_calls(site, "os.system(f': > {OUT}/rows')", body)
+    assert got == [1, 2] or "broken" in got
+
+
+def test_control_a_new_worker_goes_on_after_an_initializer_that_keeps_its_table(site):
+    connect = "db = __import__('sqlite3').connect(OUT / 'db', isolation_level=None)"
+    initializer = f"{connect}; db.execute('create table if not exists rows(it)')"
+    body = f"{connect}; db.execute('delete from rows where it'); return db.execute('insert into rows values (0)').lastrowid"
+    assert four_calls(site, initializer, body) == [1, 2]
+
+
 def test_a_second_run_of_an_initializer_that_drops_a_table_loses_no_rows(site):
     connect = "db = __import__('sqlite3').connect(OUT / 'db', isolation_level=None)"
     initializer = f"{connect}; db.executescript('drop table if exists rows; create table rows(it)')"

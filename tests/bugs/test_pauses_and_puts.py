@@ -67,6 +67,35 @@ def test_a_worker_stays_for_what_a_task_has_left_running(site, is_triggered, wor
     assert site.watch(sign.exists, 15)
 
 
+def test_a_chain_keeps_its_count_after_a_pause_beside_a_reducer_that_needs_its_own_thread(site):
+    site.add_nodes()
+    driver = site.start(f"""
+        import sqlite3
+
+        class Curve:
+            def __init__(self):
+                self.database = sqlite3.connect(":memory:")
+
+            def __reduce__(self):
+                return int, self.database.execute("select 1").fetchone()
+
+        CURVE, RATES = Curve(), tenure.put(1)
+
+        class Trade:
+            count = 0
+
+            def __init__(self):
+                self.number = Trade.count = Trade.count + 1
+
+        step = tenure.remote(lambda last: CURVE and RATES and Trade())
+        first = step.remote(None)
+        tenure.get(first)
+        time.sleep({LONGER_THAN_A_CACHE_S} + 2)
+        report(tenure.get(step.remote(first)).number)
+    """)
+    assert driver.read() == 2
+
+
 @cases("handle")
 def test_a_chain_keeps_its_count_in_a_class_after_a_pause(site, is_triggered):
     """The function is pickled again, and so seems newer than its own earlier result."""

@@ -468,8 +468,15 @@ impl Node {
             let has_only_workers = self.services.store.hand_over(&withheld, &mut self.services.cx)
                 && self.runner.has_parted()
                 && self.owners.is_empty();
-            self.is_drained =
-                self.runner.finish_workers(has_only_workers, &mut self.services.cx) && has_only_workers;
+            let Services { cx, processes, .. } = &mut self.services;
+            let node = cx.me.node;
+            let is_needless = |process| {
+                let owns_nothing =
+                    self.owners.get(OwnerId { node, process }).is_some_and(|owner| owner.is_empty());
+                has_only_workers
+                    || (owns_nothing && processes.get(process).is_some_and(|it| it.holds.is_empty()))
+            };
+            self.is_drained = self.runner.finish_workers(is_needless, cx) && has_only_workers;
         }
         let has_signals = !self.services.cx.signals.is_empty();
         self.route_signals();

@@ -241,11 +241,11 @@ impl Runner {
     }
 
     /// Ends a draining node's idle workers, and returns whether all have exited. Killing them would lose what their threads
-    /// and finalizers have yet to write. A pool's go at once, so that their finalizers run even if the drain runs out of
-    /// time. The others may own results, and stay until they `are_all_that_is_left`.
-    pub fn finish_workers(&mut self, are_all_that_is_left: bool, cx: &mut Context) -> bool {
+    /// and finalizers have yet to write. Each goes as soon as it can, so that its finalizers run even if the drain runs out
+    /// of time: a pool's at once, and another once it `is_needless`.
+    pub fn finish_workers(&mut self, is_needless: impl Fn(ProcessId) -> bool, cx: &mut Context) -> bool {
         let idle = self.pool.iter().filter(|worker| matches!(worker.state, State::Idle | State::Suspended));
-        let due = idle.filter(|worker| are_all_that_is_left || worker.is_stateful());
+        let due = idle.filter(|worker| worker.is_stateful() || is_needless(worker.id));
         for process in due.map(|worker| worker.id).collect::<Vec<_>>() {
             self.pool.set_state(process, State::Retiring, cx.now);
             cx.reply(process, Reply::Finish);
