@@ -1,0 +1,27 @@
+# RB2: A deque of the job's class loses its generator, and a list's items lose their links (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+A class derives from `deque`, and its `__init__` makes `random.Random(seed)`. An instance with seed 7 arrives with the default seed, as an argument and as a result. Any attribute that leads to a generator, such as a model, is dropped in the same way.
+
+A list's `append` sets `trade.book = self`, and the trade's `__getstate__` leaves that link out. It arrives without the link.
+
+`pickle` and the standard pool are right in both cases. The code that does it came with the fix of [R148](R148-subclasses-of-built-in-types.md).
+
+No fault is needed. It breaks D17, D30, M1, and the guide's "at least what `pickle` preserves".
+
+## Cause
+
+Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read in the code.
+
+`_subclasses.reduce` (`_subclasses.py:55`) keeps only those attributes of a deque that pass `can_travel`, which refuses generators. That suits the types whose pickles have no attributes, but a deque's has them. `make` has meanwhile run the constructor with its defaults. `_set_state` (`_subclasses.py:89`) fills a list with `list.extend`, and has nothing like `_mappings._links_to`.
+
+## Proposed fix
+
+Keep all of a deque's attributes, as for a list. Restore the links of items that pickle themselves, as `_mappings` does.
+
+## Tests
+
+The cases of RB2 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "deque_of_the_jobs or list_of_the_jobs"` runs those and their controls.

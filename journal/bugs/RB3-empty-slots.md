@@ -1,0 +1,25 @@
+# RB3: A script's class with empty `__slots__` gets a `__dict__` (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+An abstract base has `__slots__ = ()`, and a `dataclass(slots=True)` derives from it. In a task its instances have an empty `__dict__`, so code that prefers `vars()` where there is one gives `{}` for `{'rate': 5}`. If the derived class has a slot for weak references, as each `attrs.define` has, the call raises `TypeError: __weakref__ slot disallowed`.
+
+A class that has both slots and a `__dict__` has its slots' values in `vars()`.
+
+No fault is needed. It breaks M1, C20, D30.
+
+## Cause
+
+Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read in the code.
+
+`_classes.reduce` (`_classes.py:135`) gives the copy its `__slots__` only if they are not empty and the class has no `__dict__`. [R153](R153-protocols-and-typed-dicts.md) mended only the condition on the metaclass.
+
+## Proposed fix
+
+Give the copy `__slots__` whenever the class has them.
+
+## Tests
+
+The cases of RB3 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "slots_that_it_was_given"` runs those and their controls.

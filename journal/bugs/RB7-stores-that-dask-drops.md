@@ -1,0 +1,23 @@
+# RB7: Dask's `store` into the caller's memory is dropped in two more cases (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+`dask.array.store(x, target, lock=False)` leaves the target all zeros, with no error, if it is a SciPy sparse array, or a NumPy array and `return_stored=True` is given. Dask's synchronous scheduler fills it. Its process scheduler was not tried.
+
+No fault is needed. It breaks D31, N6, and api.md's "`store` into an array in memory raises".
+
+## Cause
+
+Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read in the code.
+
+`_store_chunk` (`_dask_operations.py:100`) refuses only a `numpy.ndarray`, and not with `return_stored`.
+
+## Proposed fix
+
+Refuse the targets of SciPy and pandas too. With `return_stored`, refuse or warn.
+
+## Tests
+
+The cases of RB7 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "stores_into_the_callers"` runs those and their controls.

@@ -1,0 +1,27 @@
+# RB8: A `TaskError` cannot be copied or made again, and may hide its traceback (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+`copy.copy` and `copy.deepcopy` of any `TaskError` raise `TypeError: _reconstruct() takes from 4 to 7 positional arguments`. So does `dataclasses.asdict` of a record that keeps one.
+
+A parent has `raise type(error)("while pricing") from error` for its child's `ValueError`. Its reader gets a plain `TaskError` with no arguments, which `except ValueError` misses.
+
+If a task raises `SyntaxError`, as `eval` of a bad formula does, the printed error has neither the task nor its traceback.
+
+No fault is needed. It breaks C16.
+
+## Cause
+
+Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read in the code.
+
+`_task_errors.reduce` (`_task_errors.py:129`) returns six items, and `copy` takes no state setter. An instance that the program makes of a class from `_class_for` (`_task_errors.py:317`) has no `cause`, so `pack` (`_task_errors.py:80`) pickles that class, which cannot be loaded. Python prints a `SyntaxError` from its `msg`, and not with `__str__`.
+
+## Proposed fix
+
+Give the added attributes to `unpack` as an argument, or define `__copy__` and `__deepcopy__`. Let a call of such a class make an instance of the original. Add the remote text to a `SyntaxError` as a note.
+
+## Tests
+
+The cases of RB8 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "error_can_be_copied or another_message or says_which_task"` runs those and their controls.
