@@ -1,4 +1,4 @@
-# RB5: A global whose class derives from `defaultdict`, `Random` or `Fraction` arrives changed (open)
+# R168: A global whose class derives from `defaultdict`, `Random` or `Fraction` arrives changed (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -20,4 +20,4 @@ Take the short way in `_mappings.reduce` only for classes that derive straight f
 
 ## Tests
 
-The cases of RB5 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "derives_from_a_librarys"` runs those and their controls.
+The cases of R168 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "derives_from_a_librarys"` runs those and their controls.

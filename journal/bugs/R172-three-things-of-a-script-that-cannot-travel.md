@@ -1,4 +1,4 @@
-# RB9: A script's subclass of `property`, named sentinel or `frompyfunc` fails its calls (open)
+# R172: A script's subclass of `property`, named sentinel or `frompyfunc` fails its calls (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -20,4 +20,4 @@ Reduce subclasses of those descriptors to their functions and attributes. Send a
 
 ## Tests
 
-The cases of RB9 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "may_use_what_the_script"` runs those and their controls.
+The cases of R172 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "may_use_what_the_script"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB3: A script's class with empty `__slots__` gets a `__dict__` (open)
+# R166: A script's class with empty `__slots__` gets a `__dict__` (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -22,4 +22,4 @@ Give the copy `__slots__` whenever the class has them.
 
 ## Tests
 
-The cases of RB3 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "slots_that_it_was_given"` runs those and their controls.
+The cases of R166 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "slots_that_it_was_given"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB8: A `TaskError` cannot be copied or made again, and may hide its traceback (open)
+# R171: A `TaskError` cannot be copied or made again, and may hide its traceback (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -24,4 +24,4 @@ Give the added attributes to `unpack` as an argument, or define `__copy__` and `
 
 ## Tests
 
-The cases of RB8 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "error_can_be_copied or another_message or says_which_task"` runs those and their controls.
+The cases of R171 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "error_can_be_copied or another_message or says_which_task"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB10: A module cannot open the data of a package beside it, though that was sent (open)
+# R173: A module cannot open the data of a package beside it, though that was sent (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -20,4 +20,4 @@ When two parcels come from one folder of the driver's, link each package beside 
 
 ## Tests
 
-The cases of RB10 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "beside_a_package"` runs those and their controls.
+The cases of R173 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "beside_a_package"` runs those and their controls.

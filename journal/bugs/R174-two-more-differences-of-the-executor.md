@@ -1,4 +1,4 @@
-# RB11: An Executor refuses a positional context, and shows in an exception's attributes (open)
+# R174: An Executor refuses a positional context, and shows in an exception's attributes (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -20,4 +20,4 @@ Take the standard order when the second argument is a context or `None` and a ca
 
 ## Tests
 
-The cases of RB11 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "second_argument or only_its_own_details"` runs those and their controls.
+The cases of R174 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "second_argument or only_its_own_details"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB2: A deque of the job's class loses its generator, and a list's items lose their links (open)
+# R165: A deque of the job's class loses its generator, and a list's items lose their links (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -24,4 +24,4 @@ Keep all of a deque's attributes, as for a list. Restore the links of items that
 
 ## Tests
 
-The cases of RB2 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "deque_of_the_jobs or list_of_the_jobs"` runs those and their controls.
+The cases of R165 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "deque_of_the_jobs or list_of_the_jobs"` runs those and their controls.

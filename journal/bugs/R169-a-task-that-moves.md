@@ -1,4 +1,4 @@
-# RB6: A task's `os.chdir` moves the later tasks of its worker (open)
+# R169: A task's `os.chdir` moves the later tasks of its worker (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -20,4 +20,4 @@ Go back before each plain task, if the last one has moved. A pool's worker shoul
 
 ## Tests
 
-The cases of RB6 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "earlier_one_has_moved"` runs those and their controls.
+The cases of R169 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "earlier_one_has_moved"` runs those and their controls.

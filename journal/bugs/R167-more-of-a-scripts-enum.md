@@ -1,4 +1,4 @@
-# RB4: A script's enum loses its other values, its metaclass and its members' descriptions (open)
+# R167: A script's enum loses its other values, its metaclass and its members' descriptions (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -22,4 +22,4 @@ Send the metaclass, the extra entries of `_value2member_map_` and the members' `
 
 ## Tests
 
-The cases of RB4 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "enum_answers_as or property_named_value"` runs those and their controls.
+The cases of R167 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "enum_answers_as or property_named_value"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RB7: Dask's `store` into the caller's memory is dropped in two more cases (open)
+# R170: Dask's `store` into the caller's memory is dropped in two more cases (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -20,4 +20,4 @@ Refuse the targets of SciPy and pandas too. With `return_stored`, refuse or warn
 
 ## Tests
 
-The cases of RB7 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "stores_into_the_callers"` runs those and their controls.
+The cases of R170 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "stores_into_the_callers"` runs those and their controls.

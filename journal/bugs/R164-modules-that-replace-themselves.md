@@ -1,4 +1,4 @@
-# RB1: A module that replaces itself in `sys.modules` is sent wrongly, or not at all (open)
+# R164: A module that replaces itself in `sys.modules` is sent wrongly, or not at all (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -22,4 +22,4 @@ Note each top-level module's spec as it is imported, and send that file if the e
 
 ## Tests
 
-The cases of RB1 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "under_its_old_name or replaces_itself"` runs those and their controls.
+The cases of R164 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "under_its_old_name or replaces_itself"` runs those and their controls.
