@@ -1,0 +1,25 @@
+# RA3: The wait for the driver's code uses up a time limit (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+A task with `timeout=2` imports one of the job's modules in its body, while the driver is in one native call of 12 s that keeps the interpreter's lock. All four tries were killed, and it raised `TaskTimeoutError`.
+No fault is needed. A pause of the driver for 5 s uses up one try, which fails a task with `max_retries=0`.
+
+It breaks C8, D1 and F3.
+
+## Cause
+
+Files and lines are those of db4d1e7c. The cause was read in the code, and not confirmed by a patch.
+
+The module is asked of the driver (`node/requests.rs:177`), which answers only once it has that lock. `held_up_for` and `may_wait_for_driver` (`runner/time_limits.rs:65` and `:94`) know only of reads and leases.
+The wait of `pickle.loads` for a silent owner is not among them either. That is reasoned.
+
+## Proposed fix
+
+Note each worker's unanswered `Want`, and stop the clock for it, as for a lease.
+
+## Tests
+
+The cases of RA3 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.

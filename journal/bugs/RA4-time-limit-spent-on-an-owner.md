@@ -1,0 +1,24 @@
+# RA4: The pause of a finished value's owner uses up a time limit (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+A task with `timeout=1` reads a `put` that a task on another node had returned. That node pauses for 5 s, and gets no verdict. All four tries were killed, and the task raised `TaskTimeoutError`.
+The guide leaves such a wait out of the limit, and a paused driver's value is read in time. The review of [R25](R25-time-limit-spent-on-a-rebuild.md) had reasoned this, and the README does not list it.
+
+It breaks U1 and C8.
+
+## Cause
+
+Files and lines are those of db4d1e7c. The cause was read in the code, and not confirmed by a patch.
+
+Only the owner can say that a result has finished (`reads.rs:214`), and `may_wait_for_driver` (`runner/time_limits.rs:94`) allows for the silence of the job's driver alone.
+
+## Proposed fix
+
+Stop the clock while the owner of a result that the task is blocked on does not answer. Promise 4 ends that wait within 10 s.
+
+## Tests
+
+The cases of RA4 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "finished_values_owner"` runs those and their controls.
