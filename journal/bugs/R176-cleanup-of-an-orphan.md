@@ -1,4 +1,4 @@
-# RA2: The cleanup of an interrupted orphan spoils a finished file (open)
+# R176: The cleanup of an interrupted orphan spoils a finished file (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -23,4 +23,4 @@ Kill an orphan that is waiting for a lease, or whose submitter was silent for lo
 
 ## Tests
 
-The cases of RA2 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "child_of_a_lost_parent"` runs those and their controls.
+The cases of R176 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "child_of_a_lost_parent"` runs those and their controls.

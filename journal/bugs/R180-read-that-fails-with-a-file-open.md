@@ -1,4 +1,4 @@
-# RA6: A read that fails behind a cut spoils a finished file (open)
+# R180: A read that fails behind a cut spoils a finished file (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -22,4 +22,4 @@ If a worker is part-way through a file (`workers/writes.rs`) and has no lease, k
 
 ## Tests
 
-The cases of RA6 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "read_fails_behind_a_cut"` runs those and their controls.
+The cases of R180 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "read_fails_behind_a_cut"` runs those and their controls.

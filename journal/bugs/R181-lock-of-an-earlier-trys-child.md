@@ -1,4 +1,4 @@
-# RA7: A task fails for good if its child meets the lock of an earlier try's child (open)
+# R181: A task fails for good if its child meets the lock of an earlier try's child (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -21,4 +21,4 @@ Count an exception only if no branch of an earlier try was open during the attem
 
 ## Tests
 
-The cases of RA7 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "first_trys_lock"` runs those and their controls.
+The cases of R181 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "first_trys_lock"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RA4: The pause of a finished value's owner uses up a time limit (open)
+# R178: The pause of a finished value's owner uses up a time limit (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -21,4 +21,4 @@ Stop the clock while the owner of a result that the task is blocked on does not 
 
 ## Tests
 
-The cases of RA4 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "finished_values_owner"` runs those and their controls.
+The cases of R178 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "finished_values_owner"` runs those and their controls.

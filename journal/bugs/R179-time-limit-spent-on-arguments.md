@@ -1,4 +1,4 @@
-# RA5: The imports that arguments need use up a time limit (open)
+# R179: The imports that arguments need use up a time limit (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -21,4 +21,4 @@ Send `Began` just before the call, where `before_call` runs. The minute that is 
 
 ## Tests
 
-The cases of RA5 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "imports_of_a_tasks_arguments"` runs those and their controls.
+The cases of R179 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "imports_of_a_tasks_arguments"` runs those and their controls.

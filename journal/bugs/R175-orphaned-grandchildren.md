@@ -1,4 +1,4 @@
-# RA1: The grandchildren of a lost attempt run on, and leave finished files short (open)
+# R175: The grandchildren of a lost attempt run on, and leave finished files short (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -21,8 +21,8 @@ The branches to them end with the dead owner (`node/descendants.rs:76`), so they
 
 ## Proposed fix
 
-Cancel the descendants of an orphaned attempt, apart from those whose results another process holds, and count the rest as repeats. Those that have begun need [RA2](RA2-cleanup-of-an-orphan.md)'s fix.
+Cancel the descendants of an orphaned attempt, apart from those whose results another process holds, and count the rest as repeats. Those that have begun need [R176](R176-cleanup-of-an-orphan.md)'s fix.
 
 ## Tests
 
-The cases of RA1 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "roots_node_was_killed or grandchild_of_an_earlier_try"` runs those and their controls.
+The cases of R175 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "roots_node_was_killed or grandchild_of_an_earlier_try"` runs those and their controls.

@@ -1,4 +1,4 @@
-# RA3: The wait for the driver's code uses up a time limit (open)
+# R177: The wait for the driver's code uses up a time limit (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -22,4 +22,4 @@ Note each worker's unanswered `Want`, and stop the clock for it, as for a lease.
 
 ## Tests
 
-The cases of RA3 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.
+The cases of R177 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.
