@@ -14,10 +14,16 @@ Files and lines are those of 2abdb65e. The cause was read in the code.
 
 `bury` (`crates/node/src/wire/fork_server.rs:273`) kills a worker's process group even after an orderly exit. A pool's worker is retired whatever processes it has (`_worker._has_work`), and `_pool.finish` waits only for threads and for `multiprocessing`.
 
-## Proposed fix
+## Fix
 
-Leave the process group of a pool's worker that has exited in order until its job ends, or warn of each process that is killed.
+A pool's worker that ends in order, while its process group has other members, exits with `LEAVES_COMMANDS`. The fork server then spares that group, and hands its lifeline to the node.
+The node closes that, which kills the group, when the job's driver is dead or the node stops (`workers/leftovers.rs`). Two small processes read what the commands print, since a write would otherwise kill them.
+
+## Outcome
+
+Fixed for commands. A group is still killed if it has a fork with a view of the store, which would read other values once its worker's pins had gone (`view` in `test_left_commands.py`).
+What a command prints after its worker has gone is dropped, and its memory is not counted. A drain does not wait for it, as it does not for a plain task's.
 
 ## Tests
 
-The cases of R151 in `tests/bugs/open.txt`, from `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "command_that_a_call_has_started"` runs those and their controls.
+They are in `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "command_that_a_call_has_started"` runs those and their controls.

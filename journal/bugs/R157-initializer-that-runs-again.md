@@ -39,11 +39,6 @@ In `tests/bugs/test_moves_and_departures.py`:
 
 A move now raises if the initializer keeps the time, its process's id or an unseeded generator that no call has used. Each worker looks at its variables twice more, and digests what the initializer made.
 
-## Still open
-
-Native code, subprocesses and servers raise no audit event, so a table that the initializer drops is lost with no error (`drops_a_table`). Refusing every move after an initializer would
-mend that, and would break those that are right. By reading, a draw that is kept only in a library's variable or inside a native object is not compared either ([W4d](W4d-state-that-does-not-move.md)).
-
 ## Review
 
 About 15 initializers were tried, with and without a loss. The cases are in `tests/bugs/test_kept_workers_and_pickles.py`.
@@ -52,3 +47,11 @@ About 15 initializers were tried, with and without a loss. The cases are in `tes
   and the pool broke for a chain of 2,000 (`initializer_has_made`). Each part is now visited once, and a dict's keys count too.
 - Left, as before the fix: rows are lost with no error if the initializer makes a `NamedTemporaryFile`, renames a folder, or calls `truncate` on an open file (`rows_of_earlier_calls`).
   A draw in a `queue.Queue`, a `threading.local` or a database in memory is not compared.
+
+## Outcome
+
+Fixed further, for the cases of the review. A second run may not rename a folder that has anything in it, nor remove rows from a SQLite file (`drops_a_table`), and the name of a `NamedTemporaryFile` is compared.
+No event comes before the `truncate` of an open file, so the pool breaks only after those rows have gone. A move that was right now raises if its initializer has a `delete` that matches no row, or keeps such a file for scratch.
+
+Other native code, subprocesses and servers are still not seen (`command_empties_a_file`), nor is a `connect` that the script has imported by name. An initializer that runs a harmless command looks the same as one that empties a file,
+so only refusing both would mend it. By reading, a draw that is kept only in a library's variable or inside a native object is not compared either ([W4d](W4d-state-that-does-not-move.md)).

@@ -14,10 +14,16 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 A worker moves only when its caller's directory has changed (`follow`, `_surroundings.py:173`). The driver has never left its own, so nothing is sent, and `begin_task` (`_surroundings.py:201`) does not go back.
 
-## Proposed fix
+## Fix
 
-Go back before each plain task, if the last one has moved. A pool's worker should stay where its calls have left it. A set-up that moves once and notes that in a global needs thought.
+A worker whose task's own code has moved it takes no more tasks, as after a final error ([R18](R18-interrupted-worker.md)). An audit hook tells such a move from an import's, which any worker would repeat.
+Going back instead would undo a set-up that moves once and notes that.
+
+## Outcome
+
+Fixed, but for a worker that has threads or is a pool's. That serves on, since a node would otherwise gain a process for each such task (`beside_a_thread`). A move in native code is not seen.
+A job in which every task moves now starts a worker for each. `test_tasks_that_move.py` has these cases.
 
 ## Tests
 
-The cases of R169 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "earlier_one_has_moved"` runs those and their controls.
+They are in `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "earlier_one_has_moved"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R170: Dask's `store` into the caller's memory is dropped in two more cases (open)
+# R170: Dask's `store` into the caller's memory is dropped in two more cases
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,10 +14,11 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 `_store_chunk` (`_dask_operations.py:100`) refuses only a `numpy.ndarray`, and not with `return_stored`.
 
-## Proposed fix
+## Fix
 
-Refuse the targets of SciPy and pandas too. With `return_stored`, refuse or warn.
+A target of SciPy or pandas is refused as NumPy's is, and `return_stored` makes no difference. A program that stored into memory only to read the returned array now raises too.
+A target of the program's own class is not refused, since its `__setitem__` may write to a file.
 
 ## Tests
 
-The cases of R170 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "stores_into_the_callers"` runs those and their controls.
+They are in `test_clients_fourth_review.py`. `pytest tests/bugs/test_clients_fourth_review.py -k "stores_into_the_callers"` runs those and their controls.

@@ -1,4 +1,4 @@
-# R171: A `TaskError` cannot be copied or made again, and may hide its traceback (open)
+# R171: A `TaskError` cannot be copied or made again, and may hide its traceback
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -18,10 +18,11 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 `_task_errors.reduce` (`_task_errors.py:129`) returns six items, and `copy` takes no state setter. An instance that the program makes of a class from `_class_for` (`_task_errors.py:317`) has no `cause`, so `pack` (`_task_errors.py:80`) pickles that class, which cannot be loaded. Python prints a `SyntaxError` from its `msg`, and not with `__str__`.
 
-## Proposed fix
+## Fix
 
-Give the added attributes to `unpack` as an argument, or define `__copy__` and `__deepcopy__`. Let a call of such a class make an instance of the original. Add the remote text to a `SyntaxError` as a note.
+A `TaskError` has its own `__setstate__`, so its reducer needs no state setter. A call of the class that joins `TaskError` to the original makes an instance of the original.
+A `SyntaxError` has the remote traceback for its cause.
 
 ## Tests
 
-The cases of R171 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "error_can_be_copied or another_message or says_which_task"` runs those and their controls.
+They are in `test_clients_fourth_review.py`. `pytest tests/bugs/test_clients_fourth_review.py -k "error_can_be_copied or another_message or says_which_task"` runs those and their controls.

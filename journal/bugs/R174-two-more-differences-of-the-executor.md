@@ -1,4 +1,4 @@
-# R174: An Executor refuses a positional context, and shows in an exception's attributes (open)
+# R174: An Executor refuses a positional context, and shows in an exception's attributes
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,10 +14,11 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 The second parameter of `ProcessPoolExecutor` is `mp_context`, and here it is `initializer` (`_executor.py:71`), as api.md says. `_attach` (`_executor.py:366`) keeps the report among the exception's own attributes.
 
-## Proposed fix
+## Fix
 
-Take the standard order when the second argument is a context or `None` and a callable follows. Send the report beside the exception.
+The standard order is taken if the second argument is a context, or the third is a function, or there is a fourth. `Executor(2, None, begin)` used to ignore its initializer with no error (`test_tasks_that_move.py`).
+The report is pickled beside the exception, and is attached once that has been made.
 
 ## Tests
 
-The cases of R174 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "second_argument or only_its_own_details"` runs those and their controls.
+They are in `test_clients_fourth_review.py`. `pytest tests/bugs/test_clients_fourth_review.py -k "second_argument or only_its_own_details"` runs those and their controls.

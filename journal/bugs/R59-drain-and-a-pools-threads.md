@@ -1,4 +1,4 @@
-# R59: a drain kills a pool's workers before their threads and finalizers end (open)
+# R59: a drain kills a pool's workers before their threads and finalizers end
 
 Found by a tester, in the review of e9aff426.
 
@@ -38,7 +38,7 @@ Two drains that used to end never did. Both are mended:
 - A plain task's thread used a `multiprocessing` pool or queue. The finalizers closed that first, so the thread waited for ever. With a manager, it raised. Such a worker now waits for its threads first, as a script does. A pool's worker keeps the order of a process pool's.
 - A signal had stopped an idle worker. A draining node now continues a stopped worker whose exit it waits for (`Effect::Continue`). Killing it would lose its writes.
 
-Two are left. The earlier build has them too:
+Two were left, and have since been fixed (see below). The earlier build had them too:
 
 - `Finish` begins the interpreter's shutdown while threads still run. A thread that then uses a `ThreadPoolExecutor`, `asyncio.to_thread` or a new `tenure.Executor` raises, and the drain counts as done. Waiting for the threads before the shutdown would
   hang on those that only the shutdown ends, such as an idle executor's, so a fix must tell the two kinds apart.
@@ -53,3 +53,9 @@ A pool's finalizers ran beside another job's paused driver, its `shutdown` waite
 
 `test_a_node_leaves_nothing` is as strict as before, in the judgement of somebody who did not change it. It still requires one exact status for each ending, and its checks of what is left behind are unchanged.
 Its task never finishes, so the 0 that it used to require reported a drain that had not happened.
+
+## Outcome
+
+Fixed. A plain task's worker now waits for its threads before it closes executors, and tells the executors' own threads by their modules' lists (`_pool.finish_threads`). A worker that owns and borrows nothing is told to finish at once.
+`keeps_what_it_uses_through_a_drain` and `another_job_holds_the_drain_up` show both. A thread that submits to an executor for ever now holds a drain up, as any endless thread does.
+A worker that owns or borrows a result still misses its finalizers if the drain runs out of time, which the node's exit status reports.

@@ -47,5 +47,6 @@ A task that has called a function with handles also has the timer's thread for 1
 A second review dropped handles from a global, an array of objects, a reducer and a `put` value's global, and all were freed. It left these:
 
 - A regression, since mended: the timer's thread lasted while the handle was in use, so that loop on `threading.active_count()` never ended. In a task it now stops (`no_other_threads` in `tests/bugs/test_kept_workers_and_pickles.py`).
-- A regression: the timer runs the `__getstate__` of the function's variables on its own thread. If that raises there, as SQLite does, the pickle goes and a chain's count starts again.
+- A regression, since mended: the timer runs the `__getstate__` of the function's variables on its own thread. If that raised there, as SQLite does, the pickle went and a chain's count started again.
+  The timer now keeps a pickle that it cannot compare (`needs_its_own_thread` in `tests/bugs/test_pauses_and_puts.py`).
 - A handle in a subclass that the script had deleted was still held after 22 s, where the function calls `__subclasses__`.

@@ -103,12 +103,8 @@ def _store_chunk(
     import numpy
     from dask.array.core import load_store_chunk
 
-    if (
-        isinstance(out, numpy.ndarray)
-        and out.flags.writeable
-        and not writes_to_shared_memory(out)
-        and not return_stored
-    ):
+    is_a_copy = isinstance(out, numpy.ndarray) and out.flags.writeable and not writes_to_shared_memory(out)
+    if is_a_copy or any(it.__module__.partition(".")[0] in ("pandas", "scipy") for it in type(out).__mro__):
         raise ValueError(
             "This graph stores into an array in memory, of which each task has only a copy. "
             "Assign the result of `compute` to it instead."

@@ -48,7 +48,6 @@ class _Report(NamedTuple):
     """The worker's, since `shutdown` waits until it has flushed its files and let go of its locks."""
 
 
-_REPORT_ATTRIBUTE = "_tenure_report"
 _SESSION_POLL_S = 1.0
 _ENDS_OF_A_WORKER = (OutOfMemoryError, TaskTimeoutError, WorkerCrashedError)
 """What such a call has changed has gone with its worker, so the last checkpoint stands. A `TaskError` can
@@ -70,10 +69,13 @@ class Executor(concurrent.futures.Executor):
         max_workers: int | None = None,
         initializer: Callable[..., object] | None = None,
         initargs: Iterable[Any] = (),
-        *,
+        *rest: Any,
         mp_context: object = None,
         **options: Unpack[TaskOptions],
     ) -> None:
+        if rest or callable(initargs) or hasattr(initializer, "get_start_method"):
+            # The standard pool's second parameter is its context.
+            initializer, initargs = _after_a_context(initializer, initargs, *rest)
         if max_workers is not None and max_workers <= 0:
             raise ValueError("max_workers must be greater than 0")
         # Each result is read once, so there is no second reader to disagree with.
@@ -290,12 +292,12 @@ class Executor(concurrent.futures.Executor):
             del self._running[future]
 
     def _report_in(self, error: BaseException) -> _Report:
-        """The result may not have arrived, or an exception's own pickle may have left the report out."""
+        """The result may not have arrived, or the exception may have come abridged."""
         node, error = _task_errors.node_of(error), _task_errors.as_raised(error)
         why = f"a call has ended in {type(error).__name__}, which says nothing of that"
         missing = _checkpoints.Checkpoint.missing(self._checkpoint, self._turn, node, why)
         unknown = missing if self._has_checkpoints else None
-        report: _Report = vars(error).pop(_REPORT_ATTRIBUTE, _Report(unknown, None))
+        report: _Report = vars(error).pop(_task_errors.ATTACHED, _Report(unknown, None))
         return report
 
     def _note(self, report: _Report | None) -> None:
@@ -363,17 +365,23 @@ def _run_in_turn(
     return result, _Report(tracker.checkpoint(last), _own_node())
 
 
+def _after_a_context(context: object, initializer: Any, initargs: Any = ()) -> tuple[Any, Any]:
+    if callable(context):
+        raise TypeError("give initializer and initargs by keyword")
+    return initializer or None, initargs
+
+
 def _attach(report: _Report, error: BaseException) -> None:
     cause = vars(error).get("cause") if isinstance(error, TaskError) else None
     _detach_reports()
     _with_reports.append(vars(error if cause is None else cause))
-    _with_reports[-1][_REPORT_ATTRIBUTE] = report
+    _with_reports[-1][_task_errors.ATTACHED] = report
 
 
 def _detach_reports() -> None:
     """A call may have kept its exception, and then each checkpoint would contain all the earlier ones."""
     while _with_reports:
-        _with_reports.pop().pop(_REPORT_ATTRIBUTE, None)
+        _with_reports.pop().pop(_task_errors.ATTACHED, None)
 
 
 def _call(call: Callable[[], object]) -> Writable:

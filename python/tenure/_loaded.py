@@ -158,5 +158,6 @@ def end() -> None:
     if loaded is not None:
         loaded.leave()
     _globals.note_imports()
+    _surroundings.end_task()
     while at_end:
         at_end.pop()()

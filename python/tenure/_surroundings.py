@@ -9,9 +9,11 @@ import contextlib
 import os
 import sys
 import time
+import traceback
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from tenure import _native
 from tenure._code import folders, unsent
 
 
@@ -196,6 +198,29 @@ def visiting(folder: folders.Current | str | None) -> Iterator[None]:
 
 def is_here(folder: folders.Current | str) -> bool:
     return isinstance(folder, str) or folders.is_same(folder[0], folder[2])
+
+
+_left: list[str | None] = []
+"""Where this worker was before the running task's own code first moved it."""
+
+
+def watch_moves() -> None:
+    def on_move(*_: object) -> None:
+        callers = [
+            str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(sys._getframe(1))
+        ]
+        if callers[0].startswith("tenure.") or any(it.endswith("importlib._bootstrap") for it in callers):
+            _left.clear()  # Any other worker would go there too.
+        elif not _left:
+            _left.append(current_path())
+
+    _native.add_audit_hook(["os.chdir"], on_move)
+
+
+def end_task() -> None:
+    """A worker that a task has moved takes no more. Going back would undo a set-up that runs only once."""
+    if _left and _left.pop() != current_path():
+        _native.note_disrupted_task()
 
 
 def begin_task() -> None:

@@ -28,6 +28,9 @@ from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickl
 from tenure._pickling import ValuePickler
 from tenure.exceptions import TaskError
 
+ATTACHED = "_tenure_report"
+"""The attribute in which an Executor's call sends its report."""
+
 _HEADLINE_LENGTH = 300
 _FILE_NOT_SENT = (
     "That path is in the node's copy of the job's code, and the driver did not send such a file. Only files "
@@ -84,7 +87,7 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
     kind, message = type(error), _summary(error)[:_HEADLINE_LENGTH]
     bare = _Assembled(kind, (), ((message,), {}, {}))
     handles: dict[ObjectRef[Any], int] = {}
-    whole_error, left_out = _pickle(error, handles), list[str]()
+    whole_error, left_out = _pickle_whole(error, handles), list[str]()
     parts = None
     with contextlib.suppress(Exception):  # Its groups may be nested too deeply.
         parts = _pickle(_parts_that_travel(error, left_out), handles)
@@ -118,6 +121,8 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskEr
         _tenure_given=vars(error).copy(), function_name=task, traceback_str=report.text, cause=cause
     )
     vars(error).update(_tenure_origin=(packed, task, result, node), _tenure_message=message)
+    if issubclass(type(error), SyntaxError):  # Python prints one from its fields, and not with `__str__`.
+        vars(BaseException)["__cause__"].__set__(error, RemoteTraceback(message))
     return error
 
 
@@ -126,11 +131,7 @@ def reduce(error: TaskError) -> tuple[Any, ...]:
     given, attributes = vars(error)["_tenure_given"], _state_of(error)[1].items()
     # A note is added to the list that both have.
     added = {name: it for name, it in attributes if name == "__notes__" or given.get(name, given) is not it}
-    return unpack, vars(error)["_tenure_origin"], added or None, None, None, _add_attributes
-
-
-def _add_attributes(error: TaskError, attributes: dict[str, object]) -> None:
-    vars(error).update(attributes)
+    return unpack, vars(error)["_tenure_origin"], added or None
 
 
 def _state_of(error: TaskError) -> tuple[tuple[object, ...], dict[str, object], dict[str, object]]:
@@ -189,6 +190,29 @@ def _pickle(form: object, handles: dict[ObjectRef[Any], int]) -> bytes | None:
             handles.update(pickler.handles)
             return file.getvalue()
     return None
+
+
+def _pickle_whole(error: BaseException, handles: dict[ObjectRef[Any], int]) -> bytes | None:
+    """What the runtime has attached goes beside it, since its own reducer may read all its attributes."""
+    if (attached := vars(error).pop(ATTACHED, None)) is None:
+        return _pickle(error, handles)
+    try:
+        return _pickle(_WithAttachment(error, attached), handles)
+    finally:
+        vars(error)[ATTACHED] = attached
+
+
+class _WithAttachment(NamedTuple):
+    error: BaseException
+    attached: object
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _attach, tuple(self)
+
+
+def _attach(error: BaseException, attached: object) -> BaseException:
+    vars(error)[ATTACHED] = attached
+    return error
 
 
 class _Assembled(NamedTuple):
@@ -318,7 +342,12 @@ def _class_for(kind: type[BaseException]) -> type[TaskError]:
     """It is made without the code of a metaclass of the program's, which may register it too."""
     if (both := _task_error_classes.get(kind)) is None:
         maker: Any = abc.ABCMeta if isinstance(kind, abc.ABCMeta) else type
-        name, body = f"TaskError({kind.__name__})", {"__module__": TaskError.__module__}
+        name = f"TaskError({kind.__name__})"
+        # `type(error)(...)` makes an error of the caller's own, which no task has raised.
+        body = {
+            "__module__": TaskError.__module__,
+            "__new__": lambda _, /, *args, **named: kind(*args, **named),
+        }
         both = _task_error_classes[kind] = maker.__new__(type(kind), name, (TaskErrorBase, kind), body)
     return both
 

@@ -120,6 +120,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         log_format = setup.logging_format or logging.BASIC_FORMAT
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _call_settings.watch_variables()
+    _surroundings.watch_moves()
     _trace_descent_of_threads()
     _die_with_subprocesses()
     _report_terminated_subprocesses(worker)

@@ -56,6 +56,9 @@ class TaskError(TenureError):
 
         return _task_errors.reduce(self) if "_tenure_origin" in vars(self) else super().__reduce__()
 
+    def __setstate__(self, state: dict[str, Any] | None, /) -> None:
+        vars(self).update(state or {})  # The original's class may be frozen.
+
 
 class ObjectLostError(TenureError):
     """A result cannot be delivered, now or later."""
