@@ -1,0 +1,25 @@
+# RC2: an upgrade of a driver's environment breaks its running job (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+The package was replaced under a running driver, as `pip install` does. The driver then ran a mixture of two builds. With the Python files of e9aff426 in place of db4d1e7c's, the first task that raised `KeyError` gave `TypeError: _Report.__new__() takes 6 positional arguments but 7 were given`. So did the first `Executor`, and the handler that finishes pools' calls at exit raised `AttributeError`. If the old environment is removed instead, the read raises `ModuleNotFoundError`.
+
+It breaks U1, C16, O4, and the table of upgrades in docs/operating.md, which says that nothing happens to running jobs.
+
+## Cause
+
+Files and lines are those of db4d1e7c.
+
+About twenty modules are imported only on first use, from whatever files are there by then: `_task_errors` (python/tenure/exceptions.py:55, and `get`), `_executor` and `dask` (python/tenure/__init__.py:32 and 34), and `_joblib` (python/tenure/_companions.py:46). The build's checksum is taken once, at import (crates/python/src/versions.rs:17).
+
+## Proposed fix
+
+Keep the texts that were read for the checksum, and import the package's later modules from those. Or import them all in `init`.
+
+## Tests
+
+In `tests/bugs/test_operations_fourth_review.py`:
+
+- `test_a_running_job_outlasts_an_upgrade_of_its_drivers_environment`

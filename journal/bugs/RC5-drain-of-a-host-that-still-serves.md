@@ -1,0 +1,28 @@
+# RC5: `tenure drain HOST` succeeds while the host has a node that takes tasks (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+A node crashed during `tenure drain HOST`, and was restarted, as deploy/tenure-node.service does. The command said "has left" and exited with 0, while the new node was taking tasks.
+
+[R133](R133-drain-of-a-host-with-a-silent-node.md) also comes back after a restart of a head that has no folder, which is the default. The command drained the host's other nodes and exited with 0, and the stalled one then rejoined.
+
+It breaks O2.
+
+## Cause
+
+Files and lines are those of db4d1e7c.
+
+The last check (crates/cli/src/drain.rs:63) looks only for silent nodes of the host, and not for live ones. And a status leaves out a member whose profile the head has never had (crates/core/src/cluster/head.rs:495), so that check cannot see it.
+
+## Proposed fix
+
+Choose the host's nodes again at the end, and drain the new ones or fail. List members that have no profile, and match them by their address.
+
+## Tests
+
+In `tests/bugs/test_operations_fourth_review.py`:
+
+- `test_draining_a_host_does_not_succeed_while_its_restarted_node_takes_tasks`
+- `test_draining_a_host_does_not_succeed_beside_a_stalled_node_that_a_new_head_has_only_heard_of`

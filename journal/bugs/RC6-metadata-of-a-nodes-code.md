@@ -1,0 +1,25 @@
+# RC6: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again (open)
+
+Found by a tester, in the review of db4d1e7c.
+
+## How it showed
+
+`cp -al` or `chmod -R go-rwx` went over a node's folder while a task ran. No byte changed, but the task was told that its file "was changed or deleted", and ran again, with `max_retries=0`. `chown -R` and `touch` do the same. With a backup during each of six runs, it failed with `OSError`. The hard links did no harm to a pool's third call, so that case may take a worker's first task.
+
+It breaks F1, B10.
+
+## Cause
+
+Files and lines are those of db4d1e7c.
+
+python/tenure/_code/unpacked.py:159 takes any new change time for a change, even if the inode, the size, the content and the time of modification are the same.
+
+## Proposed fix
+
+A repair replaces the inode, so count a file whose content is right as changed only if its inode or its time of modification differs.
+
+## Tests
+
+In `tests/bugs/test_operations_fourth_review.py`:
+
+- `test_a_task_runs_once_though_its_nodes_folder_is_backed_up_or_closed_to_others`
