@@ -14,7 +14,7 @@ It breaks M15, D23, M13.
 
 Files and lines are those of db4d1e7c.
 
-Tasks see sent files under the node's own path (`Folder::code_path`, crates/node/src/folder.rs:88), whatever its characters. python/tenure/_code/importer.py:226 joins that path into `PYTHONPATH`, where a colon parts it. The pattern is the user's, but is right for every path on the driver.
+Tasks see sent files under the node's own path (`Folder::code_path`, crates/node/src/folder.rs:90), whatever its characters. python/tenure/_code/importer.py:226 joins that path into `PYTHONPATH`, where a colon parts it. The pattern is the user's, but is right for every path on the driver.
 
 ## Proposed fix
 

@@ -12,7 +12,7 @@ It breaks D8, O3.
 
 Files and lines are those of db4d1e7c.
 
-The node waits for a `Farewell` from each submitter (crates/core/src/runner/mod.rs:281). A driver that a signal has ended says none, and only a head's verdict takes its place. [R162](R162-farewell-of-an-ended-job.md) covers only a driver that ends well.
+The node waits for a `Farewell` from each submitter (crates/core/src/runner/mod.rs:281). A driver that a signal has ended says none, and only a head's verdict takes its place. [R162](R162-farewell-of-an-ended-job.md) covers only a driver that ends well. Its page mentions this case, but the known issues do not.
 
 ## Proposed fix
 
