@@ -1,4 +1,4 @@
-# RC8: `tenure logs` drops a running job's lines, and says that none are missing (open)
+# R189: `tenure logs` drops a running job's lines, and says that none are missing (open)
 
 Found by a tester, in the review of db4d1e7c.
 

@@ -1,4 +1,4 @@
-# RC1: a colon or a bracket in a node's folder changes answers (open)
+# R182: a colon or a bracket in a node's folder changes answers (open)
 
 Found by a tester, in the review of db4d1e7c.
 

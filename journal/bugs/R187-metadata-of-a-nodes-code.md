@@ -1,4 +1,4 @@
-# RC6: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again (open)
+# R187: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again (open)
 
 Found by a tester, in the review of db4d1e7c.
 

@@ -1,4 +1,4 @@
-# RC2: an upgrade of a driver's environment breaks its running job (open)
+# R183: an upgrade of a driver's environment breaks its running job (open)
 
 Found by a tester, in the review of db4d1e7c.
 

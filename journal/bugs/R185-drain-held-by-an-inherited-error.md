@@ -1,4 +1,4 @@
-# RC4: an error that has passed down to the driver's task holds a drain up for good (open)
+# R185: an error that has passed down to the driver's task holds a drain up for good (open)
 
 Found by a tester, in the review of db4d1e7c.
 

@@ -1,4 +1,4 @@
-# RC3: a node whose folder is mounted `noexec` fails tasks, or changes their answers (open)
+# R184: a node whose folder is mounted `noexec` fails tasks, or changes their answers (open)
 
 Found by a tester, in the review of db4d1e7c.
 

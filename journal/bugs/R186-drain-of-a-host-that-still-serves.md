@@ -1,4 +1,4 @@
-# RC5: `tenure drain HOST` succeeds while the host has a node that takes tasks (open)
+# R186: `tenure drain HOST` succeeds while the host has a node that takes tasks (open)
 
 Found by a tester, in the review of db4d1e7c.
 

@@ -1,4 +1,4 @@
-# RC7: with no head, a node cannot drain once a signal has ended a driver (open)
+# R188: with no head, a node cannot drain once a signal has ended a driver (open)
 
 Found by a tester, in the review of db4d1e7c.
 
