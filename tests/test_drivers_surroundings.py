@@ -460,7 +460,7 @@ seen.append(call(load))
         + "seen.append(call(lambda: rated.RATE))",
         ["2"],
     ),
-    "W305": (
+    "a formatter from the module that imports pandas (W305)": (
         """
         import money, pandas
         pandas.options.display.float_format = money.dollars

@@ -6,8 +6,9 @@ A worker makes them when it imports the library, since most tasks may never need
 import contextlib
 import pickle
 import sys
+import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import cloudpickle
@@ -21,6 +22,8 @@ Options = dict[tuple[str, str], object]
 _PLAIN = (bool, int, float, str, type(None))
 _waiting: Options = {}
 _has_applied = False
+_importing = threading.local()
+"""Its `later` has the options that wait for the end of this thread's outermost import."""
 
 
 def state() -> tuple[Any, Any]:
@@ -72,19 +75,38 @@ def apply(options: Options) -> None:
 
 
 def _load(load: Callable[[Any], object], spec: Any) -> object:
-    module = load(spec)
-    if spec.name in ("pandas", "sklearn"):
-        _make(spec.name)
+    is_outermost = "later" not in vars(_importing)
+    later = vars(_importing).setdefault("later", [])
+    try:
+        module = load(spec)
+        if spec.name in ("pandas", "sklearn"):
+            _make(spec.name)
+    finally:
+        if is_outermost:
+            del _importing.later
+    for name, function, before in later if is_outermost else ():
+        with _if_possible():
+            if sys.modules["pandas"].get_option(name) is before:  # Otherwise the import has set it.
+                sys.modules["pandas"].set_option(name, pickle.loads(function))
     return module
+
+
+@contextlib.contextmanager
+def _if_possible() -> Iterator[None]:
+    """The node's version may lack the option. The driver has been told of a deprecated one."""
+    missing = AttributeError, ImportError, KeyError, TypeError
+    with contextlib.suppress(*missing), warnings.catch_warnings(action="ignore"):
+        yield
 
 
 def _make(library: str) -> None:
     module = sys.modules[library]
     for key in [it for it in _waiting.copy() if it[0] == library]:
         name, value = key[1], _waiting.pop(key)
-        # The node's version may lack the option. The driver has been told of a deprecated one.
-        # A function may be in the very module that is importing the library.
-        missing = AttributeError, ImportError, KeyError, TypeError
-        with contextlib.suppress(*missing), warnings.catch_warnings(action="ignore"):
-            value = pickle.loads(value) if type(value) is bytes else value
+        with _if_possible():
+            try:
+                value = pickle.loads(value) if type(value) is bytes else value
+            except AttributeError:  # The function may be in the very module that is importing the library.
+                _importing.later.append((name, value, module.get_option(name)))
+                continue
             module.set_option(name, value) if library == "pandas" else module.set_config(**{name: value})
