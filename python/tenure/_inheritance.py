@@ -47,9 +47,9 @@ class Inheritance(NamedTuple):
     """The modules that are not imported for the sake of a patch, as one whose import has used a pool."""
     first: list[str]
     """To import at once. A plugin may also have set up a library, which no patch shows."""
-    parts: list[Packed]
+    parts: list[Packed | None]
     """What the patches refer to, and is packed as a call is. So the script's functions share their globals
-    with the calls, and a copy of shared memory is read-only."""
+    with the calls, and a copy of shared memory is read-only. Those of an outer pool come first, as `None`."""
     subclasses: list[Packed]
     """The script's, packed, for code that looks for them."""
 
@@ -87,9 +87,9 @@ def of_this_process(
     )
     spared = [name for name, record in records.items() if record.is_program]
     first = [name for name in records if name in at_once and name not in spared]
-    spared += _changes.inherited.spared if _changes.inherited else ()
+    spared += sorted(_patching.spared)
     packed = [pack(it) for it in subclasses if it.__module__ == "__main__"]
-    return Inheritance(final, earlier, contexts, spared, first, parts, packed)
+    return Inheritance(final, earlier, contexts, spared, first, [*(None for _ in _parts), *parts], packed)
 
 
 @_pickling.despite_threads
@@ -108,7 +108,7 @@ def _patches_now(
             _is_shared_with_calls(value, script) or writes_to_shared_memory(value)
         ):
             packed.append(pack(value))
-            known[id(value)] = value, _Part(len(packed) - 1)
+            known[id(value)] = value, _Part(len(_parts) + len(packed) - 1)
         return known[id(value)][1] if id(value) in known else None
 
     def patches() -> dict[Name, Patch]:
@@ -118,7 +118,7 @@ def _patches_now(
     own = patches()
     heap.stand_in_for = without_stand_ins
     by_value = patches() if packed and any(_patching.found.values()) else own
-    before = _changes.inherited or _changes.Changes(0, (), {}, {}, {})
+    before = _changes.inherited or _not_yet_patched(own)
     final, earlier = (*before.final, *own.values()), dict[str, Patches]()
     never_sent = _changes._names_of(left)
     for module in _heap.loaded_roots():
@@ -132,6 +132,20 @@ def _patches_now(
     keys = _patching.keys_of(final)
     earlier = {name: it for name, it in (earlier | before.earlier).items() if _patching.keys_of(it) != keys}
     return final, earlier, packed
+
+
+def _not_yet_patched(own: dict[Name, Patch]) -> _changes.Changes:
+    """What a pool's worker was sent for the modules that it has not imported. Its own changes lack that."""
+    imported, keys = _heap.roots.copy(), _patching.keys_of(_patching.final)
+
+    def passed_on(patches: Patches) -> Patches:
+        found = (own.get(it.name) if it.key in keys and it.name[0] in imported else it for it in patches)
+        return tuple(filter(None, found))
+
+    earlier = {name: passed_on(it) for name, it in _patching.earlier.items() if name not in imported}
+    return _changes.Changes(
+        0, tuple(it for it in _patching.final if it.name[0] not in imported), earlier, {}, {}
+    )
 
 
 def _is_shared_with_calls(value: Any, script: _script.Script | None) -> bool:
@@ -193,14 +207,14 @@ def _subclasses(records: dict[str, Record]) -> list[type]:
 
 # The worker's side
 
-_parts: list[Packed] = []
+_parts: list[Packed | None] = []
 _subclasses_kept: list[object] = []
 """A base refers to its subclasses only weakly."""
 
 
 def enter(inheritance: Inheritance) -> None:
     """From now on, imports are as the caller's were."""
-    _parts.extend((state, functools.cache(load)) for state, load in inheritance.parts)
+    _parts.extend(it and (it[0], functools.cache(it[1])) for it in inheritance.parts)
     _import_context.of_the_caller.update(inheritance.contexts)
     _patching.is_of_a_pool = True
     _patching.enter(inheritance.final, inheritance.earlier, inheritance.spared)
@@ -216,7 +230,9 @@ def make_the_first_imports(inheritance: Inheritance) -> None:
 @functools.cache
 def _part_at(number: int) -> object:
     _patching._catch_up()  # One of its globals may be an object that another patch gives to a module.
-    return _load(*_parts[number])
+    if (part := _parts[number]) is None:
+        raise RuntimeError("it has a part of the script, and the outer pool's call did not import its module")
+    return _load(*part)
 
 
 def _load(state: State | None, load: Callable[[], object]) -> object:

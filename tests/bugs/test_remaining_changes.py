@@ -1,0 +1,63 @@
+"""Changes to a job's modules that workers used to miss with no error."""
+
+import textwrap
+
+import pytest
+
+PRELUDE = """
+import os, sys, tenure
+sys.path.insert(0, os.environ["FOLDER"])
+tenure.init(num_cpus=2, object_store_memory=64 << 20)
+
+def in_a_task(function):
+    return tenure.get(tenure.remote(function).remote())
+
+def in_a_pool(function):
+    with tenure.Executor(2) as pool:
+        return pool.submit(function).result()
+
+def in_two_pools(function):
+    return in_a_pool(lambda: in_a_pool(function))
+
+def show(where, function):
+    try:
+        print(where(function))
+    except (RuntimeError, ValueError) as error:
+        print("error:", error)
+"""
+
+
+@pytest.fixture
+def run(script, tmp_path):
+    def run(main: str, **modules: str) -> str:
+        for name, source in modules.items():
+            (tmp_path / f"{name}.py").write_text(textwrap.dedent(source))
+        return script(PRELUDE + textwrap.dedent(main), FOLDER=str(tmp_path)).succeed(within_s=90).strip()
+
+    return run
+
+
+def test_an_inner_pools_import_has_the_values_of_its_time(run):
+    main = """
+        import config, early
+        config.RATE = 2
+        import middle
+        config.RATE = 3
+        def read():
+            import config, early, middle
+            return early.RATE, middle.RATE, config.RATE
+        show(in_two_pools, read)
+        show(in_a_pool, lambda: __import__("config") and in_a_pool(read))
+        """
+    reader = "from config import RATE"
+    assert run(main, config="RATE = 1", early=reader, middle=reader) == "(1, 2, 3)\n(1, 2, 3)"
+
+
+def test_an_inner_pool_has_the_scripts_function_in_a_module_or_raises(run):
+    main = """
+        import config, other
+        config.HOOK, other.HOOK = lambda: 2, lambda: 3
+        show(in_a_pool, lambda: other.HOOK() and in_a_pool(lambda: __import__("config").HOOK()))
+        """
+    answer = run(main, config="HOOK = lambda: 1", other="HOOK = None")
+    assert answer == "2" or "has changed config.HOOK" in answer
