@@ -12,7 +12,7 @@ import operator
 import pickle
 import sys
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from types import FunctionType, ModuleType
 from typing import Any, cast
 
@@ -275,11 +275,29 @@ def _replace_misfits(patch: Patch, arrays: dict[int, object]) -> None:
     objects = _heap.read(_heap.loaded_roots().values()).values()
     holders = [(it, state) for it, state in objects if not arrays.keys().isdisjoint(map(id, state.parts()))]
     if any(not _is_open(it) or arrays.keys() & map(id, each.fixed) for it, each in holders):
-        steps = _refusing(patch.name, "it has another shape here, and is part of a view or a tuple")
+        refused = Refused(".".join(patch.name), "it has another shape here, and is part of a view or a tuple")
+        stale = _with_fixed_holders(set(arrays), objects)
+        steps = _replacing(
+            (it for it, _ in objects if id(it) not in stale), lambda it: refused if id(it) in stale else it
+        )
     else:
         steps = _replacing((it for it, _ in holders), lambda it: arrays.get(id(it), it))
     _applied[patch.key][1][:0] = _undoing(steps)
     _apply_all(steps)
+
+
+def _with_fixed_holders(keys: set[int], objects: Collection[tuple[Any, State]]) -> set[int]:
+    """These ids, and those of the objects that have one of them and cannot be given another."""
+
+    def fixed_parts(value: Any, state: State) -> Iterable[object]:
+        if type(value) is FunctionType:  # Its defaults must be a tuple.
+            return value.__defaults__, *state.fixed
+        return state.fixed if _is_open(value) else state.parts()
+
+    parts = {id(it): set(map(id, fixed_parts(it, state))) for it, state in objects}
+    while more := {key for key, each in parts.items() if key not in keys and not keys.isdisjoint(each)}:
+        keys = keys | more
+    return keys
 
 
 def _has_opaque_edits(patch: Patch) -> bool:

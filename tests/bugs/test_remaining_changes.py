@@ -61,3 +61,21 @@ def test_an_inner_pool_has_the_scripts_function_in_a_module_or_raises(run):
         """
     answer = run(main, config="HOOK = lambda: 1", other="HOOK = None")
     assert answer == "2" or "has changed config.HOOK" in answer
+
+
+def test_a_default_does_not_keep_an_array_that_has_another_size(run):
+    case = """
+        import os, numpy
+        TABLE = numpy.zeros(2 if hasattr(os, "IS_DRIVER") else 3)
+        def first(table=TABLE): return float(table[0])
+        def other(): return 7
+        """
+    main = """
+        os.IS_DRIVER = in_a_task(int) == 0
+        import case
+        case.TABLE[0] = 5
+        show(in_a_task, case.other), show(in_a_task, case.first)
+        """
+    other, first = run(main, case=case).split("\n", 1)
+    assert other == "7"
+    assert first == "5.0" or "has changed case.TABLE" in first
