@@ -79,3 +79,27 @@ def test_a_default_does_not_keep_an_array_that_has_another_size(run):
     other, first = run(main, case=case).split("\n", 1)
     assert other == "7"
     assert first == "5.0" or "has changed case.TABLE" in first
+
+
+def test_a_decorated_task_keeps_a_default_that_its_module_has_too(run):
+    market = """
+        import tenure
+        CURVES = {"all": {"usd": {"spot": {"rate": 1}}}}
+        def bump(): CURVES["all"]["usd"]["spot"]["rate"] += 1
+        @tenure.remote
+        def rate(curve=CURVES["all"]["usd"]["spot"], options={}):
+            return bump() or curve["rate"]
+        """
+    assert run("import market\nprint(tenure.get(market.rate.remote()))", market=market) == "2"
+
+
+def test_a_recursive_task_keeps_no_note_of_its_parents_set_up(run):
+    formats = """
+        import mimetypes, tenure
+        @tenure.remote
+        def kinds(depth, done=[]):
+            if not done: done.append(mimetypes.add_type("a/b", ".curve"))
+            return mimetypes.guess_type("a.curve")[:1] + (tenure.get(kinds.remote(0)) if depth else ())
+        """
+    main = "import formats\nprint(*tenure.get(formats.kinds.remote(1)))"
+    assert run(main, formats=formats) == "a/b a/b"
