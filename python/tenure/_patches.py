@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
-from tenure import _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers
+from tenure import _edits, _globals, _heap, _loaders, _pickling, _quoted, _wrappers, _writable
 from tenure._edits import Difference, Edit, Heap, Left
 from tenure._native import ObjectRef, checksum
 from tenure._reach import uses_in
@@ -449,6 +449,9 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
         own = ("threading",) if self._writer.heap.is_for_a_pool else ("tempfile", "threading")
         if _heap.module_of(kind).partition(".")[0] in own or kind is io.TextIOWrapper:
             raise pickle.PicklingError(f"each process has its own {kind.__name__}")
+        if _writable.writes_to_shared_memory(obj):  # A task's writes to a copy would miss the file.
+            (view := obj.view()).flags.writeable = False
+            return _writable.read_only, (view,)
         if kind is CellType:
             contents = _heap.state_of(obj).attributes
             return cloudpickle._make_empty_cell, (), contents or None, None, None, _fill_cell

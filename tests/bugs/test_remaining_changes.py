@@ -63,6 +63,27 @@ def test_an_inner_pool_has_the_scripts_function_in_a_module_or_raises(run):
     assert answer == "2" or "has changed config.HOOK" in answer
 
 
+def test_a_tasks_write_to_a_small_mapped_file_arrives_or_raises(run, tmp_path):
+    results = """
+        import numpy
+        FILE = None
+        def file():
+            global FILE
+            if FILE is None: FILE = numpy.memmap(os.environ["FOLDER"] + "/bin", mode="r+")
+            return FILE
+        import os
+        def read(): return int(file()[0])
+        def write(): file()[1] = 2
+        """
+    (tmp_path / "bin").write_bytes(bytes(100))
+    main = (
+        "import results\nresults.file()[0] = 1\nshow(in_a_task, results.read), show(in_a_task, results.write)"
+    )
+    read, written = run(main, results=results).splitlines()[:2]
+    assert read == "1"
+    assert written.startswith("error") or (tmp_path / "bin").read_bytes()[1] == 2
+
+
 def test_a_default_does_not_keep_an_array_that_has_another_size(run):
     case = """
         import os, numpy
