@@ -69,6 +69,8 @@ class Heap:
         self.objects: Objects = _heap.read(self.modules)
         self.originals: dict[int, _heap.Original] = {}
         """Those of the objects that the imports made."""
+        self.mapped: set[int] = set()
+        """The arrays over mapped files that have been pickled. Their states do not show their numbers."""
         self.is_for_a_pool = False
         self.is_for_a_fork = False
         self.stand_in_for: Callable[[Any], object] = lambda _: None
@@ -320,6 +322,9 @@ class Watch:
         objects, partly = heap.without(left), {key for key, _ in left.places}
         for key, (value, state) in objects.items():
             self._add(value, state, left.places if key in partly else frozenset())
+        self._mapped = [
+            (objects[it][0], _mapped_numbers_of(objects[it][0])) for it in heap.mapped & objects.keys()
+        ]
         self._parts = Parts(tuple(self._holders))
         self._slots = [slot for it in self._holders for slot in _set_beside_unset(it)]
         """The collector skips an unset slot, so it shows no move from one slot to the next."""
@@ -371,6 +376,7 @@ class Watch:
         is_changed = (
             self.has_other_parts()
             or any(_numbers_of(it) != known for it, known in self._arrays)
+            or any(_mapped_numbers_of(it) not in (known, None) for it, known in self._mapped)
             or any(_heap.marked(_heap.state_of(it))[2:] != known for it, known in self._digests)
         )
         if (seconds := time.perf_counter() - start_s) > _watch._QUICK_S:
@@ -404,6 +410,15 @@ def _numbers_of(value: Any) -> object:
     ):
         return None
     return value.dtype, names, value.shape, value.strides, hash_pieces([value.ravel().view("u1")])
+
+
+def _mapped_numbers_of(array: Any) -> object:
+    """`None` once its map is closed, since to read it would then crash."""
+    memory = array
+    while getattr(memory, "base", None) is not None:
+        memory = memory.base
+    is_closed = getattr(memory, "closed", False)
+    return None if is_closed else _numbers_of(sys.modules["numpy"].ascontiguousarray(array))
 
 
 def _plain_holders_in(value: object, state: State) -> list[object] | None:

@@ -451,6 +451,7 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             raise pickle.PicklingError(f"each process has its own {kind.__name__}")
         if _writable.writes_to_shared_memory(obj):  # A task's writes to a copy would miss the file.
             (view := obj.view()).flags.writeable = False
+            self._writer.heap.mapped.add(id(obj))
             return _writable.read_only, (view,)
         if kind is CellType:
             contents = _heap.state_of(obj).attributes

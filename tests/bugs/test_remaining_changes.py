@@ -124,3 +124,27 @@ def test_a_recursive_task_keeps_no_note_of_its_parents_set_up(run):
         """
     main = "import formats\nprint(*tenure.get(formats.kinds.remote(1)))"
     assert run(main, formats=formats) == "a/b a/b"
+
+
+@pytest.mark.parametrize("view", ["mapped", "numpy.asarray(mapped)[::2]"], ids=["map", "view"])
+def test_a_task_sees_a_later_write_to_a_map_that_the_script_has_given_a_module(run, view):
+    main = f"""
+        import data, numpy
+        mapped = numpy.memmap(os.environ["FOLDER"] + "/bin", mode="w+", shape=4)
+        data.TABLE = {view}
+        for mapped[0] in (1, 2): show(in_a_task, data.first)
+        """
+    assert run(main, data="TABLE = None\ndef first(): return int(TABLE[0])").split() == ["1", "2"]
+
+
+def test_calls_go_on_after_the_script_has_closed_the_memory_of_a_modules_array(run):
+    main = """
+        import data, numpy
+        from multiprocessing.shared_memory import SharedMemory
+        memory = SharedMemory(create=True, size=8)
+        data.TABLE = numpy.ndarray(8, "u1", memory.buf)
+        show(in_a_task, data.first)
+        memory.close(), memory.unlink()
+        show(in_a_task, int)
+        """
+    assert run(main, data="TABLE = None\ndef first(): return int(TABLE[0])").split() == ["0", "0"]
