@@ -462,7 +462,7 @@ def test_a_scripts_wrapper_of_a_modules_function_does_no_harm(site, use):
 MENDED = {
     *("W240-array", "W240-records", "W241", "W242", "W243-attribute", "W243-cache", "W243-module"),
     *("W244-lock", "W246", "W248", "W249", "W256-ended", "W256-module", "W256-script", "W311-cache"),
-    *("W244-pool", "W245", "W256-class", "W311-lambda"),
+    *("W244-pool", "W245", "W256-class", "W311-lambda", "W256-tasks", "W256-executor"),
 }
 DIFFERING = {
     "W258-statement": ("tasks", *after_a_set_up("import late as model")),

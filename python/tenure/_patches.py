@@ -453,6 +453,12 @@ class _Pickler(_pickling._PicklerWithoutGenerators):
             (view := obj.view()).flags.writeable = False
             self._writer.heap.mapped.add(id(obj))
             return _writable.read_only, (view,)
+        if (mock := sys.modules.get("unittest.mock")) is not None:
+            # A mock claims the class of its spec, and a recorded call answers to `__setstate__`.
+            if issubclass(kind, mock.NonCallableMock) and obj.__class__ is not kind:
+                return object.__new__, (kind,), vars(obj), None, None, _fill_mock
+            if kind is type(mock.call):
+                return tuple.__new__, (kind, obj[:]), vars(obj), None, None, _fill_mock
         if kind is CellType:
             contents = _heap.state_of(obj).attributes
             return cloudpickle._make_empty_cell, (), contents or None, None, None, _fill_cell
@@ -508,6 +514,10 @@ def _make_function(code: Any, namespace: dict[str, Any], closure: Any) -> Functi
 
 def _fill_cell(cell: CellType, state: dict[str, object]) -> None:
     cell.cell_contents = state["cell_contents"]
+
+
+def _fill_mock(mock: object, state: dict[str, object]) -> None:
+    object.__getattribute__(mock, "__dict__").update(state)
 
 
 def size_of(heap: Heap, module: str, value: object) -> float:

@@ -102,6 +102,29 @@ def test_a_default_does_not_keep_an_array_that_has_another_size(run):
     assert first == "5.0" or "has changed case.TABLE" in first
 
 
+@pytest.mark.parametrize("where", ["in_a_task", "in_a_pool"])
+def test_a_mock_with_a_spec_replaces_a_method_and_a_spy_does_no_harm(run, where):
+    rates = """
+        class Curve:
+            def rate(self): return 0
+        def fee(size): return size + 1
+        def price(): return Curve().rate(), fee(1)
+        """
+    main = f"""
+        import rates
+        from unittest import mock
+        with mock.patch("rates.fee", autospec=True, side_effect=rates.fee):
+            rates.price()
+            show({where}, rates.price)
+        with mock.patch("rates.fee", autospec=True, return_value=7):
+            with mock.patch("rates.Curve.rate", autospec=True, return_value=5):
+                rates.price()
+                show({where}, rates.price)
+        show({where}, rates.price)
+        """
+    assert run(main, rates=rates).splitlines() == ["(0, 2)", "(5, 7)", "(0, 2)"]
+
+
 def test_a_decorated_task_keeps_a_default_that_its_module_has_too(run):
     market = """
         import tenure
