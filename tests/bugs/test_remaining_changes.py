@@ -171,3 +171,12 @@ def test_calls_go_on_after_the_script_has_closed_the_memory_of_a_modules_array(r
         show(in_a_task, int)
         """
     assert run(main, data="TABLE = None\ndef first(): return int(TABLE[0])").split() == ["0", "0"]
+
+
+def test_the_task_of_a_pools_call_has_a_change_to_a_module_that_the_call_has_not_imported(run):
+    main = """
+        import config
+        config.RATE = 2
+        show(in_a_pool, lambda: in_a_task(lambda: __import__("config").RATE))
+        """
+    assert run(main, config="RATE = 1") == "2"
