@@ -87,7 +87,7 @@ Two regressions are left, since the right program looks the same as one that the
   To keep the worker's own, as before, is silently wrong for `if OVERRIDE: ...` or for a client with another address.
 - A set-up of a library is skipped if it is noted in a default's dict or a decorator's list, or by an object with a lock. That is W86, for notes that pools did not get before.
 
-An older bug is left too: a pool's worker does not pass on the changes to a module that it has not imported itself.
+An older bug, [since narrowed](#outcome): a pool's worker did not pass on the changes to a module that it has not imported itself.
 
 ## Generators under Dask
 
@@ -108,3 +108,15 @@ In each of these the driver has run `set_up` once, and the note is in a default'
 
 Both rows were run on both builds, and both faults are silent. A fork is right in both because it copies the library too, which [W86](W86-effects-that-ran-once.md#a-fifth-attempt) has tried.
 The note goes on travelling, since the other choice loses data. A `once` list with only constants in it, such as `None` or `True`, stays behind on both builds, and so has the other fault.
+
+## Outcome
+
+Fixed for a pool inside a pool (`only_the_innermost_call_imports`). A pool's worker now passes on the patches of the modules that it has not imported, and those that their imports found.
+If such a patch has one of the script's functions or classes, the inner call raises where it uses that variable. The tests are `an_inner_pool` in `tests/bugs/test_remaining_changes.py`.
+
+The rest stays open:
+
+- **A task that a pool's call submits** still misses those changes (`the_task_of_a_pools_call`). This was found with the fix, and no fix was tried.
+- **`set_up_that_runs_on_first_use` and `once_with_no_result`** have no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome).
+- **`plugin_that_came_after_it`** was tried in two ways. To keep a patch's first undoing mended nothing, since the plugin's entry is there by then. To give a late import the registry as its own import had left it mended the case.
+  But if one module has imported a plugin and then its reader, and a task imports the two by name, the reader then missed the plugin's entry, with no error. Imports inside another share one record of what they found. That program is right today, so the change was not kept.

@@ -218,3 +218,14 @@ Open again:
 - `task_stalls_its_machine` fails: 5 stalls, and no outcome in 60 s. `poison_task` passed both its runs, but has failed in the same way.
   One of their plugins imports pandas and SciPy, which takes about a second. By `policy/strikes.rs`, an attempt that lasts a second is slow, and [a slow task](../poison-tasks.md) gets 8 nodes.
   That time includes the worker's imports, so a task that really needs pandas should meet the same. Not tried: to leave the imports out of an attempt's length.
+
+## Outcome
+
+Fixed for `changed_array_is_not_stale`. If an array of another shape cannot be replaced, every view, tuple and function with a default that has it now raises where it is used, not only the array's own variables.
+So does a view of a part that has not changed. A `Series`, a cache and a thread-local are not looked into, as before (`series_over_an_array`). `tests/bugs/test_remaining_changes.py` has the case of a default.
+
+The rest stays open:
+
+- **`set_up_beside_data`** has no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome).
+- **`collects_its_handles`** was tried. A variable that would be refused was left as the worker's import made it, so that it needs no new worker. That mended the case.
+  But a task that reaches a growing list through a pickled function then counted 0 items from the ninth on, with no error, where it raises today. So the change was not kept.

@@ -24,3 +24,8 @@ difference in the module is a rearrangement. Pools and preloaded modules would n
 ## Tests
 
 The case of R43 in `tests/bugs/open.txt`, from `test_modules.py`. `pytest --runxfail tests/bugs -k "made_from_a_set"` runs those and their controls.
+
+## Outcome
+
+Tried. Every module's list of distinct strings was made to travel as the driver has it. That mended the case, for tasks and pools.
+But `dict(zip(CURRENCIES, WEIGHTS))`, where the import works out the weights in the list's order, then gave each currency another's weight, with no error. That program is right today, so the change was not kept.

@@ -48,3 +48,7 @@ But with `SETTINGS["path"] = ...` and `if not IS_BEGUN: open(SETTINGS["path"], "
 Raising instead refused sound programs: see [W86](W86-effects-that-ran-once.md#a-third-attempt).
 
 To send the numbers that a set-up assigns in a library mended a set-up of the script's, and broke three right programs: see [W86](W86-effects-that-ran-once.md#a-fourth-attempt), which also says what is left to try.
+
+## Outcome
+
+None. Whatever form the note has, [the two libraries of W86](W86-effects-that-ran-once.md#outcome) need opposite answers. That page also has a check that raises, which refused sound programs.

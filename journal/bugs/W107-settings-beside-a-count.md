@@ -51,3 +51,8 @@ The fix stays, since they fail with a remedy, while a changed rate beside a cach
 ## A later review
 
 A worker that has only counted still takes the parts that seem unread. A script that changed a name and appended results there agreed with `ProcessPoolExecutor`.
+
+## Outcome
+
+Tried. The items of a list were compared as the keys of a dict are, and one that only the caller had changed counted as a setting. The program of `W107` then raised, in place of its wrong answer.
+But so did two sound programs, in which the script and the calls each fill other items of `CACHE = [None] * 9` or `[0] * 9`. The change was not kept.

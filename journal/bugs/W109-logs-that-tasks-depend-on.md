@@ -46,3 +46,7 @@ It sent the lists that tasks index as far as their indices reach, members of enu
 - Five calls beside a list of two million numbers took 2 s before, and had not ended after 90 s.
 
 The stand-in still raised for `SUMS["all"].loc[0, "pv"] += 1`. The old bug is an error at the first call, with an easy way round, so it stays. The same commit had the attempt on [W178](W178-a-worker-for-each-key.md).
+
+## Outcome
+
+Tried. See [the later attempt](#review-of-a-later-attempt-which-was-undone), after which no other was made. What is left is an error, not a wrong answer.

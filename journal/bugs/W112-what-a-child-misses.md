@@ -70,3 +70,8 @@ It now is if it may be reset. Both old programs are back word for word, and pass
 A second review found [W142](W142-default-decimal-context.md), and two more children that skipped a set-up: one of the script's, and one in a module's function that was an argument.
 Both are mended. In return a recursive task's variable no longer reaches its children, as at 69e2c57 (`W112-recursion`). Two regressions stay, as expected failures: a set-up in a function of the script's
 that is an argument (`W112-flag`; also a library's, `W112-parent`), and a worker for each new value (`W112-workers`). The fix stays, since a task that ignores its script's precision is more common, and silent.
+
+## Outcome
+
+Tried, in part. The attempts on a recursive task's variable, on a setting that is made again and on the number of workers are described above, and no other was made. The set-up that a variable marks is the case of [the two libraries of W86](W86-effects-that-ran-once.md#outcome).
+Nothing was tried for a reset through a helper or for a caller that sets the default. Other libraries' settings are [W5g](W5g-changes-that-are-not-seen.md#outcome).

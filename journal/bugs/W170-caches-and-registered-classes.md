@@ -39,3 +39,7 @@ A registration between two importable classes needs new workers. `ABCMeta.regist
 Assignments used to travel for a module's cached function too, and every worker called it for their sake, though no task did. After `log().verbose = True` each worker opened the
 driver's log again, and emptied it. That part was undone, and its test is now the case `W170-module`. For the script's own function, a task that cleared the cache got the assigned value again,
 and the function had lost its name. Both are mended. Registrations by a decorator held. 200 calls with a clearing before each took 1.6 s, against 0.6 s, on a loaded machine.
+
+## Outcome
+
+Tried for a module's cached function, as the review describes, and no other attempt was made. Nothing was tried for a parent's `register` and `cache_clear`.

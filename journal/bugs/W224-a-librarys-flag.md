@@ -31,3 +31,8 @@ The rule left a place behind after a reset to `0` or `None` too, if a function o
 But an option's setter has the same shape: `if not antithetic: antithetic = True; paths.clear()`. After `lib.antithetic = None` and a call of that setter, tasks and a pool's calls
 computed without the option, with no error. So did tasks when a function of the script set it to 1. Both programs are right without the rule, and seem no rarer than the bug, so it was undone.
 "An option that was reset" in `tests/test_drivers_surroundings.py` is a guard, which fails with the rule.
+
+## Outcome
+
+None. [The two libraries of W86](W86-effects-that-ran-once.md#outcome) were also run as an installed package whose flag the script resets to 0. With the driver's value of the flag the first is wrong, and without it the worker would empty the second's report.
+For `W224-option`, the review has the rule that was tried.

@@ -40,3 +40,7 @@ None.
 ## With patches for pools
 
 [Pools now get patches too](R41-patches-for-pools.md). An object with a lock reaches them. One with a connection is still made afresh.
+
+## Outcome
+
+Tried. The fix above was built and taken out, and patches have since mended the objects with a lock. No further attempt was made for a connection or a generator.

@@ -20,7 +20,7 @@ Fixes are left to try. One sends only mocks. Another sends wrappers once a funct
 
 ## Tests
 
-The cases `W256` in `tests/test_risk_programs.py` are expected to fail.
+The cases `W256` in `tests/test_risk_programs.py` now pass, and `wrapper_that_cannot_be_sent` is expected to fail.
 `test_a_scripts_wrapper_of_a_modules_function_does_no_harm` fails with the fix that was undone. "wrappers that a module or a library installs" and "a spy that has recorded a lock" failed with its first form.
 
 ## Cost
@@ -56,3 +56,10 @@ Neither bug is clearly the likelier, and the fix made right programs wrong.
 ## With patches for pools
 
 [Pools now get patches too](R41-patches-for-pools.md). They now do as tasks do.
+
+## Outcome
+
+Fixed for mocks. A mock with a spec is pickled by its real class, and a recorded call without asking it for `__setstate__`. So `autospec=True` works for a function, a method and a class, and so does a mock that the driver has already called, which used to raise.
+`W256-tasks` and `W256-executor` pass, and `tests/bugs/test_remaining_changes.py` has a method and a spy. As with any change, a mock that the driver calls between two tasks needs a new worker.
+
+A wrapper that cannot be pickled is still ignored. To raise there would refuse every wrapper that only times or logs behind a connection, and was not tried again.

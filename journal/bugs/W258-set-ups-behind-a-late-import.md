@@ -26,3 +26,7 @@ The two `W258` cases in `tests/test_risk_programs.py` are expected to fail.
 ## Cost
 
 None.
+
+## Outcome
+
+None. [The two libraries of W86](W86-effects-that-ran-once.md#outcome) were also run behind a late import, and need opposite answers there too.

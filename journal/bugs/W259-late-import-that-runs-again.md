@@ -34,3 +34,7 @@ The case `W259` in `tests/test_risk_programs.py` is expected to fail.
 ## Cost
 
 None.
+
+## Outcome
+
+Tried. The fix above mended the case and broke two right programs, and no other was built.

@@ -1,4 +1,4 @@
-# W305: a worker drops a formatter of pandas (open)
+# W305: a worker drops a formatter of pandas
 
 ## How it showed
 
@@ -9,10 +9,10 @@ with no error. So did the worker's later tasks. Before W169's fix no task had th
 
 A worker makes the options as pandas is imported. That is inside the module's own import here, so the function does not exist yet, and the option is passed over.
 
-## What was tried
-
-Nothing was built. A fix is left to try: make the option when that module's import has ended, unless the import has set it.
-
 ## Tests
 
-The case `W305` in `tests/test_drivers_surroundings.py` is expected to fail.
+The case `W305` in `tests/test_drivers_surroundings.py`.
+
+## Outcome
+
+Fixed. An option whose function does not exist yet is made as the thread's outermost import ends, unless that import has set it. The case is "a formatter from the module that imports pandas".

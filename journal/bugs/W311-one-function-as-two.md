@@ -33,3 +33,8 @@ None.
 ## With patches for pools
 
 [Pools now get patches too](R41-patches-for-pools.md). In a pool the function is one object. What is left is the task's half: `function_in_a_module_assigns` in `tests/test_pool_patches.py`.
+
+## Outcome
+
+Tried. `Borrowing` was made to pass each assignment on to the running task's globals. That changed nothing, since Python's `STORE_GLOBAL` does not call the `__setitem__` of a dict's subclass.
+What is left to try is to make the function anew with each task's globals, and to put it into all its holders.

@@ -36,3 +36,7 @@ simulation, and the programs whose tasks seed the generator themselves. Seed it 
 ## Cost
 
 None.
+
+## Outcome
+
+None. Both programs above were run, and one process is right in both. Tasks keep the worker's generator, and are right only in the first. Two pools get the driver's, and are right only in the second.

@@ -60,3 +60,11 @@ That is mended (`large_copy_of_a_mapped_file`). Maps with the modes `r+` and `c`
 
 A fifth review kept that mend: of eleven programs with large maps, three wrong ones are right. But `asarray(map).view(memmap)` has no mode either, so it now travels as a copy, and a task's writes miss the file. That is far rarer than `copy`.
 A small map that the script has written to loses a task's writes too, as it did before. Both are expected to fail (`small_or_has_no_mode`). Left to try: look for an `mmap` among the array's bases, at any size.
+
+## Outcome
+
+Fixed for mapped files, as far as the wrong answers go. A task's copy of a module's writable map is now read-only, as a pool's is, so a write raises where it used to miss the file. The two `small_or_has_no_mode` cases require the write to arrive, and are still expected to fail.
+That work found that tasks also missed the driver's later writes to such a map. Each call now hashes the maps that were copied, as it does other arrays, unless they have been closed. A map with the mode `r` or `c` is not watched.
+The tests are `small_mapped_file`, `later_write_to_a_map` and `closed_the_memory` in `tests/bugs/test_remaining_changes.py`.
+
+The flag has no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome). For the large table, the attempt above stands, and no other was made.

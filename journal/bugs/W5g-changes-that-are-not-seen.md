@@ -66,3 +66,8 @@ A library's flag that the script assigns now reaches tasks. That stays, as [W224
 ## With patches for pools
 
 [Pools now get patches too](R41-patches-for-pools.md). They see the changes that tasks see.
+
+## Outcome
+
+Tried. Watching installed packages is described above, and [comparing what is inside a queue, a thread-local and a `ContextVar`](R41-patches-for-pools.md#tried-and-undone) broke three ordinary programs.
+[A check that only raises](W86-effects-that-ran-once.md#outcome) refused sound programs too. A `WeakValueDictionary` was also compared by its attributes. That gave an error in place of the wrong answer, since its weak references cannot be sent, and was not kept.

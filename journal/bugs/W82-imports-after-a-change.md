@@ -62,3 +62,8 @@ No fix is left for the label. One is left to try for the error: to repeat the im
 ## With patches for pools
 
 [Pools now get patches too](R41-patches-for-pools.md). Their imports have the values of their time.
+
+## Outcome
+
+None. A module with `ID = os.getpid()` was run with two scripts, as a task and in a pool. One compares the call's `ID` with the call's own process id, and is right. The other compares it with the driver's `ID`, and is wrong.
+The module and the call are the same in both, and one process is right in both.

@@ -107,3 +107,37 @@ Runtimes that carry no state always repeat it. Today's behaviour stays, also for
 ## With patches for pools
 
 [Pools now get patches too](R41-patches-for-pools.md). A singleton without data now stays behind. A global flag still travels to a pool, since [leaving it broke right programs](R41-patches-for-pools.md#tried-and-undone).
+
+## Outcome
+
+None, for the class as a whole. One job was run with each of two native libraries, which have the same two functions. Its Python is the same to the byte, and so are the objects that it leaves:
+
+```python
+LIB, STATE = ctypes.CDLL(PATH), {}
+
+
+def work():
+    if not STATE:
+        LIB.begin()
+        STATE["done"] = True
+    return LIB.check()
+```
+
+In the first library `begin` sets a static variable, and `check` returns it. In the second `begin` empties a report, and `check` adds a row and returns their number.
+The driver calls `work`, and then a worker does. One process gives 1 with the first library, and 2 with the second.
+
+| The note is in | The worker | First library | Second library |
+|---|---|---|---|
+| A dict, also behind a late import; a default; an object with a lock; a singleton with data; a library's flag that the script has reset; for a pool, a global flag | Skips the set-up | **0** | 2 |
+| A `once` decorator's list; `functools.cache`; for a task, a global flag | Repeats it | 1 | **1** |
+
+Each form was run as a task and in a pool, and is right with just one library. To raise would refuse the one that is right. So the advice to use `functools.cache` holds only for a set-up that may be repeated.
+
+A sixth attempt covered libraries in Python, and was not kept. It noted the globals of each library that a module names as its import ended. A call raised if that module had a change to send, and a function of it that writes a variable named a library whose globals had changed.
+
+| The driver has run | With the check |
+|---|---|
+| A set-up that calls `mimetypes.add_type` | An error in place of the wrong answer |
+| One that calls `csv.register_dialect`, or sets a logger's level | Still wrong, with no error |
+| A memo that calls `re.split` or `mimetypes.guess_type` | An error in place of the right answer, since those libraries fill caches of their own |
+| `control_settings`, and the programs of `tests/test_set_ups.py` | They fail |

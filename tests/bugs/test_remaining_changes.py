@@ -180,3 +180,24 @@ def test_the_task_of_a_pools_call_has_a_change_to_a_module_that_the_call_has_not
         show(in_a_pool, lambda: in_a_task(lambda: __import__("config").RATE))
         """
     assert run(main, config="RATE = 1") == "2"
+
+
+def test_a_series_over_an_array_that_has_another_size_is_not_stale(run):
+    case = """
+        import os, numpy, pandas
+        TABLE = numpy.zeros(2 if hasattr(os, "IS_DRIVER") else 3)
+        SERIES = pandas.Series(TABLE, copy=False)
+        def first(): return float(SERIES[0])
+        """
+    main = "os.IS_DRIVER = in_a_task(int) == 0\nimport case\ncase.TABLE[0] = 5\nshow(in_a_task, case.first)"
+    assert run(main, case=case).startswith(("5.0", "error"))
+
+
+@pytest.mark.xfail(reason="W256", raises=AssertionError, strict=True)
+def test_a_task_does_not_ignore_a_wrapper_that_cannot_be_sent(run):
+    main = """
+        import functools, socket, rates
+        rates.rate = functools.wraps(rates.rate)(lambda line=socket.socket(): 2)
+        show(in_a_task, rates.price)
+        """
+    assert run(main, rates="def rate(): return 1\ndef price(): return rate()").startswith(("2", "error"))
