@@ -1,4 +1,4 @@
-# R177: The wait for the driver's code uses up a time limit (open)
+# R177: The wait for the driver's code uses up a time limit
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,10 +16,11 @@ Files and lines are those of db4d1e7c. The cause was read in the code, and not c
 The module is asked of the driver (`node/requests.rs:177`), which answers only once it has that lock. `held_up_for` and `may_wait_for_driver` (`runner/time_limits.rs:65` and `:94`) know only of reads and leases.
 The wait of `pickle.loads` for a silent owner is not among them either. That is reasoned.
 
-## Proposed fix
+## Fix
 
-Note each worker's unanswered `Want`, and stop the clock for it, as for a lease.
+A node notes each question that a worker has put to its driver. A wait of a second or more for the answer is left out of the limit, from its start (`unanswered_for` in `runner/time_limits.rs`).
+A limit therefore does not end a task while its driver cannot answer it. The wait of `pickle.loads` for a silent owner still counts, by reading.
 
 ## Tests
 
-The cases of R177 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.
+They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.

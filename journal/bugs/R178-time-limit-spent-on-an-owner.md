@@ -1,4 +1,4 @@
-# R178: The pause of a finished value's owner uses up a time limit (open)
+# R178: The pause of a finished value's owner uses up a time limit
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -15,10 +15,10 @@ Files and lines are those of db4d1e7c. The cause was read in the code, and not c
 
 Only the owner can say that a result has finished (`reads.rs:214`), and `may_wait_for_driver` (`runner/time_limits.rs:94`) allows for the silence of the job's driver alone.
 
-## Proposed fix
+## Fix
 
-Stop the clock while the owner of a result that the task is blocked on does not answer. Promise 4 ends that wait within 10 s.
+The clock stops while the owner of a result that the task waits for has been silent for a second or more, for up to 25 s (`unanswered_for` in `runner/time_limits.rs`).
 
 ## Tests
 
-The cases of R178 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "finished_values_owner"` runs those and their controls.
+They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "finished_values_owner"` runs those and their controls.

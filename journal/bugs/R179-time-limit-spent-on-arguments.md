@@ -1,4 +1,4 @@
-# R179: The imports that arguments need use up a time limit (open)
+# R179: The imports that arguments need use up a time limit
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -15,10 +15,10 @@ Files and lines are those of db4d1e7c. The cause was read in the code, and not c
 
 `crates/python/src/worker/performer.rs:93` sends `Began` once the function is loaded, but the arguments and inputs are unpickled later, at line 234.
 
-## Proposed fix
+## Fix
 
-Send `Began` just before the call, where `before_call` runs. The minute that is allowed for loading then covers the arguments too.
+`Began` is sent just before the call, so the minute for loading covers the arguments too. The calls of an Executor load their arguments inside the task, and those imports still count.
 
 ## Tests
 
-The cases of R179 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "imports_of_a_tasks_arguments"` runs those and their controls.
+They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "imports_of_a_tasks_arguments"` runs those and their controls.

@@ -180,6 +180,7 @@ impl Node {
             Message::Want(wanter, key) => self.tell_driver(Reply::Wanted(wanter, key)),
             Message::Supply(Wanter { worker, request }, blob) => {
                 if self.owners.get(worker).is_some_and(|owner| !owner.is_inherited()) {
+                    self.runner.on_supplied(worker.process, request);
                     services.cx.reply(worker.process, Reply::Supplied { request, blob });
                 }
             }

@@ -177,6 +177,7 @@ impl Node {
             Request::Want { request, key } => {
                 if let Some(job) = self.runner.job_of(process) {
                     let worker = OwnerId { node: services.cx.me.node, process };
+                    self.runner.on_want(process, request, services.cx.now);
                     services.cx.send(job.driver(), Message::Want(Wanter { worker, request }, key));
                 }
             }

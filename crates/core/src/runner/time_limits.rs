@@ -19,13 +19,25 @@ use crate::store::Store;
 use crate::timing::{HICCUP, OWN_PAUSE, PING_AFTER};
 use crate::{ProcessId, RequestId, Time};
 
-/// The clock starts anyway if the worker has not loaded the function after this long.
+/// The clock starts anyway if the worker has not loaded the function and its arguments after this long.
 const LOADING_ALLOWANCE: Duration = Duration::from_secs(60);
 
 impl Runner {
     pub fn on_began(&mut self, process: ProcessId, now: Time) {
         if let Some(worker) = self.pool.get_mut(process) {
             worker.deadline = time_limit(worker, &self.slots).map(|limit| now + limit);
+        }
+    }
+
+    pub fn on_want(&mut self, process: ProcessId, request: RequestId, now: Time) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.wants.push((request, now));
+        }
+    }
+
+    pub fn on_supplied(&mut self, process: ProcessId, request: RequestId) {
+        if let Some(worker) = self.pool.get_mut(process) {
+            worker.wants.retain(|&(other, _)| other != request);
         }
     }
 
@@ -43,6 +55,7 @@ impl Runner {
                 Some(Duration::MAX)
             } else {
                 held_up_for(worker, &self.held_answers, reads, store, cx.now)
+                    .max(unanswered_for(worker, reads, cx))
             };
             // A wait is left out once it has lasted for a hiccup, and then from its start.
             let paused = match held_for.filter(|&wait| wait >= HICCUP) {
@@ -88,6 +101,15 @@ fn held_up_for(
     };
     // `None` is the least, so one read that is not held up decides.
     worker.reads.iter().map(id).map(for_read).min()?
+}
+
+/// How long the task has waited for an answer that its driver, or the silent owner of what it reads, has yet to give.
+fn unanswered_for(worker: &Worker, reads: &Reads, cx: &Context) -> Option<Duration> {
+    let awaited =
+        worker.reads.iter().flat_map(|&request| reads.awaited(ReadId { process: worker.id, request }, 0));
+    let silences = awaited.map(|result| cx.suspicion.silence(result.owner.node, cx.now));
+    let for_driver = worker.wants.first().map(|&(_, asked)| cx.now - asked);
+    silences.filter(|silence| (PING_AFTER..PATIENCE).contains(silence)).chain(for_driver).max()
 }
 
 /// Whether the task is blocked while its job's driver is silent. That holds up the driver's values, and every descendant's writes.

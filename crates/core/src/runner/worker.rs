@@ -58,6 +58,8 @@ pub(super) struct Worker {
     pub has_stray_reads: bool,
     pub polling: Option<Polling>,
     pub lease_waits: Vec<LeaseWait>,
+    /// Its questions to the driver that have no answer yet, oldest first.
+    pub wants: Vec<(RequestId, Time)>,
     /// The running task has stopped waiting for something that may still be running, with what it has lent.
     pub has_given_up: bool,
     /// When a watch last ended for a lost owner, during the running task.
@@ -156,6 +158,7 @@ impl Worker {
             has_stray_reads: false,
             polling: None,
             lease_waits: Vec::new(),
+            wants: Vec::new(),
             has_given_up: false,
             watch_lost_at: None,
             blocked_since: now,
@@ -294,6 +297,7 @@ impl Worker {
             (services.cx.now - std::mem::replace(&mut self.since, services.cx.now)).as_micros() as u64;
         self.pace_us = (3 * self.pace_us + ran_us.min(10 * FIRST_PACE_US)) / 4;
         (self.kill_at, self.deadline, self.imports) = (None, None, ImportClock::default());
+        self.wants.clear();
         self.on_heard();
         (done.slot, ran_us.clamp(1, u32::MAX.into()) as u32)
     }

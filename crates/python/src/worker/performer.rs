@@ -89,14 +89,16 @@ impl<'a> Performer<'a> {
         let loaded = inputs.and_then(|mut inputs| {
             Ok((function.load(py, session, task, &mut inputs, &mut self.large_functions)?, inputs))
         });
-        if function.template.timeout.is_some() && session.channel.is_open() {
-            py.detach(|| session.channel.send(Request::Began));
-        }
+        let is_timed = function.template.timeout.is_some();
         let began = Instant::now();
         // A worker's start and its imports may have waited for the driver's code, for as long as a cut has lasted.
         let client = self.client;
-        let confirm =
-            || if is_new || claimed.elapsed() >= TICK { check_still_wanted(py, client) } else { Ok(()) };
+        let confirm = || {
+            if is_timed && session.channel.is_open() {
+                py.detach(|| session.channel.send(Request::Began));
+            }
+            if is_new || claimed.elapsed() >= TICK { check_still_wanted(py, client) } else { Ok(()) }
+        };
         let outcome = loaded.and_then(|(loaded, inputs)| {
             execute(session, function, loaded, &args, inputs, confirm, &mut litter)
         });
