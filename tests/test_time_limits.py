@@ -122,10 +122,10 @@ def test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm(site
     driver = site.start("""
         import signal, subprocess
 
-        @tenure.remote(max_retries=0)
+        @tenure.remote(timeout=1, max_retries=0)
         def stall_the_driver_and_import(driver):
             os.kill(driver, signal.SIGSTOP)
-            signal.alarm(1)
+            signal.alarm(1)  # Its limit leaves this wait out, but gives it a worker that owns nothing.
             __import__("imported_late")
 
         (lent,) = run(lambda: [tenure.put(7)])
