@@ -50,6 +50,9 @@ class Context(NamedTuple):
     modules: bytes | None = None
     """For `package.*`, the compressed names of the modules that it stands for, unless that is all."""
 
+    def without_folder(self) -> "Context":
+        return self._replace(parts={part: it for part, it in self.parts.items() if part != "folder"})
+
 
 class _Variable(NamedTuple):
     name: bytes
@@ -66,6 +69,7 @@ class _Variable(NamedTuple):
 _numbers = itertools.count()
 _last: dict[str, Any] = {}
 """Snapshots share a part until it changes."""
+folders_seen: set[folders.Current | None] = set()
 
 
 def snapshot() -> Snapshot:
@@ -74,6 +78,7 @@ def snapshot() -> Snapshot:
         with contextlib.suppress(Exception):  # Its library is not imported.
             value = read()
             parts[name] = _last[name] = _last[name] if name in _last and _last[name] == value else value
+    folders_seen.add(parts.get("folder"))
     return Snapshot(next(_numbers), parts)
 
 
@@ -191,10 +196,6 @@ _importing = threading.local()
 
 of_the_caller: dict[str, Context] = {}
 """By module or `package.*`, in a worker whose tasks have come with their caller's settings."""
-
-
-moving: dict[str, folders.Current | str | None] = {}
-"""In a pool's worker, the module that moved as the caller imported it, with where that import began."""
 
 
 def of_installed(name: str) -> Context | None:
