@@ -82,7 +82,7 @@ def test_a_module_that_was_imported_before_tenure_leaves_the_drivers_rows(site, 
     [
         "os.system('printf \"head \" > ' + OUT)",
         "import pyarrow\nwith pyarrow.output_stream(OUT) as file: file.write(b'head ')",
-        "with open(OUT, 'wb+') as file: file.write(b'head ')",
+        "import mmap\nwith open(OUT, 'wb+', 0) as file: file.write(b'head '), mmap.mmap(file.fileno(), 0)",
         "os.write(os.open(OUT, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b'head ')",
     ],
     ids=["a subprocess", "native code", "for a map", "a descriptor"],
@@ -120,7 +120,8 @@ def test_an_import_that_may_be_making_a_saved_result_is_refused_once_that_has_gr
 STILL_EMPTIED = {
     "W155": EMPTIES,
     "W91-command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
-    "W91-map": "open(OUT, 'wb+').write(b'head ')",
+    "for updating": "open(OUT, 'wb+').write(b'head ')",
+    "W91-map": "import mmap; it = open(OUT, 'wb+', 0); it.write(b'head '); mmap.mmap(it.fileno(), 0)",
     "W91-lock": "import fcntl; fcntl.flock; pathlib.Path(OUT).unlink(True); open(OUT, 'a').write('head ')",
 }
 
@@ -128,7 +129,9 @@ STILL_EMPTIED = {
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
+        pytest.param(
+            it, marks=[pytest.mark.xfail(reason=it, raises=AssertionError, strict=True)] * (it[0] == "W")
+        )
         for it in STILL_EMPTIED
     ],
 )
@@ -336,8 +339,13 @@ NOW_FAILS = {
 }
 
 
-@pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("case", NOW_FAILS)
+@pytest.mark.parametrize(
+    "case",
+    [
+        "named",
+        pytest.param("folder", marks=pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)),
+    ],
+)
 def test_an_import_may_write_the_same_again(site, tmp_path, case):
     (out := tmp_path / "results/out.npz").parent.mkdir()
     program = "import cli; report(run(lambda: cli.RATE))"

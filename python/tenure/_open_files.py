@@ -28,7 +28,7 @@ from typing import IO, Any, NamedTuple
 
 from tenure import _command_line, _databases
 from tenure._code import cache, folders, questions, writes
-from tenure._native import Client
+from tenure._native import Client, add_audit_hook
 
 File = tuple[str, int]
 """Its name and inode. That only finds a candidate: see `questions.is_same_file`."""
@@ -57,6 +57,16 @@ _NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
 _MAY_REMOVE = re.compile(rb"\b(os\.(remove|replace)|unlink|rename|rmtree|shutil\.move)\(")
 _QUOTED = re.compile(rb"""["']([\w./-]+)""")
+_SHARING_EVENTS = [
+    "fcntl.flock",
+    "fcntl.lockf",
+    "mmap.__new__",
+    "os.fork",
+    "os.posix_spawn",
+    "os.system",
+    "sqlite3.connect",
+    "subprocess.Popen",
+]
 _OPEN_FOR_OTHERS = (__name__, "pathlib", "pathlib._abc", "pathlib._local")
 written_by_imports: set[str] = set()
 _changed: dict[str, bool] = {}
@@ -302,6 +312,13 @@ def _read_on_from(path: str, scratch: int) -> None:
         os.dup2(file.fileno(), scratch, inheritable=False)
 
 
+def _go_on_in(path: str, scratch: int) -> None:
+    with io.FileIO(path, "r+") as file:
+        file.seek(os.lseek(scratch, 0, os.SEEK_CUR))
+        fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(scratch, fcntl.F_GETFL) & os.O_APPEND)
+        os.dup2(file.fileno(), scratch, inheritable=False)
+
+
 def _path_of(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
 
@@ -336,6 +353,19 @@ def _is_for_a_map() -> bool:
     return "mmap" in frame.f_code.co_names
 
 
+_deferring: set["_Opened"] = set()
+"""The imports whose scratch files must give way to the real ones at any of `_SHARING_EVENTS`."""
+
+
+@functools.cache
+def _watch_sharing() -> None:
+    def stop_deferring(*_: object) -> None:
+        while _deferring:
+            _deferring.pop().empty_deferred_files()
+
+    add_audit_hook(_SHARING_EVENTS, stop_deferring)
+
+
 class _Opened:
     """The files that one import opens. Each method stands for the function that it is given first."""
 
@@ -345,6 +375,8 @@ class _Opened:
         self.has_ended = False
         self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
+        self._deferred: set[str] = set()
+        """These stand for their real files only until the import maps or locks a file, or runs a command."""
         self._removed: set[str] = set()
         self._own_folders: set[str] = set()
         """Those that the import has made. Native code may have filled them."""
@@ -373,9 +405,10 @@ class _Opened:
             self._check_not_gone(path, file)
             return real(file, mode, *args, **options)
         self._note_if_new(path)
-        if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
-            if "w" in mode:
-                self._check_not_named(path)
+        if {"w", "b", "+"} <= set(mode):
+            self._defer_emptying(path)
+        elif {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`.
+            self._stop_deferring(path)
             if path in self._scratch_files:
                 self._scratch_files.pop(path).close()
         elif "w" in mode:
@@ -391,6 +424,8 @@ class _Opened:
         return opened
 
     def open_descriptor(self, real: Any, path: Any, flags: int, *args: Any, **options: Any) -> Any:
+        if self._deferred:
+            self._stop_deferring(_real_path(path, options.get("dir_fd")))
         if flags & (os.O_CREAT | os.O_TRUNC):
             self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
             self._note_made(real_path)
@@ -403,6 +438,7 @@ class _Opened:
 
     def remove(self, real: Any, path: Any, *, dir_fd: int | None = None) -> None:
         real_path = _real_path(path, dir_fd, follows_link=False)
+        self._stop_deferring(real_path)
         if not self._must_stay(real_path):
             real(path, dir_fd=dir_fd)
             self._claims[real_path] = None
@@ -447,6 +483,7 @@ class _Opened:
     def rename(self, real: Any, src: Any, dst: Any, **options: Any) -> None:
         old = _real_path(src, options.get("src_dir_fd"), follows_link=False)
         new = _real_path(dst, options.get("dst_dir_fd"), follows_link=False)
+        self._stop_deferring(old)
         if old in self._emptied:
             self._emptied.add(new)
         replaces_a_file = self._claim_on(old) is None and self._claim_on(new) is not None
@@ -464,7 +501,33 @@ class _Opened:
                 shutil.copyfileobj(source, target)
         self.remove(os.unlink, old)
 
+    def empty_deferred_files(self) -> None:
+        """Each real file gets what the import has written so far, and takes the place of its scratch file."""
+        for path in self._deferred & self._scratch_files.keys():
+            self._check_not_named(path)
+            with self._scratch_files.pop(path) as scratch, io.BufferedWriter(io.FileIO(path, "w")) as file:
+                shutil.copyfileobj(scratch, file)
+            for opened in [reference() for reference, it in self._held_back if it == path]:
+                if opened is not None and not opened.closed:
+                    _go_on_in(path, opened.fileno())
+            self._held_back = [it for it in self._held_back if it[1] != path]
+        self._deferred.clear()
+
+    def _stop_deferring(self, path: str) -> None:
+        if path in self._deferred:
+            self.empty_deferred_files()
+
+    def _defer_emptying(self, path: str) -> None:
+        if self._claim_on(path):
+            self._begin_scratch_file(path)
+            self._deferred.add(path)
+            _deferring.add(self)
+            _watch_sharing()
+        elif path in self._scratch_files:
+            self._scratch_files.pop(path).close()
+
     def finish(self) -> None:
+        _deferring.discard(self)
         held_back, self._held_back, self.thread, self.has_ended = self._held_back, [], None, True
         for path, scratch in self._scratch_files.items():
             if (claim := self._claims.get(path)) and not claim.is_seen:

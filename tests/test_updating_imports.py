@@ -1,0 +1,56 @@
+"""An import that opens a file with "wb+", asks for its size, or is run again."""
+
+import pytest
+
+from test_files_of_imports import ADDS_ROWS, start
+
+KEEPS_THE_ROWS = {
+    "fixed": ("OUT = '{out}'", False),
+    "named": ("OUT = sys.argv[2]", True),
+}
+
+
+@pytest.mark.parametrize("path", KEEPS_THE_ROWS)
+def test_a_file_that_is_opened_for_updating_keeps_the_drivers_rows(site, tmp_path, path):
+    (out := tmp_path / "results/out").parent.mkdir()
+    line, is_named = KEEPS_THE_ROWS[path]
+    source = f"{line.format(out=out)}\nwith open(OUT, 'wb+') as file: file.write(b'head ')"
+    driver = start(site, source, ADDS_ROWS, [out] * is_named)
+    assert driver.read() == ["head first 3 ", ["out"]], driver.output()
+
+
+def test_an_archive_keeps_what_the_driver_has_added(site, tmp_path):
+    source = f"""import zipfile; OUT = '{tmp_path}/out.zip'
+with zipfile.ZipFile(OUT, 'w') as archive: archive.writestr('head', '')
+NAMES = zipfile.ZipFile(OUT).namelist()
+def names(): return NAMES"""
+    program = """import cli, zipfile
+with zipfile.ZipFile(cli.OUT, 'a') as archive: archive.writestr('row', '')
+report([run(cli.names), zipfile.ZipFile(cli.OUT).namelist()])"""
+    assert start(site, source, program).read() == [["head"], ["head", "row"]]
+
+
+WRITES = "file = open(OUT, 'wb+'); file.write(b'1'); file.flush()\n"
+SHARES_IT = {
+    "a map": "import mmap; mmap.mmap(file.fileno(), 1)[0] += 1; FOUND = open(OUT).read()",
+    "a later map": "file.close(); import numpy; it = numpy.memmap(OUT, 'u1'); it += 1\n"
+    "FOUND = bytes(it).decode()",
+    "a descriptor": "os.write(os.open(OUT, os.O_WRONLY | os.O_APPEND), b'1')\n"
+    "FOUND = str(len(open(OUT).read()))",
+    "a command": "FOUND = str(1 + int(subprocess.check_output(['cat', OUT])))",
+    "a lock": "import fcntl, _io; fcntl.flock(file, fcntl.LOCK_SH)\n"
+    "FOUND = str(1 + os.path.sameopenfile(file.fileno(), (real := _io.FileIO(OUT)).fileno()))",
+}
+
+
+@pytest.mark.parametrize("how", SHARES_IT)
+def test_an_import_has_the_real_file_once_it_shares_that_with(site, tmp_path, how):
+    source = f"OUT = '{tmp_path}/work'\n{WRITES}{SHARES_IT[how]}\ndef found(): return FOUND"
+    driver = start(site, source, "import cli; open(cli.OUT, 'w').write('77777'); report(run(cli.found))")
+    assert driver.read() == "2", driver.output()
+
+
+def test_a_task_maps_the_real_file_that_its_import_has_left_open(site, tmp_path):
+    source = f"OUT = '{tmp_path}/out'\n{WRITES}def add(): __import__('mmap').mmap(file.fileno(), 1)[0] += 1"
+    driver = start(site, source, "import cli; cli.add(), run(cli.add), report(open(cli.OUT).read())")
+    assert driver.read() == "3", driver.output()
