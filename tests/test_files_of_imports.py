@@ -398,7 +398,7 @@ READS_BACK = {
     "a folder that it has cleared": CLEARS
     + "os.mkdir(OUT); FOUND = str(1 + len(os.listdir(OUT)) + len(list(os.scandir(OUT))))\n"
     "open(OUT + '/part', 'w')",
-    "W134-size": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')" + READS,
+    "a size": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')" + READS,
     "W134-overwritten": "import _io; open(OUT, 'w').close(); _io.FileIO(OUT, 'w').write(b'1')" + READS,
     "W134-random-name": CLEARS + "os.mkdir(OUT); tempfile.mkstemp(dir=OUT)",
     "W134-command": "from subprocess import run\nopen(OUT, 'w').close(); run(f'printf 1 >>{OUT}', shell=1)",

@@ -54,3 +54,11 @@ def test_a_task_maps_the_real_file_that_its_import_has_left_open(site, tmp_path)
     source = f"OUT = '{tmp_path}/out'\n{WRITES}def add(): __import__('mmap').mmap(file.fileno(), 1)[0] += 1"
     driver = start(site, source, "import cli; cli.add(), run(cli.add), report(open(cli.OUT).read())")
     assert driver.read() == "3", driver.output()
+
+
+def test_an_import_has_the_size_of_what_it_wrote_itself(site, tmp_path):
+    source = f"""OUT = pathlib.Path('{tmp_path}/out'); OUT.write_text('head')
+SIZES = [OUT.stat().st_size, os.path.getsize(OUT)]
+def sizes(): return SIZES"""
+    driver = start(site, source, "import cli; cli.OUT.write_text('head row'); report(run(cli.sizes))")
+    assert driver.read() == [4, 4], driver.output()

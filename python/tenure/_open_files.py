@@ -375,6 +375,8 @@ class _Opened:
         self.has_ended = False
         self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
+        self._times: dict[str, int] = {}
+        """When each real file had been modified, as its scratch file began."""
         self._deferred: set[str] = set()
         """These stand for their real files only until the import maps or locks a file, or runs a command."""
         self._removed: set[str] = set()
@@ -461,9 +463,15 @@ class _Opened:
             self._own_folders.add(f"{real_path}/")
 
     def look(self, real: Any, path: Any, **options: Any) -> Any:
-        if self._gone:
-            self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
-        return real(path, **options)
+        if not self._gone and not self._scratch_files:
+            return real(path, **options)
+        self._check_not_gone(real_path := _real_path(path, options.get("dir_fd"), follows_link=False), path)
+        status, scratch = real(path, **options), self._scratch_files.get(real_path)
+        if scratch is None or status.st_mtime_ns != self._times[real_path]:
+            return status  # Native code may have written it.
+        fields, others = status.__reduce__()[1]
+        size = os.fstat(scratch.fileno()).st_size
+        return type(status)((*fields[: stat.ST_SIZE], size, *fields[stat.ST_SIZE + 1 :]), others)
 
     def list_names(self, real: Any, path: Any = None) -> Any:
         gone = self._gone_from(path)
@@ -549,8 +557,10 @@ class _Opened:
         """An empty one, unless the real file is gone."""
         if path in self._scratch_files:
             self._scratch_files.pop(path).close()
-        if os.path.isfile(path):
+        if (status := _status_of(path)) is not None and stat.S_ISREG(status.st_mode):
             self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
+            self._times[path] = status.st_mtime_ns
+            self.stand_in_for({(os, "stat"): self.look})
 
     def _note_made(self, path: str) -> None:
         """`mkdir(parents=True)` does not go on to the folders above."""
