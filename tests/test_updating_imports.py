@@ -62,3 +62,17 @@ SIZES = [OUT.stat().st_size, os.path.getsize(OUT)]
 def sizes(): return SIZES"""
     driver = start(site, source, "import cli; cli.OUT.write_text('head row'); report(run(cli.sizes))")
     assert driver.read() == [4, 4], driver.output()
+
+
+def test_tasks_follow_a_reload_that_has_read_another_file(site, tmp_path):
+    (rate := tmp_path / "rate").write_text("5")
+    program = f"""
+import importlib, cli
+child = tenure.remote(cli.read)
+seen = []
+for rate in "67":
+    open("{rate}", "w").write(rate), importlib.reload(cli)
+    seen += [run(cli.read), tenure.get(child.remote()), run(lambda: tenure.get(child.remote()))]
+report(seen)"""
+    driver = start(site, f"RATE = open('{rate}').read()\ndef read(): return RATE", program)
+    assert driver.read() == ["6"] * 3 + ["7"] * 3, driver.output()

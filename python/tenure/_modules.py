@@ -21,7 +21,7 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _command_line, _heap, _import_context, _import_folders, _open_files
-from tenure._code import local
+from tenure._code import local, pins
 from tenure._summaries import Summary, read_in_parts, reading_tables_once, serial_of, summary_of
 
 Path = tuple[str, ...]
@@ -322,6 +322,7 @@ def _add_record(spec: ModuleSpec) -> Record:
 
 def _note_start(name: str) -> None:
     if name in records:  # It is being reloaded.
+        pins.note_reload()
         look([name])
         del records[name]
     if (spec := local.spec_of(name)) is not None:

@@ -75,6 +75,7 @@ class Sender:
         self._command_line = list(map(str, sys.argv))
         self._missed: list[str] = []
         self._pin(pins.Pins())
+        self._earlier_reloads = pins.reloads_seen
         self._work_folders = b""
         self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
@@ -129,8 +130,12 @@ class Sender:
         self._client.offer("names", json.dumps(sorted(self._names)).encode())
 
     def _offer_command_lines(self) -> None:
-        if (lines := _command_line.for_workers(self._command_line)) != pins.now().command_lines:
-            self._pin(pins.now()._replace(command_lines=lines))
+        lines, count = (
+            _command_line.for_workers(self._command_line),
+            pins.reloads_seen - self._earlier_reloads,
+        )
+        if (latest := pins.now()._replace(command_lines=lines, reloads=count)) != pins.now():
+            self._pin(latest)
         if (folders := _open_files.work_folders()) != self._work_folders:
             self._client.offer(_open_files.KEY, folders)
             self._work_folders = folders
