@@ -119,6 +119,7 @@ def test_an_import_that_may_be_making_a_saved_result_is_refused_once_that_has_gr
 
 STILL_EMPTIED = {
     "W155": EMPTIES,
+    "a command that is not run": "RATE or subprocess.run('true'); open(OUT, 'w').write('head ')",
     "W91-command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
     "for updating": "open(OUT, 'wb+').write(b'head ')",
     "W91-map": "import mmap; it = open(OUT, 'wb+', 0); it.write(b'head '); mmap.mmap(it.fileno(), 0)",

@@ -50,6 +50,28 @@ def test_an_import_has_the_real_file_once_it_shares_that_with(site, tmp_path, ho
     assert driver.read() == "2", driver.output()
 
 
+def test_a_command_writes_to_the_real_file_that_an_import_has_opened_for_it(site, tmp_path):
+    source = f"""OUT = '{tmp_path}/out'
+with open(OUT, 'w') as file: print(1, file=file, flush=True), subprocess.run(['echo', '2'], stdout=file)
+FOUND = [subprocess.getoutput('cat ' + OUT).split(), open(OUT).read().split()]
+def found(): return FOUND"""
+    driver = start(site, source, "import cli; open(cli.OUT, 'w').write('77777'); report(run(cli.found))")
+    assert driver.read() == [["1", "2"]] * 2, driver.output()
+
+
+@pytest.mark.parametrize("mode", ["wb", "wb+"])
+def test_an_import_writes_over_what_its_command_has_made(site, tmp_path, mode):
+    source = f"OUT = '{tmp_path}/out'; os.system('printf raw >' + OUT); open(OUT, '{mode}').write(b'done')"
+    driver = start(site, source, "import cli; report([run(lambda: cli.RATE), open(cli.OUT).read()])")
+    assert driver.read() == [3, "done"], driver.output()
+
+
+def test_an_import_cannot_catch_its_refusal_and_go_on_without_its_command(site, tmp_path):
+    source = f"OUT = sys.argv[2]\n{WRITES}try: subprocess.run('true')\nexcept Exception: RATE = 0"
+    driver = start(site, source, "import cli; report(run(lambda: cli.RATE))", [tmp_path / "out"])
+    assert driver.read() == "error" and "not at import" in driver.output()
+
+
 def test_a_task_maps_the_real_file_that_its_import_has_left_open(site, tmp_path):
     source = f"OUT = '{tmp_path}/out'\n{WRITES}def add(): __import__('mmap').mmap(file.fileno(), 1)[0] += 1"
     driver = start(site, source, "import cli; cli.add(), run(cli.add), report(open(cli.OUT).read())")

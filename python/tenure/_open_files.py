@@ -36,17 +36,8 @@ File = tuple[str, int]
 KEY = "work_folders"
 
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
-NATIVE_WRITERS = {
-    "OSFile",
-    "Popen",
-    "check_call",
-    "duckdb",
-    "executescript",
-    "popen",
-    "sqlite3",
-    "subprocess",
-    "system",
-}
+_COMMANDS = {"Popen", "check_call", "popen", "subprocess", "system"}
+NATIVE_WRITERS = _COMMANDS | {"OSFile", "duckdb", "executescript", "sqlite3"}
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
 _REBUILDERS = {"create_engine", "partition_cols", "write_dataset", "write_to_dataset"}
@@ -91,6 +82,8 @@ class _Claim(NamedTuple):
     """By the command line."""
     is_seen: bool = True
     """Otherwise the caller was never seen to touch it, and it may be left over from an earlier worker."""
+    yields_to_commands: bool = False
+    """The import may run one, which needs the real file. So this holds only for `open`, and till then."""
 
 
 Files = dict[File, _Claim]
@@ -136,14 +129,17 @@ def claim_on(path: str, inode: int, was_watched: bool, names: set[str]) -> _Clai
     named = set(map(os.path.realpath, _command_line.named_paths()))
     is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
     is_named = path in named
+    is_for_native_code = False
     if names & NATIVE_WRITERS and known is None and not is_named:
-        is_filled = not was_watched or _command_line.was_given_to_native_code(path)
-        if is_filled or not is_within:
+        is_for_native_code = not was_watched or not is_within or _command_line.was_given_to_native_code(path)
+        if is_for_native_code and names & (NATIVE_WRITERS - _COMMANDS):  # No event shows what these write.
             return None
     is_seen = known is not None or is_named or os.path.realpath(path) in _changed or not was_watched
     is_still_open = known is not None and known.is_still_open
     is_output = known is not None or is_within or _changed.get(os.path.realpath(path), False)
-    return _Claim(path, folders.identity(path), is_still_open, is_output, is_named, is_seen)
+    return _Claim(
+        path, folders.identity(path), is_still_open, is_output, is_named, is_seen, is_for_native_code
+    )
 
 
 @functools.cache
@@ -252,6 +248,8 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
         methods |= {(os, name): opened.remove for name in ("remove", "rmdir", "unlink")}
         methods |= {(os, "mkdir"): opened.make_folder, (os, "open"): opened.open_descriptor}
         methods[os, "lstat"] = opened.look  # Python 3.13's `rmtree` fails if this is replaced while it runs.
+        _deferring.add(opened)
+        _watch_sharing()
     stand_ins = opened.stand_ins
     opened.stand_in_for(methods)
     try:
@@ -354,14 +352,14 @@ def _is_for_a_map() -> bool:
 
 
 _deferring: set["_Opened"] = set()
-"""The imports whose scratch files must give way to the real ones at any of `_SHARING_EVENTS`."""
+"""The imports that have seen none of `_SHARING_EVENTS`. From the first on, they need the real files."""
 
 
 @functools.cache
 def _watch_sharing() -> None:
     def stop_deferring(*_: object) -> None:
-        while _deferring:
-            _deferring.pop().empty_deferred_files()
+        for opened in _deferring.copy():
+            opened.empty_deferred_files()
 
     add_audit_hook(_SHARING_EVENTS, stop_deferring)
 
@@ -407,7 +405,8 @@ class _Opened:
             self._check_not_gone(path, file)
             return real(file, mode, *args, **options)
         self._note_if_new(path)
-        if {"w", "b", "+"} <= set(mode):
+        claim = self._any_claim_on(path) if "w" in mode else None
+        if {"w", "b", "+"} <= set(mode) or (claim and claim.yields_to_commands):
             self._defer_emptying(path)
         elif {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`.
             self._stop_deferring(path)
@@ -511,6 +510,7 @@ class _Opened:
 
     def empty_deferred_files(self) -> None:
         """Each real file gets what the import has written so far, and takes the place of its scratch file."""
+        _deferring.discard(self)
         for path in self._deferred & self._scratch_files.keys():
             self._check_not_named(path)
             with self._scratch_files.pop(path) as scratch, io.BufferedWriter(io.FileIO(path, "w")) as file:
@@ -526,15 +526,16 @@ class _Opened:
             self.empty_deferred_files()
 
     def _defer_emptying(self, path: str) -> None:
-        if self._claim_on(path):
+        if self in _deferring and self._any_claim_on(path):
             self._begin_scratch_file(path)
             self._deferred.add(path)
-            _deferring.add(self)
-            _watch_sharing()
-        elif path in self._scratch_files:
+            return
+        self._check_not_named(path)
+        if path in self._scratch_files:
             self._scratch_files.pop(path).close()
 
     def finish(self) -> None:
+        refused = set() if self in _deferring else self._deferred & self._scratch_files.keys()
         _deferring.discard(self)
         held_back, self._held_back, self.thread, self.has_ended = self._held_back, [], None, True
         for path, scratch in self._scratch_files.items():
@@ -552,6 +553,8 @@ class _Opened:
                     _read_on_from(path, opened.fileno())
         for scratch in self._scratch_files.values():
             scratch.close()
+        for path in refused:  # The import may have caught that error, and gone on without its command.
+            self._check_not_named(path)
 
     def _begin_scratch_file(self, path: str) -> None:
         """An empty one, unless the real file is gone."""
@@ -588,6 +591,9 @@ class _Opened:
             self._claims[path] = None
 
     def _claim_on(self, path: str) -> _Claim | None:
+        return None if (claim := self._any_claim_on(path)) and claim.yields_to_commands else claim
+
+    def _any_claim_on(self, path: str) -> _Claim | None:
         if path not in self._claims and (status := _status_of(path)) is not None:
             is_plain = stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)
             is_own = path.startswith(tuple(self._own_folders))
