@@ -86,7 +86,7 @@ class Importer:
         if top not in self._places and top not in self._py_module_names:
             return self._find_edited(name, path)
         if name != top and top in self._places and (own := self._find_tasks_own(name)) is not None:
-            return first_texts.freeze(self._client, own) or own
+            return self._freeze(own) or own
         spec = self._find_in_parcels(name, list(sys.path if path is None else path), target)
         if spec is not None and (place := self._places.get(top)) is not None:
             _point_at_original(spec, place)
@@ -108,7 +108,11 @@ class Importer:
         else:
             return None
         is_local = spec and spec.origin and local.is_local(os.path.dirname(spec.origin))
-        return first_texts.freeze(self._client, spec) if spec and is_local else None
+        return self._freeze(spec) if spec and is_local else None
+
+    def _freeze(self, spec: ModuleSpec) -> ModuleSpec | None:
+        unsent.check_code(spec.origin or "")
+        return first_texts.freeze(self._client, spec)
 
     def _find_unsent(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
         source = self._unsent[top := name.partition(".")[0]]

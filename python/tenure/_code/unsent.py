@@ -498,6 +498,18 @@ def _check_reading(file: object) -> None:
     _compared[path] = outputs.stamp_of(path)
 
 
+def check_code(path: str) -> None:
+    """For a module in a folder that a task has put on `sys.path`."""
+    path = os.path.normpath(path)
+    is_in_a_checkout = any(_is_within(path, it) and _is_data(os.path.dirname(path), it) for it in _checkouts)
+    is_sent = is_in_a_checkout and any(_is_within(path, it) for it in cache.roots())
+    if _client is not None and is_in_a_checkout and not is_sent and _differs(_client, path, path):
+        raise UnsentDataError(
+            f"This task imports {path}, but {os.uname().nodename} has another checkout there, whose file "
+            "differs from the driver's. Put that folder on sys.path in the driver."
+        )
+
+
 def _check_relative_reading(file: object, frame: FrameType) -> None:
     """An import may have come before the move."""
     if _client is None or _current is None or not (path := _text(file)) or os.path.isabs(path):
