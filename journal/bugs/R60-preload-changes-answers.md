@@ -62,3 +62,8 @@ These tests had become weaker, and now assert that their first job has the prelo
 - The drivers of `test_preloaded_inputs`, `edited_in_place` and `was_reinstalled` did not import the module, and that of `has_the_file_that_it_reads` sent it.
 
 The tests of sent modules, and of generators that take a seed from the system, now pass because a fresh interpreter is used. That is the rule that they check.
+
+## Outcome
+
+Tried. Private variables were compared too. The `private` case passed, and so did `native-private` of [R83](R83-file-read-while-preloading.md#outcome). But no job kept the real libraries preloaded any more
+(`real_libraries_stay_preloaded` and `real_libraries_work_in_workers`), so `--preload` would do nothing for them. It was undone. It would not see a value inside an object either.

@@ -35,3 +35,7 @@ Observing Python's own calls was tried, and covers the libraries that check a pa
 Tried: what pandas, SciPy, scikit-learn, PyArrow, Dask and joblib read as they are imported does not cost them their preloading. Nothing was found.
 
 The tests of this fix were reviewed with those of [R60](R60-preload-changes-answers.md#review).
+
+## Outcome
+
+Tried. Comparing private variables mended `native-private`, and ended the preloading of the real libraries: see [R60](R60-preload-changes-answers.md#outcome). It was undone. Tracing system calls was not tried.

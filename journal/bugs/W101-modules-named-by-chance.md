@@ -1,4 +1,4 @@
-# W101: a task's worker emptied the driver's report (open in narrow cases)
+# W101: a task's worker emptied the driver's report (open)
 
 ## How it showed
 
@@ -76,3 +76,10 @@ The two costs are now [W135](W135-harmless-reads-of-an-import.md) and [W136](W13
 ## With patches
 
 [Patches](R41-routes-to-a-modules-setting.md#fix) have narrowed it. Tasks now have the changes that only a loaded object reads. What stays open is the module that was imported before tenure.
+
+## Outcome
+
+Tried. The case that is left needs a change before the import of tenure too: the script sets `config.RATE`, imports a module that copies it, imports tenure, and sets it again. A library's import of that module in a task has the source's rate.
+`has_what_the_module_took` in `tests/test_import_guards.py` shows that, and passes without the first change.
+
+Every number and string that such a module had computed was sent as the driver's. The rate was then right. But values that must be each worker's own were sent too: the module had the driver's process id, with no error, also in a program that changes nothing. It was undone.

@@ -1,4 +1,4 @@
-# W105: a worker's import draws other numbers, or adds to an environment variable twice (open in narrow cases)
+# W105: a worker's import draws other numbers, or adds to an environment variable twice (open)
 
 ## How it showed
 
@@ -59,3 +59,8 @@ A table of scenarios in such a module ignores the seed, as before the fix. The f
 With the analysis that [W131](W131-draws-that-calls-use-up.md) describes, a module kept the driver's draws if its generator, count or `global` seemed to have nothing to do with them.
 Of 22 programs that use draws up, and whose workers had each drawn their own, four now gave every worker the same numbers: a pool that is a default argument, a buffer that a helper fills in place,
 an order that is shuffled in place, and a generator with a constant seed that picks from a drawn pool. The analysis also took tables for streams, so all of it was removed.
+
+## Outcome
+
+Tried. The exemptions were deleted, so that every import of a seeded program had the driver's draws. `[W105]` passed. But workers then shared seeds, names and streams, with no error (`do_not_share_a_seed`), which is more of [W131](W131-draws-that-calls-use-up.md#outcome).
+It was undone. Nothing was built for the count in an environment variable.

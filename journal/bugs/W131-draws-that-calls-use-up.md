@@ -37,3 +37,7 @@ A reviewer wrote nine programs whose tasks only read a seeded table of scenarios
 - A method `get` that returns a scenario, beside `default_rng(int(os.environ.get("SEED", 1)))`.
 
 Names do not tell a table from a stream, and tables are far more common. So the old bug is the lesser one.
+
+## Outcome
+
+Tried. The rule was deleted, so that each worker's import drew afresh. `[W131]` passed. But a seeded table of scenarios then differed from the driver's, with no error (`draws_what_the_drivers_did`), which is [W105](W105-generators-and-variables-at-import.md#outcome) for every module. It was undone.

@@ -1,4 +1,4 @@
-# W134: a worker's import gets past the scratch file that stands for the caller's (partly open)
+# W134: a worker's import gets past the scratch file that stands for the caller's (open)
 
 ## How it showed
 
@@ -58,3 +58,15 @@ was overwritten by the heading, with no error. The first rows of a job come just
 Then `os.open`, `zipfile` and a shell's `>>` were made to add to the scratch file, and `os.stat` to give its size. Those cases passed. They were part of
 [a wider fix](W155-file-that-an-argument-names.md#a-wider-fix-and-the-review-that-undid-it) that gave wrong numbers, and were undone with it. The parts that rewrite no command are left to try alone.
 Undoing W91's fix would lose rows, which is worse than a repeated row.
+
+## Outcome
+
+Tried, and one case is fixed. During a worker's import, `os.stat` now gives the size of the scratch file, unless the real file has changed since that began, as native code would make it.
+The tests are `has_the_size_of_what_it_wrote_itself` and `reads_back[a size]`, which was `W134-size`. It costs a wrapper of `os.stat` for the rest of such an import.
+By reading, an import that adds a heading in native code only if the size is 0 now adds it twice, as one with no such test did already.
+
+For the rest, the rule itself was deleted: no scratch files, and no refusals. All five `W134` cases passed, and so did W302 and the four cases of W229.
+But the driver's rows were then lost, with no error, in the plainest programs: `leaves_the_drivers_rows[open-fixed]` and `[clear the folder-fixed]` had `head 3` for `head first 3`,
+and `resets_a_database[a helper]` had an empty table. That is worse and far more common, so the rule stays.
+
+Raising was not built. A worker sees only that the real file has changed during its import, which is also what the driver's first rows look like.

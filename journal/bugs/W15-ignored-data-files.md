@@ -1,4 +1,4 @@
-# W15: a task that asks for regular files passes over those that git ignores
+# W15: a task that asks for regular files passes over those that git ignores (open)
 
 ## How it showed
 
@@ -58,3 +58,8 @@ read its zeros, which is worse. `native_code_does_not_get_a_wrong_size` is expec
 which is mended. The test is `may_walk_and_list`.
 
 Another reviewer used such an entry in `match`, `Path`, `getsize`, `copytree` and fsspec's listing. All agreed with one process.
+
+## Outcome
+
+Tried. The rule was deleted, so that a package's ignored files travelled with it. `native_code_does_not_get_a_wrong_size` and `may_pack_its_package` passed.
+But an ignored file may be a secret, and it then reached every node (`takes_its_code_along_but_not_its_ignored_or_bulky_files`). It was undone.

@@ -1,4 +1,4 @@
-# W152: a module that reads the command line used its defaults in a task
+# W152: a module that reads the command line used its defaults in a task (open)
 
 ## How it showed
 
@@ -63,3 +63,8 @@ Six other programs that changed `sys.argv` after `init` were right.
 
 A fourth review kept that mend, after eleven programs with reloads. Three wrong ones are right, and two right ones are wrong (W304): a module that keeps an argument over a reload, and a pool that began before the reload
 and imports the module after it. A pool for each scenario is likelier than either. A call that follows a failed import took the driver 1.1 ms, against 0.5 ms, with 300 modules on a busy machine.
+
+## Outcome
+
+Tried. Workers were given no command line, which deletes the rule. `only_the_driver_has_the_file` passed. But `reads_the_command_line_has_the_scripts` then had the default for its parameter, with no error.
+What is left is an error that names the file, so the rule stays.

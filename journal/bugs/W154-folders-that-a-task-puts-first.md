@@ -1,4 +1,4 @@
-# W154: a task's own `sys.path.insert` still lost to the driver's module
+# W154: a task's own `sys.path.insert` still lost to the driver's module (open)
 
 ## How it showed
 
@@ -45,3 +45,10 @@ A module is now sent only if the node's folder lacks it and the driver has anoth
 So a node's old checkout still wins, and that case of `folder_beside_a_module` is expected to fail.
 
 Another reviewer ran three tasks on one machine: a `vendor` folder with a data file, one name from two folders in turn, and a relative entry beside a module that the driver had imported. All agreed with one process.
+
+## Outcome
+
+Tried, and the wrong answer is now an error. A module that a task finds in a folder which it has put on `sys.path` is compared with the driver's file, if that folder is in another checkout on the node (`check_code` in `_code/unsent.py`).
+If they differ, and no task has written it, the import raises `RuntimeError`, as the reading of a data file does. The test is `folder_that_a_task_adds` in `tests/test_old_checkouts.py`.
+
+It costs a question to the driver for each such import. A module that each machine keeps differently in such a folder is now refused. The driver's version is not sent, so that case of `folder_beside_a_module` is still expected to fail.

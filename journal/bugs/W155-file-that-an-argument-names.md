@@ -1,4 +1,4 @@
-# W155: a worker emptied the file that the driver's command line names
+# W155: a worker emptied the file that the driver's command line names (open)
 
 ## How it showed
 
@@ -72,3 +72,10 @@ A worker cannot tell who has shortened a file, or whether a command will read th
 
 Two fixes are left to try. One is to divert only `os.open`, and `"wb+"` for a file that is never mapped. No program broke that part, but it was not tried alone.
 The other is a private mount for each import, on machines that allow it.
+
+## Outcome
+
+Tried. A named file that an import opens with `"wb+"` and does not map is now protected, where the import was refused: see [W91](W91-imports-that-no-call-needs.md#outcome). Deleting the exemptions there did not mend `no_longer_emptied[W155]`, whose shell raises no event for its `>`.
+
+The refusal for SQLite was extended from the databases that an argument names to all that the driver shares. `W155-derived` passed, and the other four cases did not.
+But an import that only builds its own table again was refused (`build_a_table_again` in `tests/test_import_guards.py`). That program is right today, so it was undone.

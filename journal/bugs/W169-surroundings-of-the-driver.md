@@ -1,4 +1,4 @@
-# W169: tasks miss the driver's environment, directory and settings of libraries (partly open)
+# W169: tasks miss the driver's environment, directory and settings of libraries (open)
 
 ## How it showed
 
@@ -91,3 +91,10 @@ A formatter that the script sets can still be dropped: see [W305](W305-formatter
 
 A fourth review kept the rule about threads. A worker had no other thread after printing, logging, children, an Executor, `asyncio`, joblib's threads, NumPy, pandas or Polars. Dask's own scheduler leaves one, and later tasks of that worker meet W300.
 That needs a package that reads a relative path as it is imported. The old bug is worse and likelier: with `import pandas` in four threads, three read the old directory's file.
+
+## Outcome
+
+Tried. Three rules were deleted together: that a worker stays behind if its node lacks the directory, that an import's variables do not travel, and that neither do those of a function which tasks use too.
+`W169-import` and `W169-helper` passed, and `W169-directory` became an error. But a task then skipped a set-up that marks itself in a variable, with no error ("a set-up that notes itself"),
+and two right programs failed on a node that lacks the directory ("runs what reads nothing there" and "modules that move to their own folders"). It was undone.
+It did not touch `W169-format`, for which nothing was built.

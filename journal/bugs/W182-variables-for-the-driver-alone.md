@@ -44,3 +44,8 @@ None.
 The first change in the table was undone here. A program often keeps such a mark in the environment just so that other processes skip the work, and nothing tells that from a set-up
 which each process needs. The driver's rows were lost from the report. A method that assigned its parameter, and also compared the variable with a constant, replaced the
 caller's scenario with another. Both programs had been right. A skipped set-up is not clearly worse, nor more likely.
+
+## Outcome
+
+Tried. Besides the five attempts above, the rule was deleted, so that no variable of the driver's travelled. All five `W182` cases passed.
+But every task then had the base scenario, with no error ("each value, also in a child and a subprocess"). So the rule stays.

@@ -43,3 +43,8 @@ None.
 A module's cached function has the same fault. No small narrowing was found: the driver does not know what a cached function has read, and a task that stays behind is W169 again.
 
 A second review compared one process, the version before and both attempts. It found the programs above, and undid the attempts. To destroy results is worse than the bug.
+
+## Outcome
+
+Tried. Besides the two attempts above, the rule was deleted, so that tasks did not follow the driver. Both `W223` cases passed. But a task then read the old directory's file after a move, with no error
+("a module that moves as it is imported" had 2 for 1). That needs no cache, so the rule stays.

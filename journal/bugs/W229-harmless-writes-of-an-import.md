@@ -17,3 +17,9 @@ The worker cannot know that it would write the same bytes, or that nobody will a
 ## Tests
 
 `may_write_the_same_again` in `tests/test_files_of_imports.py` is expected to fail.
+
+## Outcome
+
+Tried, and one case is fixed. `numpy.savez` and other users of `"wb+"` now write to a scratch file ([W91](W91-imports-that-no-call-needs.md#outcome)), so `may_write_the_same_again[named]` passes.
+
+Deleting the refusals made the other three cases pass, and lost the driver's rows in a database with no error: see [W134](W134-scratch-files-of-an-import.md#outcome). It was undone.

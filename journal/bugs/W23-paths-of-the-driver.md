@@ -1,4 +1,4 @@
-# W23: a decorated function read its data from a node's old checkout
+# W23: a decorated function read its data from a node's old checkout (open)
 
 ## How it showed
 
@@ -76,3 +76,11 @@ opens it as a log and logs nothing. None can be told from native code that reads
 
 It only notifies, so it blocks no other process. It reported the same for root and for another user, and a full queue raised nothing, though opens after its 16,384 events are missed.
 Each watching worker adds about 1 µs to every open in those folders, by any process: 7 µs became 80 µs with 64 watchers. Only nodes with a checkout of their own pay that.
+
+## Outcome
+
+Tried. A path in an old checkout that a task's command names counted as read, as the task's own arguments do, unless the task had written it, or it was a log or a program.
+`subprocess_does_not_read_other_data` passed. But `may_read_an_equal_file` failed: its task runs `cat` on an old file, makes no use of that, and is right today.
+A worker sees the same command in both, and not what becomes of its output. So it was undone. It also missed a path that the command makes itself.
+
+Nothing was built for native code where fanotify is refused, or beyond 500 folders.

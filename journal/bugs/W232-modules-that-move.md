@@ -1,4 +1,4 @@
-# W232: a worker repeats a module's relative move (partly open)
+# W232: a worker repeats a module's relative move (open)
 
 ## How it showed
 
@@ -17,6 +17,8 @@ If its machine lacks the caller's directory, the module's own move lasts, as bef
 The same holds for an Executor's calls, if just one module has moved, and its import came after tenure's (`moving_imports` in `_call_settings.py`).
 
 ## What is left
+
+This section is older than [the outcome](#outcome), which has mended most of it.
 
 For tasks, an import that came before `init`. For an Executor, one that came before tenure's, which repeats an absolute move too, or two modules that move. For joblib and Dask, any.
 These are older than W169's fix.
@@ -50,3 +52,24 @@ None was worse than before, and nine that had failed or been wrong were right.
 
 A third review ran 17 more, and kept the narrowed fix: eight are now right, and one is now wrong (`W232-once`). That module moves only if an environment variable is unset, sets it, and reads a relative path.
 The worker has the variable, so it reads where the import began. A move with no such guard is likelier, and was as silently wrong.
+
+## Outcome
+
+Tried, and most cases are fixed. One rule replaces that for an Executor's single move: **a worker begins each import in the directory in which the caller's began, and returns afterwards** (`_import_folders.py`).
+An inner import's move lasts until the outer one ends. It holds for tasks, their children and an Executor, and for joblib and Dask if one of the job's modules has moved. It covers the job's modules and installed ones.
+It does not apply on a machine that lacks the caller's present directory, or to tasks with a `working_dir`, where a module's own move must last. Beside other threads, which would move along, it applies only to an Executor's import that moves anyway.
+
+The tests are in `tests/test_import_folders.py`. Five `W232` cases in `tests/test_drivers_surroundings.py` now pass, under names that say what they do.
+
+It costs nothing but a look at the directory, for each function's pickle and each installed module's import, unless the program has moved. If it has, the pickle lists the modules.
+With pandas, SciPy and scikit-learn imported before a move and `init`, a lambda's pickle grew from 0.5 to 6.9 kB, and from 0.5 to 0.8 ms (one run, on a busy machine).
+
+These are left:
+
+- An import that moves and also sets an environment variable is treated as before, since the variable may keep it from moving again. Leaving an Executor's such import in the present directory was tried.
+  `W232-once` passed, but a module with no such guard then moved twice (`also_sets_a_variable` in `tests/test_import_guards.py`).
+- Two modules call a function that moves only once, before `init`, and a task imports them in the other order. The one that moved in the driver then reads where it began (`in_another_order` in `tests/test_import_folders.py`).
+  With an absolute move that was right in a task, and wrong in an Executor already. The fix stays, since a script that moves between its imports and `init` is far more common, and was as silently wrong.
+- Nobody saw where an import before tenure's began.
+- By reading, a move that came before `init` is still repeated beside a task's other threads, and so is any beside those of joblib's or Dask's calls.
+- By reading, a module that reads a file before it imports one that moves reads it in the new directory, if its worker has imported the inner one already.

@@ -13,9 +13,13 @@ A module of the job's is imported in the directory of its import in the caller, 
 
 ## What was tried
 
-Nothing was built. Staying put beside threads, as installed packages do, would give the wrong file to a module that reads its settings as it is imported, which is common for a job's own.
-A fix is left to try: give the importing thread a directory of its own, with `unshare(CLONE_FS)`.
+Staying put beside threads, as installed packages do, would give the wrong file to a module that reads its settings as it is imported, which is common for a job's own.
 
 ## Tests
 
 The case `W301` in `tests/test_drivers_surroundings.py` is expected to fail.
+
+## Outcome
+
+Tried. The importing thread got a directory of its own, with `unshare(CLONE_FS)`. `W301` and `W300-thread` passed. But that cannot be taken back: the task's other threads no longer followed its own later `os.chdir`,
+with no error (`threads_follow_its_move` in `tests/test_import_guards.py`). It was undone.

@@ -14,8 +14,16 @@ What a reload has made counts as the module's state at import, so no variable se
 
 ## What was tried
 
-Tasks now follow a reload with other arguments, since [each command line has its own workers](R20-program-at-the-call.md). For a changed file, a fix is left to try: give calls other workers after each reload of a module that they can reach.
+Tasks now follow a reload with other arguments, since [each command line has its own workers](R20-program-at-the-call.md). For a changed file, see [the outcome](#outcome).
 
 ## Tests
 
 The other `W304` cases in `tests/test_files_of_imports.py` are expected to fail. `reloaded_for_each_command_line` passes.
+
+## Outcome
+
+Tried, and the case of a changed file is fixed. Calls carry the number of the driver's reloads (`_code/pins.py`), so tasks after a reload get new workers, which read the file again.
+The test is `follow_a_reload_that_has_read_another_file` in `tests/test_updating_imports.py`. Each reload now costs the start of workers.
+By reading, a new worker reads the file as it is then. So a call that still waits when the file changes again has the later contents, and so has a module that copied a value and was not reloaded.
+
+For the rest, workers were given the command line of the module's first import. `W304-kept` and `W304-older-pool` passed, but both cases of `reloaded_for_each_command_line` had the first scenario for all, with no error. It was undone.

@@ -1,4 +1,4 @@
-# W40: a task is told that a file of the driver's does not exist (partly open)
+# W40: a task is told that a file of the driver's does not exist (open)
 
 ## How it showed
 
@@ -95,3 +95,9 @@ A task that reads such a file itself now fails even if it needs none of its sett
 
 One case is missed, as before. A module reads the file into a global parser as it is imported, and tasks ask that parser with a fallback. They get the fallback, with no error.
 That is the case `parser` of `does_not_seem_absent`. No fix was tried for it.
+
+## Outcome
+
+Tried. The exemptions for hidden files and for libraries were deleted, and an import that missed a file of the driver's always failed its tasks, with no comparison of variables.
+The cases `hidden`, `library` and `parser` of `does_not_seem_absent` raised, and `defaults` was still silently wrong. But three right programs failed too:
+`import_may_miss_a_file`, `may_note_the_time` and `machines_own_logs_caches_and_outputs`. It was undone.

@@ -1,4 +1,4 @@
-# W91: a new worker emptied the caller's report
+# W91: a new worker emptied the caller's report (open)
 
 ## How it showed
 
@@ -75,3 +75,17 @@ No reading of source can see such code, or a library's, so it was undone. `may_g
 
 Maps, `os.open`, shell commands and imports that take a lock were also kept from emptying a file. That gave wrong numbers in right programs, and was undone.
 [W155](W155-file-that-an-argument-names.md#a-wider-fix-and-the-review-that-undid-it) has the programs, and what is left to try.
+
+## Outcome
+
+Tried, and two cases are fixed. The scratch file used to be ruled out by a guess: the mode `"wb+"`, since the file might be mapped, or the mere mention of a subprocess.
+Now such a file is a scratch file until the import really maps or locks a file, runs a command, forks or opens a database (`_SHARING_EVENTS` in `_open_files.py`).
+The real file then gets what the import has written, and from there on all is as before. So `zipfile`, `numpy.savez` and a command that is not run no longer empty the driver's file.
+
+The tests are in `tests/test_updating_imports.py`, and `no_longer_emptied[for updating]` and `[a command that is not run]`. Two tests in `tests/test_files_of_imports.py` opened a file "for a map" and never mapped it:
+`no_longer_emptied[W91-map]`, and `is_refused[for a map]`, which expected an error. Both now map it. Their old programs must now keep the driver's rows with no error, in `[for updating]` and `opened_for_updating[named]`.
+
+It costs a native audit hook in a worker that imports one of the job's modules. By reading, native code that goes on to add to such a file now has the faults of [W134](W134-scratch-files-of-an-import.md#outcome), as with `"wb"`.
+
+For the rest, the exemptions for commands, databases, locks and datasets were deleted. `W91-command` and `W91-lock` passed. But a command then read the driver's file and not the import's (`own_work[a command]`, 77777 for 2),
+a dataset had its rows twice, and two processes took the same slot (`has_the_real_files_of`). None gave an error, so it was undone. Nothing more was tried for the shared log.

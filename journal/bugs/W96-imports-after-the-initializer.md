@@ -65,3 +65,8 @@ An independent attack found that a table of 200,000 rows of lists cost each work
 containers inside it is now left as it is, as before. The test is `does_not_copy_each_row`.
 
 A second attack changed a large array, dict and list in the initializer, before an import that reads them. All three gave the standard pool's answers.
+
+## Outcome
+
+Tried. A pool's worker imported all of the caller's modules before the initializer, as a fork has them. `[W96]` passed. But a module that no call needs then emptied the driver's file with a command, with no error
+(`module_that_no_call_needs` in `tests/test_import_guards.py`). That loses results, so it was undone.
