@@ -120,12 +120,13 @@ def test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm(site
     (node,) = site.add_nodes()
     site.write("home/job/imported_late.py")
     driver = site.start("""
-        import signal, subprocess
+        import signal, subprocess, threading
 
-        @tenure.remote(timeout=1, max_retries=0)
+        @tenure.remote(max_retries=0)
         def stall_the_driver_and_import(driver):
             os.kill(driver, signal.SIGSTOP)
-            signal.alarm(1)  # Its limit leaves this wait out, but gives it a worker that owns nothing.
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)  # Its node then inherits what it owns.
+            threading.Timer(1, os.kill, [os.getpid(), signal.SIGTERM]).start()
             __import__("imported_late")
 
         (lent,) = run(lambda: [tenure.put(7)])

@@ -25,4 +25,4 @@ A limit therefore does not end a task while its driver cannot answer it. The wai
 
 They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.
 
-`test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm` used this bug to end its worker. An alarm now ends it after the same second, and its assertions are unchanged.
+`test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm` used this bug to end its worker. SIGTERM now ends it after the same second, which also leaves its table to its node, and its assertions are unchanged.
