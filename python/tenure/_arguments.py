@@ -87,9 +87,10 @@ class Script:
             if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
                 self._covered[name], self.namespace[name] = self.namespace[name], table
 
-    def note_links(self, links: list[tuple[_twins.Path, object]]) -> None:
+    def note_links(self, links: list[_twins.Link]) -> None:
         if _classes.running is not None and not _classes.running.has_started:
-            self._links += ((path, copy, self.is_loading_arguments) for path, copy in links)
+            links = [it for it in links if not _twins.is_replaced(self.namespace, it)]
+            self._links += ((path, copy, self.is_loading_arguments) for path, copy, _ in links)
 
     def unite(self, classes: Iterable[type]) -> None:
         """The task's inputs have been loaded, with these classes."""
@@ -356,10 +357,11 @@ def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:
         links = search.links_of([it for name, it in state[1].items() if name[:2] != "__"])
     if not links:
         return reduced
-    return make, arguments, (setter, state, links, _classes.running is None), None, None, set_state_and_links
+    sent = _twins.of_a_put(links) if _put_globals.is_in_drivers_put() else [(*it, None) for it in links]
+    return make, arguments, (setter, state, sent, _classes.running is None), None, None, set_state_and_links
 
 
-def set_state_and_links(code: Any, whole: tuple[Any, Any, list[tuple[_twins.Path, object]], bool]) -> None:
+def set_state_and_links(code: Any, whole: tuple[Any, Any, list[_twins.Link], bool]) -> None:
     setter, state, links, is_drivers = whole
     setter(code, state)
     if current is not None and (is_drivers or current.is_loading_arguments):

@@ -87,6 +87,7 @@ class _TaskPickler(FunctionPickler):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
             _twins.mentioned.update(names)
+            values.update(_twins.addresses(obj.__globals__, names))
             self.script_values += map(obj.__globals__.get, names)
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy

@@ -16,6 +16,8 @@ from tenure import _classes, _globals
 
 Path = tuple[Any, ...]
 """The name of a global, and then keys, attributes and positions."""
+Link = tuple[Path, object, int | None]
+"""A place, the object there, and for a `put` that object's address in the driver."""
 Twins = dict[int, object]
 """The task's objects, by the ids of their copies."""
 
@@ -28,6 +30,9 @@ _Slot = tuple[object, Callable[[Any], object]]
 
 mentioned: set[str] = set()
 """The script's globals that the functions of this process's calls have mentioned."""
+kept_by_puts: dict[str, set[Path]] = {}
+"""By their globals, the places of the objects that the code in the driver's `put` values keeps."""
+_ADDRESS = "__tenure_address__"
 
 
 # The caller's side
@@ -98,6 +103,20 @@ def _links_into(name: str, whole: object, ids: set[int]) -> Iterator[tuple[Path,
                 yield path, value
 
 
+def of_a_put(links: list[tuple[Path, object]]) -> list[Link]:
+    for path, _ in links:
+        kept_by_puts.setdefault(path[0], set()).add(path)
+    return [(path, it, id(it)) for path, it in links]
+
+
+def addresses(namespace: _globals.Namespace, names: Iterable[str]) -> dict[str, object]:
+    """Globals that tell a task which objects the driver has in those places now. A task passes them on."""
+    if _classes.running is not None:
+        return {name: it for name, it in namespace.copy().items() if str(name).startswith(_ADDRESS)}
+    paths = (path for name in names for path in kept_by_puts.get(name, set()).copy())
+    return dict(sorted((f"{_ADDRESS}{path!r}", id(find(namespace, path))) for path in paths))
+
+
 def kept_by(function: FunctionType) -> list[object]:
     """Apart from its globals."""
     cells = (value for value, _ in _cells_of(function))
@@ -116,6 +135,12 @@ def find(namespace: _globals.Namespace, path: Path) -> object:
         else:
             value = dict.get(table, key) if (table := _table_of(value)) is not None else None
     return value
+
+
+def is_replaced(namespace: _globals.Namespace, link: Link) -> bool:
+    """Whether the driver has put another object in that place since the `put`. It may well be equal."""
+    path, _, address = link
+    return address is not None and namespace.get(f"{_ADDRESS}{path!r}", address) != address
 
 
 def stays_in_place(namespace: _globals.Namespace, path: Path) -> bool:

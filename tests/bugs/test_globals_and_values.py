@@ -1,0 +1,51 @@
+"""What a task has of the script's globals, and of values that are more than their contents."""
+
+import textwrap
+
+import pytest
+
+PRELUDE = """
+import os
+import tenure
+
+os.chdir(os.path.dirname(__file__))
+tenure.init(num_cpus=1, object_store_memory=64 << 20)
+
+def call(function, *args):
+    return tenure.get(tenure.remote(function).remote(*args))
+
+def in_a_pool(function, *args):
+    with tenure.Executor(1) as pool:
+        return pool.submit(function, *args).result()
+"""
+
+
+@pytest.fixture
+def run(script):
+    """Returns the words that the program prints."""
+
+    def run(source: str) -> list[str]:
+        (program := script(PRELUDE + textwrap.dedent(source))).succeed()
+        return program.stdout.split()
+
+    return run
+
+
+def test_a_put_shares_a_part_of_a_global_only_while_the_script_has_it_in_that_place(run):
+    answers = run("""
+        MARKET = {"curve": (first := {"rate": 1})}
+
+        @tenure.remote
+        def bump(read):
+            MARKET["curve"]["rate"] += 1
+            rate = read()
+            MARKET["curve"]["rate"] -= 1
+            return rate
+
+        parent = tenure.remote(lambda reads: tenure.get(bump.remote(reads[0])))
+        tenure.get(bump.remote(int))
+        read = tenure.put(lambda curve=first: curve["rate"])
+        for MARKET["curve"] in (first, {"rate": 1}, first):
+            print(*tenure.get([bump.remote(read), parent.remote([read])]))
+    """)
+    assert answers == ["2", "2", "1", "1", "2", "2"]
