@@ -81,6 +81,7 @@ class _TaskPickler(FunctionPickler):
         if home is not None:
             for name in [name for name, it in values.items() if _heap.is_unused_generator(it)]:
                 del values[name]  # The worker has its own.
+            values.update(_globals.in_defaults(obj) | values)
             arguments = (home, _classes.running is not None, *arguments)
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):

@@ -49,3 +49,24 @@ def test_a_put_shares_a_part_of_a_global_only_while_the_script_has_it_in_that_pl
             print(*tenure.get([bump.remote(read), parent.remote([read])]))
     """)
     assert answers == ["2", "2", "1", "1", "2", "2"]
+
+
+def test_an_installed_packages_helper_sees_a_change_through_its_tasks_default(site):
+    module = """
+        import tenure
+        CURVE = {"rate": 1}
+        def rate(): return CURVE["rate"]
+        @tenure.remote
+        def bumped(*, curve=CURVE):
+            curve["rate"] += 10
+            bumped, curve["rate"] = rate(), curve["rate"] - 10
+            return bumped
+    """
+    for machine in ("driver", "node"):
+        site.write(f"{machine}/site-packages/pricing.py", module)
+    site.add_nodes()
+    driver = site.start("""
+        import pricing
+        report([tenure.get(pricing.bumped.remote()) for pricing.CURVE["rate"] in (1, 2, 1)])
+        """)
+    assert driver.read() == [11, 12, 11], driver.output()
