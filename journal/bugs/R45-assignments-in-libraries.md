@@ -1,4 +1,4 @@
-# R45: an assignment in a library does not travel from a notebook or an alias (open)
+# R45: an assignment in a library does not travel from a notebook or an alias
 
 Found by a tester, in the review of e9aff426.
 
@@ -31,5 +31,10 @@ They are in `test_client.py`. `pytest tests/bugs -k "has_assigned_in_a_library o
 
 Under `ipython job.py` and `%run -i`, the file's assignments no longer travelled, since only the cells were read. That was a regression, and now the file is read too.
 
-An annotated alias has been mended since. Still open: an alias whose name was bound to another part of a library before, and a star import of a library that is first imported after a call.
-A name has only one meaning in `_assigned_by`, and its result is cached. The tests are `file_that_ipython_runs` and `through_an_alias`, in `tests/bugs/test_waits_and_drains.py`.
+An annotated alias has been mended since. Two more were found: an alias whose name was bound to another part of a library before, and a star import of a library that is first imported after a call.
+A name had only one meaning in `_assigned_by`, and its result was cached. The tests are `file_that_ipython_runs` and `through_an_alias`, in `tests/bugs/test_waits_and_drains.py`.
+
+## Outcome
+
+Fixed. An assignment now counts for the latest binding of its name before it, as well as for the first. The script is read again once the module of a star import has been imported, or has gained names.
+Both cases of `through_an_alias` pass. A call of a script with a star import costs one more look at that module's size.

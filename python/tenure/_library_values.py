@@ -43,6 +43,9 @@ Values = dict[Place, object]
 _Values = dict[str, list[tuple[_Path, object]]]
 """By module."""
 
+_starred: dict[str, int] = {}
+"""How many names each module of a star import had when the script was read. That import may come later."""
+
 
 def of_this_process() -> list[Callable[[], object]]:
     """Calls that set them in another."""
@@ -57,6 +60,8 @@ def now() -> Values:
     """Every call asks, and most scripts assign nothing."""
     values: Values = {}
     script = script_globals()
+    if _starred and any(_count_names(module) != count for module, count in _starred.copy().items()):
+        _assigned_by_script.cache_clear()
     assigned = _assigned_by_script(script.get("__file__"), len(script.get("_ih", ())))
     for path, is_only_reset in assigned.items():
         module, rest = place = _split(path)
@@ -86,9 +91,14 @@ def inside(cached: object) -> list[tuple[_Path, object]]:
 @functools.lru_cache(maxsize=1)
 def _assigned_by_script(file: object, cells: int) -> dict[_Path, bool]:
     """The arguments only key the cache. A notebook has more cells after each that it runs."""
+    _starred.clear()
     with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
         paths = _assigned_by(sources_of_the_script())
     return {it: paths[it] for it in paths if _CALL in it or it[0] not in _LEFT_OUT}
+
+
+def _count_names(module: str) -> int:
+    return len(getattr(sys.modules.get(module), "__dict__", ()))
 
 
 def _is_read_by_an_import(path: _Path) -> bool:
@@ -121,25 +131,35 @@ def _assigned_by(sources: list[str | bytes]) -> dict[_Path, bool]:
 
     A function's are left out. A worker may run it too, and a flag would tell it that its work is done.
     """
-    nodes = [it for source in sources for it in _outside_functions(source, other_than="main")]
+    by_source = [_outside_functions(source, other_than="main") for source in sources]
+    nodes = [it for each in by_source for it in each]
     imported = dict(name for node in nodes for name in _names_bound_by(node))
     for node in nodes:
-        match node:
-            case ast.Assign([ast.Name(alias), *_], value) | ast.AnnAssign(
-                ast.Name(alias), _, ast.expr() as value
-            ):
-                if path := _path_of(value, imported):
-                    imported.setdefault(alias, path)
-    targets = (
-        it for it in nodes if isinstance(it, ast.Attribute | ast.Subscript) and type(it.ctx) is ast.Store
-    )
+        for alias, path in _aliases_bound_by(node, imported):
+            imported.setdefault(alias, path)
     constants = (it for it in nodes if isinstance(it, ast.Assign) and isinstance(it.value, ast.Constant))
     resets = {target for it in constants if vars(it.value)["value"] is False for target in it.targets}
     found: dict[_Path, bool] = {}
-    for target in targets:
-        if path := _path_of(target, imported):
-            found[path] = found.get(path, True) and target in resets
+    latest = imported.copy()  # A name may be bound again. The first meaning counts too, as in a branch.
+    for node in (it for each in by_source for it in sorted(each, key=_position_of)):
+        latest.update([*_names_bound_by(node), *_aliases_bound_by(node, latest)])
+        if isinstance(node, ast.Attribute | ast.Subscript) and type(node.ctx) is ast.Store:
+            for path in filter(None, (_path_of(node, imported), _path_of(node, latest))):
+                found[path] = found.get(path, True) and node in resets
     return found
+
+
+def _position_of(node: ast.AST) -> tuple[int, int]:
+    return getattr(node, "lineno", 0), getattr(node, "col_offset", 0)
+
+
+def _aliases_bound_by(node: ast.AST, known: dict[str, _Path]) -> Iterator[tuple[str, _Path]]:
+    match node:
+        case ast.Assign([ast.Name(alias), *_], value) | ast.AnnAssign(
+            ast.Name(alias), _, ast.expr() as value
+        ):
+            if path := _path_of(value, known):
+                yield alias, path
 
 
 def _names_bound_by(node: ast.AST) -> Iterator[tuple[str, _Path]]:
@@ -149,6 +169,8 @@ def _names_bound_by(node: ast.AST) -> Iterator[tuple[str, _Path]]:
             yield (it.asname, parts) if it.asname else (parts[0], parts[:1])
     elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
         names = {it.asname or it.name: it.name for it in node.names}
+        if "*" in names:
+            _starred[node.module] = _count_names(node.module)
         if names.pop("*", None) and (module := sys.modules.get(node.module)) is not None:
             names = {it: it for it in getattr(module, "__all__", None) or list(vars(module)) if it[:1] != "_"}
         yield from ((name, (*node.module.split("."), it)) for name, it in names.items())
