@@ -1,4 +1,4 @@
-# R114: An Executor's worker keeps a variable that the script has deleted or set back to its base's value (open)
+# R114: An Executor's worker keeps a variable that the script has deleted or set back to its base's value
 
 Found by a tester, in the review of fb957a63.
 
@@ -27,5 +27,10 @@ In `test_client_programs.py`. `pytest tests/bugs -k "has_undone_a_bump"` runs th
 
 A loop that assigns a global, submits and deletes it was right with one worker and with three, and so was a global that only the initializer had brought.
 
-**A regression is open.** A call keeps a function in its worker, the script deletes a global that this reads, and a later call that uses the function raises `NameError`. The standard pool and the earlier build go on.
-The test is `script_then_deletes` in `tests/bugs/test_small_mends.py`. A worker could delete only the names that the call's own code mentions.
+**A regression was found.** A call keeps a function in its worker, the script deletes a global that this reads, and a later call that uses the function raises `NameError`. The standard pool and the earlier build go on.
+The test is `script_then_deletes` in `tests/bugs/test_small_mends.py`.
+
+## Outcome
+
+Fixed. A call lists a deleted global only if its own code mentions that name, or may look names up as `globals()` does. So a function that a worker has kept goes on with the old value, as in the standard pool.
+The tests are `script_then_deletes`, and `misses_a_deleted_global` in `tests/bugs/test_globals_and_values.py`, which guards the first fix.

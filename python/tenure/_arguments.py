@@ -256,7 +256,7 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
 @functools.lru_cache(maxsize=4096)
 def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
     """`None` unless the code uses that global only as in `MARKET["rate"]` or `MARKET.rate`."""
-    if any(name in _names_in(it) for it in defined_in(code)):
+    if any(name in names_in(it) for it in defined_in(code)):
         return None
     steps, keys = steps_of(code), []
     for step, key, last in zip(steps, steps[1:], [*steps[2:], steps[-1]], strict=False):
@@ -307,8 +307,8 @@ def _methods_in(attributes: Mapping[str, Any]) -> Iterator[tuple[str, FunctionTy
             yield name, function
 
 
-def _names_in(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(_names_in(it) for it in code.co_consts if type(it) is CodeType))
+def names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(names_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
 def _with_helpers(methods: list[tuple[str, FunctionType]], names: set[str]) -> list[FunctionType]:
@@ -317,7 +317,7 @@ def _with_helpers(methods: list[tuple[str, FunctionType]], names: set[str]) -> l
     while new := [it for name, it in methods if name in names and it not in found]:
         found |= dict.fromkeys(new)
         for function in new:
-            names |= (mentioned := _names_in(function.__code__))
+            names |= (mentioned := names_in(function.__code__))
             values = ((name, function.__globals__.get(name)) for name in mentioned)
             methods += (
                 (name, it)

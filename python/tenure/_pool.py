@@ -121,7 +121,7 @@ class Pool:
                 return Deferred(obj.value, pickler).__reduce__()
             return reducer and reducer(obj)
 
-        script, mentions = self._script, _script.Mentions({}, [])
+        script, mentions = self._script, _script.Mentions({}, [], [])
         if script is None:
             pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
         else:
@@ -144,7 +144,7 @@ class Pool:
         """A function that the script has registered in a module shares its globals with the calls."""
         if self._script is None:
             return None, Deferred(value, CallPickler)
-        mentions = _script.Mentions({}, [])
+        mentions = _script.Mentions({}, [], [])
         packed = Deferred(value, functools.partial(_script.ArgumentPickler, self._script, mentions))
         return self._script.describe(mentions), packed
 

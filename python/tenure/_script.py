@@ -27,7 +27,17 @@ from weakref import WeakValueDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _pickling, _process, _quoted, _script_copy, _twins, _wrappers
+from tenure import (
+    _arguments,
+    _classes,
+    _globals,
+    _pickling,
+    _process,
+    _quoted,
+    _script_copy,
+    _twins,
+    _wrappers,
+)
 from tenure._code import local
 from tenure._results import put
 from tenure._script_copy import Parcel, State, fingerprint
@@ -126,17 +136,19 @@ class Script:
             walk = self._walk(mentions)
         state = walk.state()
         absent = self._variables.keys() - {it[:2] for it in state.variables}
-        deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it))
+        deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
         return state._replace(deleted=tuple(sorted(deleted)))
 
-    def _is_deleted(self, key: int, name: str) -> bool:
+    def _is_deleted(self, key: int, name: str, functions: list[FunctionType]) -> bool:
+        """A global only if the call's code may read it. A function that a worker has kept may need it."""
         holder = self._holders[key][0]
-        return isinstance(holder, dict | type) and name not in (
-            holder if isinstance(holder, dict) else vars(holder)
-        )
+        if not isinstance(holder, dict):
+            return isinstance(holder, type) and name not in vars(holder)
+        return name not in holder and any(_may_read(it.__code__, name) for it in functions)
 
     def _walk(self, mentions: "Mentions") -> "_Walk":
         walk = _Walk(self)
+        walk.functions += mentions.functions
         for holder in mentions.holders.values():
             walk.visit_holder(holder)
         for namespace, name in mentions.globals_:
@@ -227,6 +239,7 @@ class _Walk:
     def __init__(self, script: Script) -> None:
         self._script = script
         self.pieces: list[_Piece] = []
+        self.functions: list[FunctionType] = []
         self._state = State({}, {}, [], [], {})
         self._seen: set[tuple[int, str]] = set()
         self._constants: list[tuple[int, str, int, int]] = []
@@ -242,6 +255,8 @@ class _Walk:
             recipe = self._script.recipe_for(holder)
             self._state.holders[id(holder)] = recipe.number
             self.visit_piece(recipe)
+            if isinstance(holder, FunctionType):
+                self.functions.append(holder)
             if isinstance(holder, type) and not isinstance(holder, enum.EnumType):
                 self._state.classes.append(id(holder))
             if isinstance(holder, type):
@@ -324,6 +339,11 @@ def _globals_of(function: FunctionType) -> list[str]:
         others = [name for name in namespace.copy() if not name.startswith("__") and name not in names]
         names += [name for name in others if _can_be_sent(namespace.get(name))]
     return [name for name in names if name in namespace]
+
+
+@functools.lru_cache(maxsize=4096)
+def _may_read(code: CodeType, name: str) -> bool:
+    return name in _arguments.names_in(code) or _looks_names_up(code)
 
 
 def _looks_names_up(code: CodeType) -> bool:
@@ -424,9 +444,10 @@ class _HolderPickler(CallPickler):
 
 
 class Mentions(NamedTuple):
-    """The holders that a call refers to, and the globals that its lambdas and closures use."""
+    """The holders that a call refers to, its lambdas and closures, and the globals that those use."""
 
     holders: dict[int, object]
+    functions: list[FunctionType]
     globals_: list[tuple[Any, str]]
 
 
@@ -436,11 +457,13 @@ class ArgumentPickler(_HolderPickler):
     def __init__(self, script: Script, mentions: Mentions, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
+        self._functions = mentions.functions
 
     def reducer_override(self, obj: Any) -> Any:
         if not isinstance(obj, FunctionType) or not _is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
         make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
+        self._functions.append(obj)
         self._globals += ((obj.__globals__, name) for name in _globals_of(obj))
         state = attributes, {**slots, "__globals__": {}}
         return make, (code, _Reference(obj.__globals__), *rest), state, *setter

@@ -70,3 +70,24 @@ def test_an_installed_packages_helper_sees_a_change_through_its_tasks_default(si
         report([tenure.get(pricing.bumped.remote()) for pricing.CURVE["rate"] in (1, 2, 1)])
         """)
     assert driver.read() == [11, 12, 11], driver.output()
+
+
+def test_an_executors_call_misses_a_deleted_global_however_it_reads_that(run):
+    answers = run("""
+        def by_name(name):
+            return globals().get(name, 0)
+
+        def guarded(read):
+            try:
+                return read()
+            except NameError:
+                return 0
+
+        with tenure.Executor(1) as pool:
+            for arguments in ((by_name, "SHOCK"), (guarded, lambda: [SHOCK for _ in "a"][0])):
+                SHOCK = 1
+                print(pool.submit(*arguments).result())
+                del SHOCK
+                print(pool.submit(*arguments).result())
+    """)
+    assert answers == ["1", "0", "1", "0"]
