@@ -1,4 +1,4 @@
-# R115: `numpy.nan` in a global becomes another object, and a dict that is its own `__dict__` becomes two (open)
+# R115: `numpy.nan` in a global becomes another object, and a dict that is its own `__dict__` becomes two
 
 Found by a tester, in the review of fb957a63.
 
@@ -18,13 +18,20 @@ Files and lines are those of fb957a63.
 
 The dict is fixed: `_mappings.reduce` now takes every dict of the job's class that can have attributes.
 
-None has been tried for `numpy.nan`. `pickle` asks no reducer about a float, so it takes a `persistent_id`, which would be called for every object.
+For `numpy.nan`, see the outcome below.
 
 ## Tests
 
-The cases of R115 in `tests/bugs/open.txt`, from `test_client_programs.py`. `pytest --runxfail tests/bugs -k "still_numpys_nan or own_dict_of_attributes"` runs those and their controls.
+They are in `test_client_programs.py`. `pytest tests/bugs -k "still_numpys_nan or own_dict_of_attributes"` runs those and their controls.
 
 ## Review
 
 Mended: every dict of the job's class went through `_mappings.reduce`. That made a `put` of many three times as slow, and a trie of 300 levels could no longer be sent
 (`nest_as_deep` in `tests/bugs/test_pinned_programs_and_classes.py`). One with no `__setitem__` now does so only if it is its own `__dict__`.
+
+## Outcome
+
+Fixed. In a global, `numpy.nan` and `math.nan` now go by their names. An Executor's variables had a `persistent_id` already. A task's function is pickled once more with one, but only if its first pickle has a NaN.
+That is its cost, with a Python call for each object in such a function. In an argument or a result, a NaN is still another object, as in a process pool.
+
+The tests are `still_numpys_nan`, and `each_nan` in `tests/bugs/test_globals_and_values.py`.

@@ -1,4 +1,4 @@
-"""Two ways in which an ordinary pickle of a script's object would differ from the original."""
+"""Ways in which an ordinary pickle of a script's object would differ from the original."""
 
 import copyreg
 import functools
@@ -37,6 +37,11 @@ def _always_makes_one(code: CodeType) -> bool:
     has_choice = code.co_exceptiontable or any(it.is_jump_target for it in steps)
     effects = sum(it.opname in ("CALL", "CALL_FUNCTION_EX", "STORE_SUBSCR") for it in steps)
     return "__new__" in code.co_names and not has_choice and effects == 1 + ("super" in code.co_names)
+
+
+def home_of_nan(value: object) -> str | None:
+    """The module whose `nan` it is. That equals nothing, so `in` and a dict would not find a copy."""
+    return next((it for it in ("math", "numpy") if value is getattr(sys.modules.get(it), "nan", None)), None)
 
 
 def slices_among(values: Iterable[Any], memo: Callable[[], Container[int]]) -> set[int]:

@@ -31,6 +31,7 @@ from tenure import (
     _arguments,
     _classes,
     _globals,
+    _originals,
     _pickling,
     _process,
     _quoted,
@@ -528,8 +529,10 @@ class _PiecePickler(_HolderPickler):
         """A later call may use any of them."""
         return set(map(id, vars(sys.modules["__main__"]).copy().values()))
 
-    def persistent_id(self, obj: object) -> tuple[int, int] | None:
-        """Unlike `reducer_override`, this is shown dicts and lists too."""
+    def persistent_id(self, obj: object) -> tuple[int, int] | str | None:
+        """Unlike `reducer_override`, this is shown dicts, lists and floats too."""
+        if type(obj) is float and obj != obj:
+            return _originals.home_of_nan(obj)
         piece, key = self._piece, id(obj)
         if type(obj) in _ATOMS or key in piece.positions or obj is piece.objects or not _has_identity(obj):
             return None

@@ -422,7 +422,9 @@ class _Unpickler(pickle.Unpickler):
         found = super().find_class(module, name)
         return self._handles.__getitem__ if found is _native.handle_at else found
 
-    def persistent_load(self, place: tuple[int, int]) -> object:
+    def persistent_load(self, place: tuple[int, int] | str) -> object:
+        if isinstance(place, str):  # See `home_of_nan`.
+            return importlib.import_module(place).nan
         return self._needs[place[0]].objects[place[1]]
 
 

@@ -1,6 +1,8 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
+import importlib
 import io
+import math
 import operator
 import pickle
 import weakref
@@ -40,6 +42,8 @@ from tenure._watch import Watch, let_go_soon
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
+
+_PICKLED_NAN = pickle.dumps(math.nan, 1).removesuffix(pickle.STOP)
 
 
 class _TaskPickler(FunctionPickler):
@@ -93,6 +97,26 @@ class _TaskPickler(FunctionPickler):
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy
         return make, arguments, state, *rest
+
+
+class _NanKeepingPickler(_TaskPickler):
+    """Only `persistent_id` is shown floats. It is slow, so this is used only where there is a NaN."""
+
+    is_past_the_steps = False
+    """A step must not import NumPy, since the environment is yet to be set."""
+
+    def persistent_id(self, obj: object) -> str | None:
+        is_nan = type(obj) is float and obj != obj
+        return _originals.home_of_nan(obj) if is_nan and self.is_past_the_steps else None
+
+
+class _NanUnpickler(pickle.Unpickler):
+    def persistent_load(self, module: str) -> object:
+        return importlib.import_module(module).nan
+
+
+def _load_with_nans(pickled: bytes) -> object:
+    return _NanUnpickler(io.BytesIO(pickled)).load()
 
 
 class CopyPickler(_TaskPickler, _PicklerWithoutGenerators):
@@ -246,8 +270,14 @@ def _dump(sending: Sending, is_watched: bool) -> Pickled:
         sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
     # Only that first pickle shows what the function can reach.
     steps = _first_steps(sending, pickler) if sending.has_changes else []
-    if (slices := _originals.slices_among(pickler.script_values, pickler.memo.copy)) or steps:
-        handles = _dump_after(steps, function, slices, file := io.BytesIO(), sending.watch)
+    slices = _originals.slices_among(pickler.script_values, pickler.memo.copy)
+    has_nan = sending.has_changes and _PICKLED_NAN in file.getvalue()
+    if slices or steps or has_nan:
+        pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
+        pickler.slices = slices
+        handles = _dump_after(steps, function, pickler, file, sending.watch)
+    if has_nan:
+        file = io.BytesIO(pickle.dumps(_Loads(_load_with_nans, file.getvalue()), protocol=5))
     if (code := sender.current) is not None:
         code.note_function()
     return file.getvalue(), [], handles
@@ -311,11 +341,10 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
 
 
 def _dump_after(
-    steps: list[object], function: object, slices: set[int], file: io.BytesIO, watch: Watch
+    steps: list[object], function: object, pickler: _TaskPickler, file: io.BytesIO, watch: Watch
 ) -> list[ObjectRef[Any]]:
     """Writes one pickle, which loads and discards each step, and then loads the function."""
-    pickler = _TaskPickler(file, protocol=5)
-    pickler.handles, pickler.slices = {}, slices
+    pickler.handles = {}
     for step in steps:
         pickler.dump(step)
         file.seek(-len(pickle.STOP), io.SEEK_CUR)
@@ -326,6 +355,8 @@ def _dump_after(
         if type(step) is _Loads and step.function is _globals.unite:
             memo[id(step.args[0])] = memo[id(step)][0], step.args[0]
     pickler.memo = memo
+    if isinstance(pickler, _NanKeepingPickler):
+        pickler.is_past_the_steps = True
     pickler.dump(function)
     _confirm_globals(pickler, watch)
     return list(pickler.handles)

@@ -91,3 +91,15 @@ def test_an_executors_call_misses_a_deleted_global_however_it_reads_that(run):
                 print(pool.submit(*arguments).result())
     """)
     assert answers == ["1", "0", "1", "0"]
+
+
+@pytest.mark.parametrize("way", ["call", "in_a_pool"])
+def test_each_nan_in_a_global_is_the_one_that_the_script_has(run, way):
+    answers = run(f"""
+        import math, numpy
+
+        NAMES = {{math.nan: "math", numpy.nan: "numpy", float("nan"): "other"}}
+        CURVE = tenure.put(5)
+        print(*{way}(lambda: [NAMES.get(math.nan), NAMES.get(numpy.nan), len(NAMES), tenure.get(CURVE)]))
+    """)
+    assert answers == ["math", "numpy", "3", "5"]
