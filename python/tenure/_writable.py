@@ -62,7 +62,17 @@ class CallPickler(GuardingPickler):
     def reducer_override(self, obj: Any) -> Any:
         if self._reducer is not None and (reduced := self._reducer(obj)) is not None:
             return reduced
+        if issubclass(type(obj), getattr(sys.modules.get("multiprocessing.managers"), "BaseProxy", ())):
+            return _reduce_proxy(obj)
         return super().reducer_override(obj)
+
+
+def _reduce_proxy(proxy: Any) -> Any:
+    """A manager asks for its key, which a child of `multiprocessing` would have inherited."""
+    match reduced := proxy.__reduce__():
+        case make, (kind, token, serializer, dict(options)):
+            return make, (kind, token, serializer, options | {"authkey": bytes(proxy._authkey)})
+    return reduced
 
 
 def writes_to_shared_memory(value: Any) -> bool:
