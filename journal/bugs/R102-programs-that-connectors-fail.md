@@ -14,8 +14,16 @@ Files and lines are those of e9aff426.
 
 ## Fix
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+- A manager's proxy in a pool's call now carries that manager's key (`_writable.py`). The key crosses the network with the call. The manager must still be within the worker's reach.
+- `tenure.dask` selects Dask's shuffle with tasks, which takes only functions. It now wraps that shuffle, to turn a key into one (`_dask_operations.py`). So importing it also imports `dask.bag`.
 
 ## Tests
 
-The 4 cases of R102 in `tests/bugs/open.txt`, from `test_calls_and_pools.py`. `pytest --runxfail tests/bugs -k "managers_dict or grouped_by_a_key or mapped_file_that_is_larger"` runs those and their controls.
+They are in `test_calls_and_pools.py`. `pytest --runxfail tests/bugs -k "managers_dict or grouped_by_a_key or mapped_file_that_is_larger"` runs those and their controls.
+
+## Outcome
+
+Tried, for the mapped file. A read-only map was sent by its file's name, as loky does, and `mapped_file_that_is_larger` passed. But a call with a map of 2 MiB, which is right today,
+then raised `FileNotFoundError` on a machine that lacks the file. One that has another file of that name would be silently wrong. So it was not kept.
+
+The other two are fixed, as described above.

@@ -5,6 +5,7 @@ writers give each task a whole file or a region of its own, which a second run o
 """
 
 import contextlib
+import functools
 import os
 import random
 import sys
@@ -57,6 +58,22 @@ def _name_in_dask(value: object) -> str | None:
 
 def _arguments_of(task: Task) -> list[Any]:
     return [it.value if isinstance(it, DataNode) else it for it in (*task.args, *task.kwargs.values())]
+
+
+def let_bags_group_by_keys() -> None:
+    """Dask's shuffle through the disk takes a key in place of a function. Its shuffle with tasks does not."""
+    try:
+        from dask.bag import core
+    except ImportError:  # Then the program has no bags.
+        return
+    shuffle = core.groupby_tasks
+
+    @functools.wraps(shuffle)
+    def groupby_tasks(bag: object, grouper: Any, *args: Any, **options: Any) -> Any:
+        function = grouper if callable(grouper) else sys.modules["toolz.itertoolz"].getter(grouper)
+        return shuffle(bag, function, *args, **options)
+
+    core.groupby_tasks = groupby_tasks
 
 
 class Reducer:

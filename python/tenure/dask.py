@@ -32,6 +32,7 @@ __all__ = ["get"]
 
 if dask.config.get("dataframe.shuffle.method", None) is None:
     dask.config.set({"dataframe.shuffle.method": "tasks"})
+    _dask_operations.let_bags_group_by_keys()
 
 _Graph = dict[Any, Any]
 
