@@ -82,6 +82,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Whether a view of a dict brings that dict, and follows it. It does in a variable."""
     parts_frames = False
     """Whether frames that share a column each get their own. Those among arguments do too."""
+    guards_maps = False
+    """Whether an array over shared memory arrives read-only. One among arguments does too."""
     value: object = None
     """What `dump_value` has been given."""
 
@@ -139,6 +141,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return view
         if type(obj).__name__ in MANAGERS and (self.parts_frames or type(self) is ValuePickler):
             return reduce_manager(obj, self._columns)
+        if (self.guards_maps or type(self) is ValuePickler) and _is_writable_map(obj, self.guards_maps):
+            return *obj.__reduce__(), None, None, _set_state_of_map
         if self.adds_attributes and is_jobs_array(obj):
             return reduce_with_attributes(obj, self.can_travel)
         if (
@@ -163,6 +167,23 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduce is not None and (reduced := reduce(obj)) is not None:
             return reduced
         return super().reducer_override(obj)
+
+
+def _is_writable_map(value: Any, with_plain_arrays: bool) -> bool:
+    """A task's writes to its copy would be lost. A plain array among arguments is read-only anyway."""
+    name = type(value).__name__
+    if not (name == "memmap" or (with_plain_arrays and name == "ndarray")):
+        return False
+    from tenure import _writable  # That module needs this one.
+
+    return _writable.writes_to_shared_memory(value) or _writable.is_guarded(value)
+
+
+def _set_state_of_map(array: Any, state: object) -> None:
+    from tenure import _writable  # That module needs this one.
+
+    array.__setstate__(state)
+    _writable.read_only(array)
 
 
 def is_pipe(cls: type) -> bool:

@@ -49,7 +49,7 @@ _PICKLED_NAN = pickle.dumps(math.nan, 1).removesuffix(pickle.STOP)
 class _TaskPickler(FunctionPickler):
     """For the function of a task, which shares the globals of the worker's modules."""
 
-    skips_new = watches_torch = keeps_views = parts_frames = uses_names = True
+    skips_new = watches_torch = keeps_views = parts_frames = guards_maps = uses_names = True
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)

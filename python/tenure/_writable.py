@@ -45,7 +45,7 @@ class GuardingPickler(WritablePickler):
     has_guarded = False
 
     def reducer_override(self, obj: Any) -> Any:
-        if writes_to_shared_memory(obj) or _is_guarded(obj):
+        if writes_to_shared_memory(obj) or is_guarded(obj):
             self.has_guarded = True
             numpy = sys.modules["numpy"]
             return read_only, (numpy.array(obj) if isinstance(obj, numpy.memmap) else obj.copy(order="K"),)
@@ -96,7 +96,7 @@ def read_only(array: Any) -> Any:
     return array
 
 
-def _is_guarded(value: Any) -> bool:
+def is_guarded(value: Any) -> bool:
     is_array = bool(_guarded) and issubclass(type(value), sys.modules["numpy"].ndarray)
     return is_array and not value.flags.writeable and id(_owner_of(value)) in _guarded
 

@@ -103,3 +103,32 @@ def test_each_nan_in_a_global_is_the_one_that_the_script_has(run, way):
         print(*{way}(lambda: [NAMES.get(math.nan), NAMES.get(numpy.nan), len(NAMES), tenure.get(CURVE)]))
     """)
     assert answers == ["math", "numpy", "3", "5"]
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        pytest.param("call(lambda: use(LOSSES))", id="global"),
+        pytest.param("call(lambda: use(VIEW))", id="plain_view"),
+        pytest.param("call(use, LOSSES)", id="argument"),
+        pytest.param("call(use, tenure.put(LOSSES))", id="put"),
+        pytest.param("call(lambda: call(use, LOSSES))", id="child"),
+    ],
+)
+def test_a_task_cannot_write_to_its_copy_of_a_mapped_file(run, way):
+    answers = run(f"""
+        import numpy
+
+        LOSSES = numpy.memmap("losses", float, "w+", shape=4)
+        LOSSES[:] = 1
+        VIEW = numpy.asarray(LOSSES)
+
+        def use(losses):
+            try:
+                losses[0] = 2
+            except ValueError:
+                return losses.sum()
+
+        print({way})
+    """)
+    assert answers == ["4.0"]
