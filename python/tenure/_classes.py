@@ -138,6 +138,7 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
         arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
+    extras["bases"] = cls.__bases__
     if is_dated:
         add_origin(cls, extras)
     if issubclass(cls, enum.Enum):
@@ -440,6 +441,7 @@ def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any
         if task is None or not _may_replace(task, cls, time, origin):
             return
         _delete_all_but(cls, body)
+        set_bases(cls, extras["bases"])
     early = vars(cls).get("__hash__")
     for name in itertools.chain(*first_names):  # Each is to have its own place in the order.
         with contextlib.suppress(AttributeError):  # Another thread is loading it too.
@@ -469,6 +471,11 @@ def assign(cls: type, name: str, value: Any) -> None:
         named = (it for it in kinds if it not in _copies and it not in _kept)
         installed = (it for it in named if not is_of_the_job(str(it.__module__)))
         next(it for it in installed if "__setattr__" in vars(it)).__setattr__(cls, name, value)
+
+
+def set_bases(cls: type, bases: tuple[type, ...]) -> None:
+    if cls.__bases__ != bases:
+        type.__setattr__(cls, "__bases__", bases)
 
 
 def reorder(cls: type, names: list[str]) -> None:

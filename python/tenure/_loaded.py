@@ -19,6 +19,7 @@ class Loaded:
 
     def __init__(self) -> None:
         self._classes: dict[type, _classes.Attributes] = {}
+        self._bases: dict[type, tuple[type, ...]] = {}
         self._as_sent: dict[type, str] = {}
         self._overlays: list[_globals.Overlay] = []
         self._time = 0
@@ -40,6 +41,7 @@ class Loaded:
         self._function = function
         self._generators, _torch.loading = _torch.loading, []
         self._classes = {cls: dict(vars(cls)) for cls in _classes.running.settled}
+        self._bases = {cls: cls.__bases__ for cls in self._classes}
         self._as_sent = _classes.running.origins.copy()
         overlays, _globals.loading = _globals.loading.values(), None
         functions, _globals.of_the_script = _globals.of_the_script, []
@@ -65,6 +67,7 @@ class Loaded:
         _globals.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
         for cls, attributes in self._classes.items():
             _classes.restore(cls, attributes)
+            _classes.set_bases(cls, self._bases[cls])
         for overlay in self._overlays:
             overlay.apply()
         if self._script is not None:
@@ -114,7 +117,7 @@ class Loaded:
     def leave(self) -> None:
         """The function's later tasks see what this one did to its classes, as they do with its globals."""
         for cls in self._in_use:
-            self._classes[cls] = dict(vars(cls))
+            self._classes[cls], self._bases[cls] = dict(vars(cls)), cls.__bases__
         for overlay in self._overlays:
             overlay.lift()
         if self._script is not None:

@@ -143,7 +143,8 @@ class Watch:
         with contextlib.suppress(Exception):  # The first pickle of an instance would add this attribute.
             copyreg._slotnames(cls)  # type: ignore[attr-defined]
         self._add_items([vars(cls).keys(), vars(cls).values()])
-        self._found += type(cls), *cls.__bases__
+        self._add_attributes([cls], ["__bases__"])
+        self._found.append(type(cls))
 
     def _add_attributes(self, objects: list[Any], names: Collection[str]) -> None:
         holders, each = [it for it in objects for _ in names], [*names] * len(objects)

@@ -132,3 +132,21 @@ def test_a_task_cannot_write_to_its_copy_of_a_mapped_file(run, way):
         print({way})
     """)
     assert answers == ["4.0"]
+
+
+def test_a_task_has_the_bases_that_the_script_has_given_a_class(run):
+    answers = run("""
+        class Base:
+            rate = 1
+
+        class Stressed:
+            rate = 2
+
+        class Bond(Base):
+            pass
+
+        rate = tenure.remote(lambda: Bond.rate)
+        for Bond.__bases__ in ((Base,), (Stressed,), (Base,)):
+            print(tenure.get(rate.remote()), call(lambda it: it.rate, Bond()))
+    """)
+    assert answers == ["1", "1", "2", "2", "1", "1"]
