@@ -1,4 +1,4 @@
-# R17: a value that needs a writable buffer can never be loaded (open)
+# R17: a value that needs a writable buffer can never be loaded
 
 Found by a tester, in the review of e9aff426.
 
@@ -35,5 +35,9 @@ A value that is loaded twice runs the `__setstate__` of its first objects twice.
 
 Tried, with xarray values of 80 bytes to 24 MB: writes by the driver and by tasks, values that outlive their handles while the store is reused, `shutdown`, and rebuilds of tasks that write to their inputs. No write reached another read.
 
-Left open: an array that was read-only when it was pickled stays so in private memory, since the pickle says that. So a sparse matrix that a task builds from its array arguments still raises in `sum`.
-The pickler could omit that flag for views of the store. `pytest --runxfail tests/bugs -k built_from_its_arguments` shows it.
+Also found: an array that was read-only when it was pickled stays so in private memory, since the pickle says that. So a sparse matrix that a task built from its array arguments still raised in `sum`.
+
+## Outcome
+
+Fixed. Once a pickler has met such a library's class, it pickles a writable copy of each dense array that is a view of the store. `built_from_its_arguments` passes.
+It costs one copy of those arrays in the sender's memory, while the value is stored.

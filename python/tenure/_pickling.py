@@ -141,6 +141,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return view
         if type(obj).__name__ in MANAGERS and (self.parts_frames or type(self) is ValuePickler):
             return reduce_manager(obj, self._columns)
+        if self.wants_private_memory and _private_memory.is_view_of_the_store(obj):
+            return obj.copy(order="A").__reduce_ex__(5)  # Its own pickle would say that it is read-only.
         if (self.guards_maps or type(self) is ValuePickler) and _is_writable_map(obj, self.guards_maps):
             return *obj.__reduce__(), None, None, _set_state_of_map
         if self.adds_attributes and is_jobs_array(obj):

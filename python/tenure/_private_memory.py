@@ -5,8 +5,10 @@ sparse matrices do so in `sum`. Its user cannot know that, so only what is known
 """
 
 import sys
+from typing import Any
 
 from tenure import _classes
+from tenure._native import Buffer
 
 MARK = b"private"
 """Follows the pickle of such a value. `value/decode.rs` looks for it."""
@@ -32,6 +34,16 @@ _WRITING_ARRAYS_OF_PANDAS = {"BooleanArray", "FloatingArray", "IntegerArray", "S
 def is_wanted_by(cls: type) -> bool:
     """The job's own code can copy an array before it writes, but not that of a library's base class."""
     return any(map(_may_write, cls.__mro__))
+
+
+def is_view_of_the_store(value: Any) -> bool:
+    """Whether it is a dense array that is read-only for no other reason."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    if type(value) is not array or value.flags.writeable or not value.flags.forc:
+        return False
+    while type(value) in (array, memoryview):
+        value = value.obj if type(value) is memoryview else value.base
+    return type(value) is Buffer
 
 
 def _may_write(cls: type) -> bool:
