@@ -150,3 +150,64 @@ def test_a_task_has_the_bases_that_the_script_has_given_a_class(run):
             print(tenure.get(rate.remote()), call(lambda it: it.rate, Bond()))
     """)
     assert answers == ["1", "1", "2", "2", "1", "1"]
+
+
+def test_dask_fills_a_target_in_memory_that_it_also_returns(run):
+    answers = run("""
+        import dask.array, numpy, tenure.dask
+
+        target = numpy.zeros(4)
+        try:
+            source = dask.array.ones(4, chunks=2)
+            dask.array.store(source, target, lock=False, return_stored=True, scheduler=tenure.dask.get)
+            print(target.sum())
+        except ValueError:
+            print("refused")
+    """)
+    assert answers in (["4.0"], ["refused"])
+
+
+def test_dask_returns_what_it_has_stored_into_a_target_in_memory(run):
+    answers = run("""
+        import dask.array, numpy, tenure.dask
+
+        with dask.config.set(scheduler=tenure.dask.get):
+            source = dask.array.ones(4, chunks=2)
+            print(dask.array.store(source, numpy.zeros(4), lock=False, return_stored=True).sum().compute())
+    """)
+    assert answers == ["4.0"]
+
+
+@pytest.mark.parametrize("way", ["call", "in_a_pool"])
+def test_a_task_copies_an_object_as_the_script_has_told_copyreg(run, way):
+    answers = run(f"""
+        import copy, copyreg
+
+        class Bond:
+            price = None
+
+        def priced_copy():
+            (bond := Bond()).price = 100
+            return copy.copy(bond).price
+
+        copyreg.pickle(Bond, lambda it: (Bond, ()))
+        print(priced_copy(), {way}(priced_copy))
+    """)
+    assert answers == ["None", "None"]
+
+
+def test_a_task_returns_a_change_that_the_scripts_reducer_in_copyreg_would_drop(run):
+    answers = run("""
+        import copyreg
+
+        class Desk:
+            limit = 1
+
+        def raised(desk):
+            desk.limit = 2
+            return desk
+
+        copyreg.pickle(Desk, lambda it: (Desk, ()))
+        print(raised(Desk()).limit, call(raised, Desk()).limit)
+    """)
+    assert answers == ["2", "2"]
