@@ -17,8 +17,13 @@ Files and lines are those of e9aff426.
 ## Fix
 
 Such a result is now [doubted](../trusted-results.md), so its owner keeps a copy, and the tester's cases pass. The paths still differ between nodes, so a rebuild is
-still refused if that copy is missing too, or if the path was compressed or encoded. Giving the code one path on every node has not been tried.
+still refused if that copy is missing too, or if the path was compressed or encoded.
 
 ## Tests
 
 The case of R10 in `tests/bugs/open.txt`, from `test_more_lineage.py`. `pytest --runxfail tests/bugs -k "where_a_node_keeps_the_jobs_code or mentions_its_modules_file or text_of_a_traceback_outlasts or encoded_traceback"` runs those and their controls.
+
+## Outcome
+
+Tried. The code of the job's modules was given one file name on every node, and `encoded_traceback` passed. But that name leads to no file. A task that looked for `inspect.getfile` of its function,
+as code does that finds its data or its cache that way, was told that it does not exist. That is right today, so it was not kept. A real folder of one name on every node would take a mount namespace.

@@ -22,8 +22,13 @@ Every name without a dot is now listed as a module.
 
 ## Still open
 
-Nothing has been tried for the `__file__` of a package's main module, or for a module that has only a `.pyc` file.
+The `__file__` of a package's main module, and a module that has only a `.pyc` file.
 
 ## Tests
 
 They are in `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "module_by_its_name or data_beside_it"` runs those and their controls.
+
+## Outcome
+
+Tried. On a machine that lacks the driver's file, the `__file__` of a package's main module was moved to the node's copy of the package. `data_beside_it` passed.
+But a task that returns `__file__`, which is right today, then gave another path with no error. So it was not kept. Nothing was tried for a module that has only a `.pyc` file.

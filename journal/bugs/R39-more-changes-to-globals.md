@@ -21,3 +21,8 @@ The tester's cases are all fixed. Two others came up with the fix:
   a worker's count, as in [W21b](W21b-constant-defaults.md). `a_new_text_of_a_helper` in `tests/test_watch.py` is expected to fail.
 - By reading: if another thread changes a part of a value and sets it back, both while the function is pickled, later calls may have the value from in between.
   The looks before and after agree, and the pickler does not report the parts that it has read. Nothing was built.
+
+## Outcome
+
+Tried. The driver watched a function's name, text and annotations, as a parent does. `a_new_text_of_a_helper` passed. But such a change then sent the function anew, and a count that its tasks keep in a global
+started again with no error ("does not restart a worker's count" in `tests/test_one_process.py`). Telling the two programs apart takes a guess from their code, so it was not kept.

@@ -56,3 +56,8 @@ A second review, of the checksum, is in `tests/bugs/test_kept_workers_and_pickle
   A child's function now has its parent's checksum, so a parent's own restored bump is as it was before the fix.
 
 A restored bump of a date, a `Decimal`, a tuple or a `numpy.float64` still comes back, since the checksum leaves those out.
+
+## Outcome
+
+Tried. The functions that `%run` leaves behind were taken for the notebook's own, and `definitions_from_a_file` passed. But where the file has `RATE = 1` and a cell then sets `RATE = 5`,
+a task that read `RATE` and called the file's method gave `[5, 5]`. One process gives `[5, 1]`, and so does today's code. So it was not kept.

@@ -16,7 +16,7 @@ Files and lines are those of e9aff426.
 ## Fix
 
 [Patches](R41-routes-to-a-modules-setting.md#fix) have mended the settings with `__getattr__`, which are no longer copied. The globals that a class's body reads now travel with the script's function that defines it (`_quoted.py`).
-For a spawned driver, none has been tried yet. The tester's notes propose one.
+For a spawned driver, see the outcome below.
 
 ## Tests
 
@@ -25,3 +25,8 @@ The cases of R49 in `tests/bugs/open.txt`, from `test_client.py` and `test_modul
 ## Review
 
 A dataclass that a task defines read a changed global in its body, beside fields that are named like globals which cannot be pickled. Nothing was found.
+
+## Outcome
+
+Tried. A spawned driver's `__mp_main__` was pickled by value, and both cases of `can_be_a_driver` passed. But the rules for the script's globals know it only as `__main__`.
+So a `put` value's method read a rate of 0 in the scenarios 1 and 2, with no error, where today's code raises. It was not kept. Teaching each of those rules the other name was not tried.

@@ -32,3 +32,8 @@ Tried: pools, managers and loky inside a call, with each start method, and neste
 
 Left: `numpy.random.seed(current_process()._identity[0])` raises, since it takes 32 bits (`test_a_workers_number_can_seed_numpy` in `tests/bugs/test_queued_calls.py`).
 With 31 bits, two of 1,000 workers would share a number in one pool of 4,000.
+
+## Outcome
+
+Tried. With 32 random bits, `number_can_seed_numpy` passed. By calculation, two of 2,000 workers then share a number in about one pool of 2,000, and draw the same paths with no error.
+That is worse than an error at the first call, so it was not kept. Numbers that are small and unique would have to come from the driver, which takes a new message.

@@ -1,4 +1,4 @@
-# W164: the methods of a `put` value had the script's variables of that moment
+# W164: the methods of a `put` value had the script's variables of that moment (open)
 
 ## How it showed
 
@@ -66,3 +66,8 @@ A reviewer ran 18 programs in one process, before the fix and with it. Ten that 
 
 The old bug may be likelier than any one of these. But it has a simple remedy, and these were right programs, so the fix was undone. Three of the programs are now tests, in `agrees_with_the_script_after`.
 Left to try: send only those attributes that are numbers or strings, and that the script's own top level assigns.
+
+## Outcome
+
+Tried. [Sending only what has changed](#sending-only-what-has-changed-built-and-undone) was built and undone. In a second attempt, a changed variable was sent whatever handles, sentinels, keys or shared objects it had.
+That mended one of the seven cases, `W164-handles`, and a program that is right today failed ("cannot be sent apart from it" in `tests/test_one_process.py`). So it was not kept.

@@ -1,4 +1,4 @@
-# W168: a task lacked the globals that it names only in a string
+# W168: a task lacked the globals that it names only in a string (open)
 
 ## How it showed
 
@@ -17,7 +17,7 @@ So do the names in a string that is written directly after `eval(`, `exec(`, `gl
 ## Still open
 
 In a task, `globals()` and Python's `eval` do not find a name that is an argument, that is in a variable, or that is wholly computed. Nor is a query or a formula seen if it is an argument or a global.
-An Executor sends all the globals of a function that uses `globals()` or `eval`. For tasks that was not tried, since each call would then read them all.
+An Executor sends all the globals of a function that uses `globals()` or `eval`.
 
 ## Tests
 
@@ -42,3 +42,8 @@ Only the strings that are given directly count now. The test is "names a global 
 
 Another reviewer tried thirteen forms. These are still missed, as before the fix: `"price_%s" % kind`, `"price_{}".format(kind)`, `f"{x} * LIMIT"`, `g = globals()`, names from a tuple, and `"LIMIT" in globals()` alone.
 The first three raise, and the others may take the name for absent. None of them gives the string directly.
+
+## Outcome
+
+Tried. A function that uses `globals()` or `eval` was sent with all the script's globals that can be pickled, as an Executor's is. `W168` passed. But a task then failed for a global that it never reads and that cannot be loaded
+("a key that names a global by chance" in `tests/test_script_pickles.py`). Each call would also carry the script's list of earlier results, as measured above. So it was not kept.

@@ -44,3 +44,8 @@ see [W177](W177-errors-that-replaced-wrong-answers.md).
 
 An instance lacked the lock that its `__new__` makes and its `__getstate__` leaves out. A singleton that uses a bare `except` became two objects. Both had been right, and their `__new__` runs again.
 The tests are "what \_\_getstate\_\_ leaves out" and "catches an error". Reversed, transposed and reinterpreted slices were right.
+
+## Outcome
+
+Tried. A script's `__new__` was always skipped, and a global slice always brought its array. `W171-new` and `W171-slices` passed. But a singleton became two objects ("a singleton that catches an error" in `tests/test_script_pickles.py`),
+and a small slice would carry an array of any size, whose cost is under [W5](W5-globals-merged-by-name.md#still-open). So neither was kept. Nothing was tried for keys that equal only themselves.

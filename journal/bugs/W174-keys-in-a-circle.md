@@ -32,3 +32,8 @@ Other objects with their own `__hash__` have their attributes looked through.
 
 The fix at first applied to every frozen dataclass with a nested attribute. A call with a lattice of 30 levels did not end within 25 s, since it hashed each path, and 10,000 trades that share a tuple
 took 16 s in place of 1.4 s. It now needs a set or a dict of keys. The test is "a frozen lattice". Keys with `__getstate__`, of attrs and in a graph of networkx were right.
+
+## Outcome
+
+Tried. Classes with a `__new__` or a `__del__` were made with their constant attributes first, like the others. That mended one of the six cases, `W174-del`. But the sender's trial copies then ran that `__del__` in the driver:
+a list of closed objects had 4 entries after one call, where today's code and one process have none. So it was not kept.

@@ -35,3 +35,8 @@ What it adds to that list or dict is not there for the function's later calls.
 
 `HOME in DESKS` had been true in a task, and became false, since the list's entry was replaced and the global `HOME` was not. The list is now left alone if anything else refers to its parts.
 The test is "an entry that another global has too".
+
+## Outcome
+
+Tried. The entries of a changed list were united with the value's objects even if they had changed, or another global had them. That mended one of the four cases, `W175-changed`.
+It broke two programs that are right today, "another is changed" and "an entry that another global has too" in `tests/test_script_pickles.py`. So it was not kept.

@@ -41,3 +41,8 @@ By reasoning: more hooks run again, so what they print is printed again.
 Hooks that ran late filled a dict of lists twice and advanced a counter, even if they only called `inspect` or `logging`. Those programs had been right. Such hooks are skipped again.
 A hook that raised before `numbers.Number.register(cls)` had failed the task, and now gave a wrong `isinstance` with no error. It raises again.
 The tests are "dict of lists" and `hook_fails_before`. Generic abstract classes with a metaclass, attrs and pydantic were right.
+
+## Outcome
+
+Tried, in two ways. Every `__init_subclass__` ran again on the worker's copy, with its variables restored where possible. That mended `W176-counter` and `W176-table`, and broke three programs that are right today,
+such as "a hook that fills a dict of lists" in `tests/test_script_pickles.py`. Sending a class's reducer with it mended all three cases, and [made another program wrong](RG3-copyreg.md#outcome). Neither was kept.

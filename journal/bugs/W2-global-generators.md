@@ -1,4 +1,4 @@
-# W2: a task's seed was ignored
+# W2: a task's seed was ignored (open)
 
 ## How it showed
 
@@ -65,3 +65,8 @@ The count of seedings was only read, and its test run with the stand-in. It can 
 
 It was then run with PyTorch 2.16. Seeding with a copy at hand, `DataLoader`, `torch.compile` and pickling `manual_seed` were right, and a seed that a copy ignores raised twice in a row.
 A seed inside `fork_rng` is now refused: see [W303](W303-a-seed-that-is-taken-back.md). A task that has a copy and returns `torch.manual_seed` itself returns the counting wrapper.
+
+## Outcome
+
+Tried. An object of a library's class `Generator` that its package exports was sent by that name, and `seeds_another_library` passed. But `kept = torch.manual_seed(0)` is such an object,
+and a task that drew from it then had the worker's state in place of the script's seed, with no error (`scripts_copy_of_its_generator` in `tests/test_remainders.py`). That is right today, so it was not kept.

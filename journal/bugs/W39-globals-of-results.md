@@ -73,3 +73,8 @@ A second review narrowed the names that count as calls to attributes of anything
 ## Review of the later fix
 
 Scenarios that change a dict and take it back were right, as was a list that both the task and a method change. No program was found that the sharing makes wrong.
+
+## Outcome
+
+Tried. The script's functions in every result were given the globals of the task that reads it. All eight `W39` cases passed. But the program above was silently wrong again
+("a part of the global that the result has too" in `tests/test_script_pickles.py`). It is right today, so this was not kept.

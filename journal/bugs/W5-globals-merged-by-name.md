@@ -1,4 +1,4 @@
-# W5: a pool's worker merged the script's globals by name
+# W5: a pool's worker merged the script's globals by name (open)
 
 ## How it showed
 
@@ -58,3 +58,8 @@ It is now sent without that cache, and "the decorators of functools work" passes
 
 Slices of a large array were tried as globals, in a frame, in a dict that calls count in, and beside their array in one object, also after they were reassigned or deleted.
 All gave what they gave before. By the code, the new error also comes if the later call reads only another part of the array.
+
+## Outcome
+
+Tried. Every slice brought its array, and `W5-slices` passed. The only tests of slices that failed were two that expect today's error. But every worker then holds the whole array for the sake of any slice.
+That is the attempt which was measured under [Still open](#still-open), and a sound program may run out of memory for it. So it was not kept.
