@@ -59,5 +59,6 @@ function then took 0.5 s in place of 0.012 s, for an argument whose class has a 
 
 The regression is fixed. A `put` now sends the address that each such object has in the driver, and a function the addresses that are in those places when it is pickled (`_twins.addresses`).
 The two are united only if these agree and the objects are equal. The driver keeps no object alive for this, so an equal object that has since been given a freed one's address still passes for it.
-The tests are `has_been_given_another`, and `only_while_the_script_has` in `tests/bugs/test_globals_and_values.py`.
+If the script has given the new object to the `put` value's class as well, they are united as before.
+The tests are `has_been_given_another`, and `only_while_the_script_has` and `given_it_that_too` in `tests/bugs/test_globals_and_values.py`.
 It costs a few dozen bytes in a function's pickle for each such place. A function that is pickled again after such a `put` is a new one to its workers, so their own changes to its globals start again.

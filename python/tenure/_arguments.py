@@ -354,10 +354,10 @@ def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:
         values = state[0][1]["__globals__"]
         links = search.links_of([*_twins.kept_by(code), *values.values()])
     else:
-        links = search.links_of([it for name, it in state[1].items() if name[:2] != "__"])
+        links = search.links_of(_twins.kept_by_class(state[1]))
     if not links:
         return reduced
-    sent = _twins.of_a_put(links) if _put_globals.is_in_drivers_put() else [(*it, None) for it in links]
+    sent = _twins.of_a_put(code, links) if _put_globals.is_in_drivers_put() else [(*it, None) for it in links]
     return make, arguments, (setter, state, sent, _classes.running is None), None, None, set_state_and_links
 
 

@@ -7,6 +7,7 @@ task's own object takes its place. Otherwise `rate is MISSING` would be false, a
 import contextlib
 import functools
 import gc
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, compress, filterfalse, islice
 from types import FunctionType
@@ -30,8 +31,8 @@ _Slot = tuple[object, Callable[[Any], object]]
 
 mentioned: set[str] = set()
 """The script's globals that the functions of this process's calls have mentioned."""
-kept_by_puts: dict[str, set[Path]] = {}
-"""By their globals, the places of the objects that the code in the driver's `put` values keeps."""
+_kept_by_puts: dict[str, dict[Path, weakref.WeakSet[type]]] = {}
+"""By global, the places of the objects that the code in `put` values keeps, and the classes that do."""
 _ADDRESS = "__tenure_address__"
 
 
@@ -103,9 +104,11 @@ def _links_into(name: str, whole: object, ids: set[int]) -> Iterator[tuple[Path,
                 yield path, value
 
 
-def of_a_put(links: list[tuple[Path, object]]) -> list[Link]:
+def of_a_put(code: object, links: list[tuple[Path, object]]) -> list[Link]:
     for path, _ in links:
-        kept_by_puts.setdefault(path[0], set()).add(path)
+        classes = _kept_by_puts.setdefault(path[0], {}).setdefault(path, weakref.WeakSet())
+        if isinstance(code, type):
+            classes.add(code)
     return [(path, it, id(it)) for path, it in links]
 
 
@@ -113,8 +116,21 @@ def addresses(namespace: _globals.Namespace, names: Iterable[str]) -> dict[str, 
     """Globals that tell a task which objects the driver has in those places now. A task passes them on."""
     if _classes.running is not None:
         return {name: it for name, it in namespace.copy().items() if str(name).startswith(_ADDRESS)}
-    paths = (path for name in names for path in kept_by_puts.get(name, set()).copy())
-    return dict(sorted((f"{_ADDRESS}{path!r}", id(find(namespace, path))) for path in paths))
+    found: dict[str, object] = {}
+    kept: dict[type, dict[int, object]] = {}
+    for name in names:
+        for path, classes in _kept_by_puts.get(name, {}).copy().items():
+            for cls in set(classes) - kept.keys():
+                kept[cls] = _objects_in(kept_by_class(vars(cls).copy()))
+            address = id(find(namespace, path))
+            # The script may have given the class the new object too, and then they are one again.
+            if not any(address in kept.get(cls, ()) for cls in list(classes)):
+                found[f"{_ADDRESS}{path!r}"] = address
+    return found
+
+
+def kept_by_class(attributes: _classes.Attributes) -> list[object]:
+    return [it for name, it in attributes.items() if name[:2] != "__"]
 
 
 def kept_by(function: FunctionType) -> list[object]:

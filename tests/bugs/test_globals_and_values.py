@@ -211,3 +211,26 @@ def test_a_task_returns_a_change_that_the_scripts_reducer_in_copyreg_would_drop(
         print(raised(Desk()).limit, call(raised, Desk()).limit)
     """)
     assert answers == ["2", "2"]
+
+
+def test_a_puts_class_shares_a_new_global_only_if_the_script_has_given_it_that_too(run):
+    answers = run("""
+        CURVE = {"rate": 1}
+
+        class Bond:
+            curve = CURVE
+
+        def bump(bond):
+            CURVE["rate"] += 1
+            rate = bond.curve["rate"]
+            CURVE["rate"] -= 1
+            return rate
+
+        bond = tenure.put(Bond())
+        print(call(bump, bond))
+        CURVE = {"rate": 1}
+        print(call(bump, bond))
+        CURVE = Bond.curve = {"rate": 1}
+        print(call(bump, bond))
+    """)
+    assert answers == ["2", "1", "2"]
