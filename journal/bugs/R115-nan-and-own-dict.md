@@ -1,4 +1,4 @@
-# R115: `numpy.nan` in a global becomes another object, and a dict that is its own `__dict__` becomes two
+# R115: `numpy.nan` in a global becomes another object, and a dict that is its own `__dict__` becomes two (open)
 
 Found by a tester, in the review of fb957a63.
 
@@ -31,7 +31,9 @@ Mended: every dict of the job's class went through `_mappings.reduce`. That made
 
 ## Outcome
 
-Fixed. In a global, `numpy.nan` and `math.nan` now go by their names. An Executor's variables had a `persistent_id` already. A task's function is pickled once more with one, but only if its first pickle has a NaN.
+Fixed for the globals of a task's function, and for an Executor. There `numpy.nan` and `math.nan` now go by their names. An Executor's variables had a `persistent_id` already. A task's function is pickled once more with one, but only if its first pickle has a NaN.
 That is its cost, with a Python call for each object in such a function. In an argument or a result, a NaN is still another object, as in a process pool.
+
+A global that only an argument's method reads comes with that argument, so it still has a copy. So has one under joblib or Dask. Nothing was tried for those, and `argument_finds_numpys_nan` is expected to fail.
 
 The tests are `still_numpys_nan`, and `each_nan` in `tests/bugs/test_globals_and_values.py`.

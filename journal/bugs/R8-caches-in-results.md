@@ -30,3 +30,8 @@ See [the review of the worker's rule](../trusted-results.md#review), which mende
 
 A function may add a cache to a module's object from outside a class that has no methods. Such a result is trusted, and its rebuild is refused.
 Nothing in the value shows that, so closing it means doubting every instance. The test is `added_a_cache_to_it` in `tests/bugs/test_more_lineage.py`.
+
+## Outcome
+
+Tried. Every instance with a `__dict__` was doubted, and `added_a_cache_to_it` passed. But then every result with an ordinary dataclass is copied to its owner, which may be one driver for 2,000 machines.
+That broke `ordinary_results_are_rebuilt_and_not_kept` in `tests/bugs/test_digest_stability.py`, and a case of `tests/test_trust.py`. So it was not kept.

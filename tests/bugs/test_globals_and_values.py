@@ -234,3 +234,18 @@ def test_a_puts_class_shares_a_new_global_only_if_the_script_has_given_it_that_t
         print(call(bump, bond))
     """)
     assert answers == ["2", "1", "2"]
+
+
+def test_the_method_of_an_argument_finds_numpys_nan_in_a_global(run):
+    answers = run("""
+        import numpy
+
+        MISSING = [None, numpy.nan]
+
+        class Cleaner:
+            def knows_nan(self):
+                return numpy.nan in MISSING
+
+        print(call(lambda it: it.knows_nan(), Cleaner()))
+    """)
+    assert answers == ["True"]
