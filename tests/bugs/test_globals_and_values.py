@@ -4,20 +4,7 @@ import textwrap
 
 import pytest
 
-PRELUDE = """
-import os
-import tenure
-
-os.chdir(os.path.dirname(__file__))
-tenure.init(num_cpus=1, object_store_memory=64 << 20)
-
-def call(function, *args):
-    return tenure.get(tenure.remote(function).remote(*args))
-
-def in_a_pool(function, *args):
-    with tenure.Executor(1) as pool:
-        return pool.submit(function, *args).result()
-"""
+from .test_one_object import PRELUDE
 
 
 @pytest.fixture
@@ -25,7 +12,7 @@ def run(script):
     """Returns the words that the program prints."""
 
     def run(source: str) -> list[str]:
-        (program := script(PRELUDE + textwrap.dedent(source))).succeed()
+        (program := script(PRELUDE + textwrap.dedent(source), CPUS="1")).succeed()
         return program.stdout.split()
 
     return run
