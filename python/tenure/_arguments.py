@@ -87,9 +87,10 @@ class Script:
             if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
                 self._covered[name], self.namespace[name] = self.namespace[name], table
 
-    def note_links(self, links: list[tuple[_twins.Path, object]]) -> None:
+    def note_links(self, links: list[_twins.Link]) -> None:
         if _classes.running is not None and not _classes.running.has_started:
-            self._links += ((path, copy, self.is_loading_arguments) for path, copy in links)
+            links = [it for it in links if not _twins.is_replaced(self.namespace, it)]
+            self._links += ((path, copy, self.is_loading_arguments) for path, copy, _ in links)
 
     def unite(self, classes: Iterable[type]) -> None:
         """The task's inputs have been loaded, with these classes."""
@@ -255,7 +256,7 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
 @functools.lru_cache(maxsize=4096)
 def _keys_read(code: CodeType, name: str) -> tuple[object, ...] | None:
     """`None` unless the code uses that global only as in `MARKET["rate"]` or `MARKET.rate`."""
-    if any(name in _names_in(it) for it in defined_in(code)):
+    if any(name in names_in(it) for it in defined_in(code)):
         return None
     steps, keys = steps_of(code), []
     for step, key, last in zip(steps, steps[1:], [*steps[2:], steps[-1]], strict=False):
@@ -306,8 +307,8 @@ def _methods_in(attributes: Mapping[str, Any]) -> Iterator[tuple[str, FunctionTy
             yield name, function
 
 
-def _names_in(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(_names_in(it) for it in code.co_consts if type(it) is CodeType))
+def names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(names_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
 def _with_helpers(methods: list[tuple[str, FunctionType]], names: set[str]) -> list[FunctionType]:
@@ -316,7 +317,7 @@ def _with_helpers(methods: list[tuple[str, FunctionType]], names: set[str]) -> l
     while new := [it for name, it in methods if name in names and it not in found]:
         found |= dict.fromkeys(new)
         for function in new:
-            names |= (mentioned := _names_in(function.__code__))
+            names |= (mentioned := names_in(function.__code__))
             values = ((name, function.__globals__.get(name)) for name in mentioned)
             methods += (
                 (name, it)
@@ -353,13 +354,14 @@ def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:
         values = state[0][1]["__globals__"]
         links = search.links_of([*_twins.kept_by(code), *values.values()])
     else:
-        links = search.links_of([it for name, it in state[1].items() if name[:2] != "__"])
+        links = search.links_of(_twins.kept_by_class(state[1]))
     if not links:
         return reduced
-    return make, arguments, (setter, state, links, _classes.running is None), None, None, set_state_and_links
+    sent = _twins.of_a_put(code, links) if _put_globals.is_in_drivers_put() else [(*it, None) for it in links]
+    return make, arguments, (setter, state, sent, _classes.running is None), None, None, set_state_and_links
 
 
-def set_state_and_links(code: Any, whole: tuple[Any, Any, list[tuple[_twins.Path, object]], bool]) -> None:
+def set_state_and_links(code: Any, whole: tuple[Any, Any, list[_twins.Link], bool]) -> None:
     setter, state, links, is_drivers = whole
     setter(code, state)
     if current is not None and (is_drivers or current.is_loading_arguments):

@@ -45,7 +45,7 @@ class GuardingPickler(WritablePickler):
     has_guarded = False
 
     def reducer_override(self, obj: Any) -> Any:
-        if writes_to_shared_memory(obj) or _is_guarded(obj):
+        if writes_to_shared_memory(obj) or is_guarded(obj):
             self.has_guarded = True
             numpy = sys.modules["numpy"]
             return read_only, (numpy.array(obj) if isinstance(obj, numpy.memmap) else obj.copy(order="K"),)
@@ -62,7 +62,17 @@ class CallPickler(GuardingPickler):
     def reducer_override(self, obj: Any) -> Any:
         if self._reducer is not None and (reduced := self._reducer(obj)) is not None:
             return reduced
+        if issubclass(type(obj), getattr(sys.modules.get("multiprocessing.managers"), "BaseProxy", ())):
+            return _reduce_proxy(obj)
         return super().reducer_override(obj)
+
+
+def _reduce_proxy(proxy: Any) -> Any:
+    """A manager asks for its key, which a child of `multiprocessing` would have inherited."""
+    match reduced := proxy.__reduce__():
+        case make, (kind, token, serializer, dict(options)):
+            return make, (kind, token, serializer, options | {"authkey": bytes(proxy._authkey)})
+    return reduced
 
 
 def writes_to_shared_memory(value: Any) -> bool:
@@ -86,7 +96,7 @@ def read_only(array: Any) -> Any:
     return array
 
 
-def _is_guarded(value: Any) -> bool:
+def is_guarded(value: Any) -> bool:
     is_array = bool(_guarded) and issubclass(type(value), sys.modules["numpy"].ndarray)
     return is_array and not value.flags.writeable and id(_owner_of(value)) in _guarded
 
