@@ -16,7 +16,8 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 ## Fix
 
-A target of SciPy or pandas is refused as NumPy's is, and `return_stored` makes no difference. A program that stored into memory only to read the returned array now raises too.
+A target of SciPy or pandas is refused as NumPy's is, and `return_stored` makes no difference. A program that stored into memory only to read the returned array now raises too, as api.md says.
+It differs from the wrong one only in what it reads afterwards, so a case that required its answer was not kept.
 A target of the program's own class is not refused, since its `__setitem__` may write to a file.
 
 ## Tests

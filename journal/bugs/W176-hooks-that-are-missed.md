@@ -45,4 +45,4 @@ The tests are "dict of lists" and `hook_fails_before`. Generic abstract classes 
 ## Outcome
 
 Tried, in two ways. Every `__init_subclass__` ran again on the worker's copy, with its variables restored where possible. That mended `W176-counter` and `W176-table`, and broke three programs that are right today,
-such as "a hook that fills a dict of lists" in `tests/test_script_pickles.py`. Sending a class's reducer with it mended all three cases, and [made another program wrong](RG3-copyreg.md#outcome). Neither was kept.
+such as "a hook that fills a dict of lists" in `tests/test_script_pickles.py`. Sending a class's reducer with it mended all three cases, and [made another program wrong](R191-copyreg.md#outcome). Neither was kept.

@@ -154,17 +154,6 @@ def test_dask_fills_a_target_in_memory_that_it_also_returns(run):
     assert answers in (["4.0"], ["refused"])
 
 
-def test_dask_returns_what_it_has_stored_into_a_target_in_memory(run):
-    answers = run("""
-        import dask.array, numpy, tenure.dask
-
-        with dask.config.set(scheduler=tenure.dask.get):
-            source = dask.array.ones(4, chunks=2)
-            print(dask.array.store(source, numpy.zeros(4), lock=False, return_stored=True).sum().compute())
-    """)
-    assert answers == ["4.0"]
-
-
 @pytest.mark.parametrize("way", ["call", "in_a_pool"])
 def test_a_task_copies_an_object_as_the_script_has_told_copyreg(run, way):
     answers = run(f"""

@@ -1,4 +1,4 @@
-# RG3: the script's `copyreg.pickle` does not reach workers (open)
+# R191: the script's `copyreg.pickle` does not reach workers (open)
 
 Found by a reviewer as a lead, and repeated at db4d1e7c.
 

@@ -1,4 +1,4 @@
-# RG1: a task's write to a writable `numpy.memmap` was dropped
+# R190: a task's write to a writable `numpy.memmap` was dropped
 
 Found by a reviewer as a lead, and repeated at db4d1e7c.
 

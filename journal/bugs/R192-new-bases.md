@@ -1,4 +1,4 @@
-# RG4: tasks missed a class's new `__bases__`
+# R192: tasks missed a class's new `__bases__`
 
 Found by a reviewer as a lead, and repeated at db4d1e7c.
 
