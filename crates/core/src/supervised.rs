@@ -3,6 +3,7 @@
 //! A runner starts none without leave. So if it fails, this node knows whether the attempt can have been the cause.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::context::Context;
 use crate::policy::{OutageId, Strike};
@@ -16,17 +17,23 @@ pub(crate) struct Supervised(BTreeMap<(NodeId, AttemptId), Attempt>);
 struct Attempt {
     supervision: Supervision,
     began: Option<Time>,
+    /// When its function was called, if its worker first had to start or to import.
+    called: Option<Time>,
 }
 
 impl Supervised {
     pub fn on_sent(&mut self, node: NodeId, attempt: AttemptId, supervision: Supervision) {
-        self.0.insert((node, attempt), Attempt { supervision, began: None });
+        self.0.insert((node, attempt), Attempt { supervision, began: None, called: None });
     }
 
     pub fn on_prepared(&mut self, node: NodeId, attempt: AttemptId, cx: &mut Context) {
-        if let Some(Attempt { began, .. }) = self.0.get_mut(&(node, attempt)) {
-            *began = Some(cx.now);
-            cx.send(node, Message::Begin(attempt));
+        match self.0.get_mut(&(node, attempt)) {
+            Some(Attempt { began: began @ None, .. }) => {
+                *began = Some(cx.now);
+                cx.send(node, Message::Begin(attempt));
+            }
+            Some(Attempt { called, .. }) => *called = Some(cx.now),
+            None => {}
         }
     }
 
@@ -55,7 +62,8 @@ impl Supervised {
         let unanswered_for = cx.suspicion.silence(node, cx.now).saturating_sub(PING_AFTER);
         let length = (cx.now - began).saturating_sub(unanswered_for);
         let was_isolated = attempt.isolated_until().is_some_and(|end| began + length < end);
-        Some(Strike { length: Some(length), was_isolated, ..unsupervised })
+        let start_up = attempt.called.map_or(Duration::ZERO, |called| called - began);
+        Some(Strike { length: Some(length), start_up, was_isolated, ..unsupervised })
     }
 
     pub fn len(&self) -> usize {

@@ -41,7 +41,7 @@ const LATELY: Duration = Duration::from_secs(120);
 /// Added to the running time that has been observed, or nothing could be concluded on a cluster of one or two nodes.
 const PRIOR_NODE_SECONDS: f64 = 20.0;
 
-/// An attempt that is struck sooner than this is isolated next time, whatever the background rate. That is cheap, and
+/// An attempt that is struck sooner than this after its function was called is isolated next time, whatever the background rate. That is cheap, and
 /// the background may consist of other such tasks.
 const SUDDEN: Duration = Duration::from_secs(1);
 /// Times are not known more finely than this.
@@ -85,6 +85,8 @@ pub(crate) struct Strike {
     pub has_failed: Option<bool>,
     /// The longest that the attempt can have run. `None` unless it was supervised.
     pub length: Option<Duration>,
+    /// How much of that passed before its function was called. It could be struck by chance meanwhile, so chances include it.
+    pub start_up: Duration,
     pub was_isolated: bool,
 }
 
@@ -99,7 +101,7 @@ pub(crate) enum Ruling {
 
 impl Strike {
     pub fn new(outage: OutageId, node: NodeId, attempt: Option<AttemptId>) -> Self {
-        Self { outage, node, attempt, has_failed: None, length: None, was_isolated: false }
+        Self { outage, node, attempt, has_failed: None, length: None, start_up: Duration::ZERO, was_isolated: false }
     }
 
     /// A node that is back at once has only had its connection reset. But that is not certain for a moment, since a dead
@@ -122,6 +124,10 @@ impl Strike {
 
     fn length(&self) -> Duration {
         self.length.unwrap_or(SUDDEN).max(SHORTEST)
+    }
+
+    fn is_sudden(&self) -> bool {
+        self.length().saturating_sub(self.start_up) < SUDDEN
     }
 }
 
@@ -215,12 +221,14 @@ impl Strikes {
         if self.call_for_hold() {
             let are_confirmed = self.all.iter().all(|strike| strike.is_confirmed(outages));
             let limit = (FAIL_AT / (1.0 + other_outages).powi(FEWEST as i32)).max(ALWAYS_FAIL_AT);
-            let is_sudden = self.all[1..].iter().all(|strike| strike.length() < SUDDEN);
+            let is_sudden = self.all[1..].iter().all(Strike::is_sudden);
             // If one node alone fits the task, its outages may as well be that machine's own fault. A task
             // that is to blame for them all would bring it down at once, and in the same way each time.
             let has_pattern = is_sudden && self.are_alike(outages);
             let may_be_the_machine = self.fit.most_nodes <= 1 && !has_pattern && other_outages == 0.0;
+            // One strike that comes just after a long start-up is no pattern, so that costs a task none of its nodes.
             let can_spare_more = self.all.len() < FEWEST_IF_SLOW.min(self.fit.answering)
+                && !is_sudden
                 && self.all[1..].iter().all(|strike| strike.length() >= SUDDEN);
             let is_decisive =
                 |at| !may_be_the_machine && !can_spare_more && self.least_chance(outages, at) <= limit;
@@ -246,7 +254,7 @@ impl Strikes {
             // Once old strikes are being dropped the chance falls no further, and it includes any wait for a CPU.
             let is_saturated = self.all.len() == MOST_REMEMBERED
                 || (self.all.len() >= ENOUGH - FEWEST_ISOLATED && other_outages == 0.0);
-            last.length() < SUDDEN || is_saturated || self.chance(&self.all, outages, now) <= limit
+            last.is_sudden() || is_saturated || self.chance(&self.all, outages, now) <= limit
         });
         // An isolation closes a node for long, so it does not begin on a strike that is about to be withdrawn.
         if is_suspicious && self.all.iter().any(|strike| strike.may_be_reset(outages, now)) {

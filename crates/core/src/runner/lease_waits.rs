@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use super::Runner;
 use super::halting::Halt;
+use super::slot::SlotId;
 use super::worker::Doom;
 use crate::context::{Context, Signal};
 use crate::timing::{DRIVER_GRACE_PERIOD, SUSPECT_AFTER};
-use crate::{LeasePurpose, ProcessId, Reply, RequestId, Time};
+use crate::{LeasePurpose, Message, ProcessId, Reply, RequestId, Time};
 
 /// A worker is killed if its submitter has not answered for this long. No verdict may ever reach this node, and the task
 /// holds a CPU, and perhaps a lock that its replacement needs. A driver that is silent for so long loses its running work anyway.
@@ -28,6 +29,8 @@ pub(super) struct LeaseWait {
     request: RequestId,
     purpose: LeasePurpose,
     began: Time,
+    /// Its lease must have been asked for no earlier than this.
+    since: Time,
     /// It has yet to hear from the job's driver.
     awaits_driver: bool,
 }
@@ -49,7 +52,14 @@ impl Runner {
             return answer(process, request, cx);
         }
         let awaits_driver = purpose == LeasePurpose::Write;
-        worker.lease_waits.push(LeaseWait { request, purpose, began: cx.now, awaits_driver });
+        let mut since = if awaits_driver { cx.now } else { Time::default() };
+        let has_leave = |id: &SlotId| self.slots.get(*id).is_some_and(|slot| slot.has_leave);
+        if let Some(id) = worker.running().filter(|id| purpose == LeasePurpose::Begin && has_leave(id)) {
+            // The function may bring this node down at once. A new lease shows that the submitter has heard of the call.
+            cx.send(id.submitter, Message::Prepared(id.attempt));
+            since = cx.now;
+        }
+        worker.lease_waits.push(LeaseWait { request, purpose, began: cx.now, since, awaits_driver });
         self.review_waits_of(process, cx);
     }
 
@@ -72,7 +82,7 @@ impl Runner {
         let turn = worker.line.front().map(|turn| (turn.number, turn.slot));
         let driver = worker.job.id.driver();
         worker.lease_waits.retain_mut(|wait| {
-            let since = if wait.purpose == LeasePurpose::Write { wait.began } else { Time::default() };
+            let since = wait.since;
             let (leases, is_submit) = (&mut self.slots.leases, wait.purpose == LeasePurpose::Submit);
             if let Some((turn, id)) = turn {
                 // A kill would not end the wait for a driver, since a submitter that is in reach would send the task again.

@@ -44,6 +44,8 @@ pub(super) struct Slot {
     /// It has been running for a second, and its submitter has been told so.
     pub is_long: bool,
     pub has_submitted: bool,
+    /// It is supervised, and its submitter has let it begin.
+    pub has_leave: bool,
     /// Its submitter wants it stopped if it stalls for this long.
     pub stall_limit: Option<Duration>,
     pub halt: Option<Halt>,
@@ -107,6 +109,7 @@ impl Slot {
             delay_us: Some(0),
             is_long: false,
             has_submitted: false,
+            has_leave: false,
             stall_limit: None,
             halt: None,
             missed: None,

@@ -148,7 +148,8 @@ impl Slots {
     /// The submitter lets a supervised attempt begin, unless it has been handed back meanwhile.
     pub fn on_begin(&mut self, id: SlotId, services: &mut Services) {
         if self.get(id).is_some_and(|slot| slot.stage == Stage::AwaitingLeave) {
-            self.slot(id).attempt.supervision = None;
+            let slot = self.slot(id);
+            (slot.attempt.supervision, slot.has_leave) = (None, true);
             self.isolation.on_begin(id, services.cx.now);
             self.await_inputs(id, 0, services.cx.now, services);
         }

@@ -88,6 +88,7 @@ pub enum Message {
         how: Stop,
     },
     /// A supervised attempt has its inputs, and its node to itself if it is to be isolated. Answered by `Begin`.
+    /// It comes again, with no answer, if its worker was slow to start or to import, and is about to call the function.
     Prepared(AttemptId),
     Begin(AttemptId),
     /// The owner's node has this isolated attempt's outcome.
