@@ -217,14 +217,16 @@ impl History {
         self.declared.insert(incarnation, env.now());
         let site = Site::Node(incarnation.node);
         env.announce(Site::Head, format_args!("verdict on {site}/{}: {verdict:?}", incarnation.number));
-        if machines.get(incarnation.node).is_none_or(|it| it.core.incarnation() != incarnation) {
+        // A head that has no record of a node gives the verdict its own term, so only the numbers can be compared.
+        let living = machines.get(incarnation.node).map(|it| it.core.incarnation());
+        let Some(incarnation) = living.filter(|it| it.number == incarnation.number) else {
             env.coverage.count(if verdict == Verdict::Gone {
                 "verdict: gone"
             } else {
                 "verdict: silently dead"
             });
             return Ok(());
-        }
+        };
         env.coverage.count(if has_driver { "verdict: live driver" } else { "verdict: live node" });
         self.sentences.push(Sentence { incarnation, rejoined: None });
 

@@ -37,6 +37,12 @@ fn seeds_that_once_failed_keep_every_promise() {
     }
 }
 
+/// A head that has lost its record of a driver declares it dead, while another job loads the name of a freed result.
+#[test]
+fn a_verdict_on_a_node_that_the_head_has_forgotten_is_judged_like_any_other() {
+    passes(&Plan::from_seed(9512500));
+}
+
 /// Few random plans get far before their first fault, and until then each task must run once.
 #[test]
 fn seeds_keep_every_promise_with_their_faults_left_out() {
