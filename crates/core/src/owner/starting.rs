@@ -12,6 +12,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::books::Books;
+use super::ending::{self, RunEnd};
 use super::entry::{Entry, Value};
 use super::pacing::Turn;
 use super::tasks::{Phase, Run, RunKind, Task};
@@ -22,7 +23,7 @@ use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::timing::HICCUP;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
-    ResultId, Seq, TaskSeq,
+    ResultId, Seq, Stop, TaskSeq,
 };
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
@@ -87,6 +88,17 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
     services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
     books.stirred.push_back(task);
+}
+
+/// Ends a rebuild whose results nothing holds any more. That lets go of its inputs, so the rebuilds of those end in turn.
+/// One that has been sent to a node goes on, since it may have left a file half written.
+pub(super) fn call_off_if_unwanted(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let Some(task) = books.tasks.get(seq) else { return };
+    if task.run.as_ref().is_some_and(|run| run.is_rebuild && !run.was_sent)
+        && !task.outputs(seq).any(|result| books.results.is_held(result))
+    {
+        ending::end_run(books, seq, RunEnd::Failed(Stop::IfQueued), services);
+    }
 }
 
 /// Sends a task back to look at all its inputs afresh.
@@ -502,6 +514,7 @@ fn send(
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
+    run.was_sent = true;
     let task = books.tasks.get(seq).expect("it has a run");
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
     let inputs = task.inputs().iter().map(|&input| {

@@ -615,6 +615,7 @@ impl Owner {
             }
             if let Some(task) = swept.task.or(books.results.task_of(swept.seq)).filter(|_| !is_suspended) {
                 stalling::on_released(books, task, services);
+                starting::call_off_if_unwanted(books, task, services);
             }
         } else {
             return replicas::step(books, services) || pacing::step(books, services);

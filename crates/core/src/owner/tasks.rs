@@ -126,6 +126,8 @@ pub(super) struct Run {
     pub backup: Option<AttemptId>,
     /// It has been started again to race an attempt on a shunned node.
     pub has_left_slow_node: bool,
+    /// Whether any attempt has been sent to a node, even one that has ended since.
+    pub was_sent: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -480,6 +482,7 @@ impl Tasks {
             times_doubted: 0,
             is_acknowledged: false,
             is_shelved: false,
+            was_sent: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
             gives_up_recipe: false,
