@@ -17,7 +17,7 @@ use super::unread::Unread;
 use super::waiters::Waiters;
 use crate::memoirs::Sites;
 use crate::policy::{ChainLengths, Replication};
-use crate::{JobId, OwnerId, ResultId, Seq, TaskSeq, Time};
+use crate::{JobId, NodeId, OwnerId, ResultId, Seq, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Books {
@@ -36,8 +36,10 @@ pub(super) struct Books {
     pub mirrors: Mirrors,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub stirred: VecDeque<TaskSeq>,
-    /// Results that were lost with a node while no task held them. Some may have been rebuilt or dropped since.
+    /// Results that were lost or stranded with a node while no task held them. Some may have been rebuilt or dropped since.
     pub lost: Vec<Seq>,
+    /// The nodes with no verdict whose results have been added to those.
+    pub presumed_lost: Vec<NodeId>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
@@ -88,6 +90,7 @@ impl Books {
             chain_lengths: ChainLengths::default(),
             stirred: VecDeque::new(),
             lost: Vec::new(),
+            presumed_lost: Vec::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
             stalled: Timers::default(),

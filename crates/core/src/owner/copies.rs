@@ -182,6 +182,7 @@ pub(super) fn set_stuck(
 }
 
 pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {
+    books.presumed_lost.retain(|&it| it != node);
     let firsts: Vec<_> = books.results.stored_on(node).filter(|&seq| is_first(books, seq, node)).collect();
     for seq in books.results.remove_node(node).iter() {
         services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));

@@ -66,7 +66,7 @@ pub(super) fn on_ended(
                 accept(books, runner, ended, outputs, (reach, read), services);
                 replicas::on_made(books, seq, runner, (outputs, ran_us), services);
                 if is_rebuild {
-                    replicas::on_rebuilt(books, seq);
+                    replicas::on_rebuilt(books, seq, &services.cx);
                 }
             }
             if can_be_followed {

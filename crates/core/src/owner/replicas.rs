@@ -8,7 +8,7 @@
 //! So each new replica frees those behind it, and a chain has one or two at a time.
 
 use super::books::Books;
-use super::entry::{Entry, Stored, Value};
+use super::entry::{Entry, Stored};
 use super::results::Results;
 use crate::context::{Context, Services};
 use crate::policy::{Outputs, Replay, replica_node};
@@ -54,8 +54,8 @@ pub(super) fn on_made(
 
 /// A rebuild's outputs have been accepted. While more lost results may yet be read, those that other recipes name too are
 /// archived like replicas. Otherwise results that share a history, and are read one by one, would each replay all of it.
-pub(super) fn on_rebuilt(books: &mut Books, seq: TaskSeq) {
-    prune_lost(books);
+pub(super) fn on_rebuilt(books: &mut Books, seq: TaskSeq, cx: &Context) {
+    prune_lost(books, cx);
     if books.lost.is_empty() {
         return;
     }
@@ -70,10 +70,26 @@ pub(super) fn on_rebuilt(books: &mut Books, seq: TaskSeq) {
     }
 }
 
+/// A result is rebuilt while its copies are out of reach. There may never be a verdict, so the other results on those
+/// nodes count as lost from now on.
+pub(super) fn on_stranded(Books { results, lost, presumed_lost, .. }: &mut Books, seq: Seq) {
+    for &node in results.get(seq).and_then(Entry::stored).into_iter().flat_map(|stored| &stored.copies) {
+        if !presumed_lost.contains(&node) {
+            presumed_lost.push(node);
+            lost.extend(
+                results.stored_on(node).filter(|&it| results.get(it).is_some_and(|it| it.task_holds == 0)),
+            );
+            // A node that falls silent again and again must not make the list grow.
+            lost.sort();
+            lost.dedup();
+        }
+    }
+}
+
 /// Shortens [`Books::lost`] until it ends with a result that is still held and lost, and that nobody has asked for.
-pub(super) fn prune_lost(Books { results, tasks, lost, .. }: &mut Books) {
+pub(super) fn prune_lost(Books { results, tasks, lost, .. }: &mut Books, cx: &Context) {
     let may_yet_be_read = |seq| {
-        results.get(seq).is_some_and(|entry| entry.holds > 0 && matches!(entry.value, Value::Absent))
+        results.get(seq).is_some_and(|entry| entry.holds > 0 && !entry.is_available(cx))
             && results.task_of(seq).is_some_and(|task| tasks.phase(task).is_none())
     };
     while lost.pop_if(|seq| !may_yet_be_read(*seq)).is_some() {}

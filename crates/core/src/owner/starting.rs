@@ -16,7 +16,7 @@ use super::ending::{self, RunEnd};
 use super::entry::{Entry, Value};
 use super::pacing::Turn;
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, pacing, packs, poison, repeats, stalling, verifying};
+use super::{critical, failing, hints, pacing, packs, poison, repeats, replicas, stalling, verifying};
 use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
@@ -68,6 +68,7 @@ pub(super) fn demand_in_turn(books: &mut Books, seq: Seq, services: &mut Service
     }
     match books.results.task_of(seq) {
         Some(task) if !is_irreplaceable && books.tasks.phase(task).is_none() => {
+            replicas::on_stranded(books, seq);
             rebuild(books, task, services)
         }
         None if !is_stranded => {

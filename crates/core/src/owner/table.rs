@@ -512,6 +512,7 @@ impl Owner {
     }
 
     pub(super) fn on_cleared(&mut self) {
+        self.books.presumed_lost.clear();
         self.books.waiters.wake_stranded();
         stalling::look_again(&mut self.books);
     }
@@ -653,7 +654,7 @@ impl Owner {
         precautions::tick(books, services);
         mirrors::tick(books, services);
         books.waiters.review_stalled(&services.cx);
-        replicas::prune_lost(books);
+        replicas::prune_lost(books, &services.cx);
         pacing::tick(books, services.cx.now);
         suspension::tick(books, services);
     }

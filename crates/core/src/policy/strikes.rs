@@ -101,7 +101,15 @@ pub(crate) enum Ruling {
 
 impl Strike {
     pub fn new(outage: OutageId, node: NodeId, attempt: Option<AttemptId>) -> Self {
-        Self { outage, node, attempt, has_failed: None, length: None, start_up: Duration::ZERO, was_isolated: false }
+        Self {
+            outage,
+            node,
+            attempt,
+            has_failed: None,
+            length: None,
+            start_up: Duration::ZERO,
+            was_isolated: false,
+        }
     }
 
     /// A node that is back at once has only had its connection reset. But that is not certain for a moment, since a dead
