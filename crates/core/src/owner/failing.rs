@@ -9,7 +9,7 @@ use super::books::Books;
 use super::ending::RunEnd;
 use super::entry::{Entry, Stage, Value};
 use super::tasks::Phase;
-use super::{ending, exceptions, retries, securing, stalling, starting, unread};
+use super::{ending, exceptions, precautions, retries, securing, stalling, starting, unread};
 use crate::context::{Services, Signal};
 use crate::timing::{DISK_OUTAGE_LIMIT, DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
@@ -22,7 +22,7 @@ const REBUILD_RETRIES: u32 = 8;
 
 /// A full store is not the task's fault, so it uses up none of `max_retries`. A node's first refusal is not even
 /// counted here, until so many nodes have refused that all are probably full. Nor is any refusal by a disk that is
-/// at fault, until `DISK_OUTAGE_LIMIT` has passed.
+/// at fault, or by a node whose outputs wait for their second copies, until `DISK_OUTAGE_LIMIT` has passed.
 const NO_ROOM_RETRIES: u32 = 3;
 const NO_ROOM_NODES: usize = 16;
 
@@ -106,7 +106,9 @@ fn count(
         return None;
     }
     if let Outcome::NoRoom(full) = &outcome
-        && (full.is_disk_at_fault || full.awaits_owners)
+        && (full.is_disk_at_fault
+            || full.awaits_owners
+            || (full.size <= full.capacity && precautions::is_awaiting_copy_from(books, runner)))
     {
         let now = services.cx.now;
         if full.is_disk_at_fault && books.tasks.run(seq).passing_shortage_since.is_none() {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::books::Books;
 use super::copies::ask_to_adopt;
-use super::entry::Entry;
+use super::entry::{Entry, Stage};
 use super::securing::{self, Insecure};
 use super::timers::Timers;
 use crate::context::{Context, Services};
@@ -156,6 +156,12 @@ pub(super) fn on_answer(
 pub(super) fn relies_on_second(books: &Books, seq: Seq, node: NodeId) -> bool {
     let needy = books.results.get(seq).filter(|entry| entry.needs_precaution()).and_then(Entry::stored);
     books.results.second(seq) == Some(node) && needy.is_some_and(|stored| stored.copies[0] != node)
+}
+
+/// Whether outputs on this node are held until they have their second copies. Their room may come back after that.
+pub(super) fn is_awaiting_copy_from(Books { results, .. }: &Books, node: NodeId) -> bool {
+    let mut entries = results.stored_on(node).filter_map(|seq| results.get(seq));
+    entries.any(|entry| entry.is_doubted && matches!(entry.stage, Stage::Securing(_)))
 }
 
 /// A node needs the room of what it takes for a second copy.
