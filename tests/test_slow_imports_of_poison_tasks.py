@@ -15,7 +15,7 @@ def poison(nodes):
 
 def test_task_that_kills_its_node_after_slow_imports_costs_four_nodes(site):
     nodes = site.add_nodes(10, cpus=1)
-    site.write("slow_to_import.py", SLOW_MODULE)
+    site.write("home/job/slow_to_import.py", SLOW_MODULE)
     driver = site.start(f"""
         from slow_to_import import poison
         report(run(poison, {[node.process.pid for node in nodes]}, timeout=100))
