@@ -96,3 +96,17 @@ six nodes cost 96. Every other call finished.
 
 No innocent task failed in 3,000 simulated runs of long tasks under constant crashes, pauses and cuts, on 4, 8 and 16 nodes. The rate
 cannot be zero: four crashes in a row under one task, with none elsewhere, are all that a poison task shows either.
+
+## Slow imports
+
+An attempt's length included its worker's start and imports. So a task that killed its node at once passed for a slow one if its job
+imported pandas, and got eight nodes, with holds between them. The fault scenarios `poison_task` and `task_stalls_its_machine` had no outcome in 60 s.
+
+A worker that was slow to load already asks its node for a lease before it calls the function. For a supervised attempt, the runner now says
+`Prepared` again at that moment, and waits for a new lease, so the owner has heard before the function can do harm. That costs such an attempt one round trip.
+
+Only "did the node fail within a second?" is counted from the call. The chance of bad luck still counts the whole attempt, which is exposed to outages throughout.
+And a task loses its extra nodes only if *every* supervised attempt was struck within a second of its call, which is the rule that a warm worker's task always had.
+An import that itself kills the node after over a second, or one inside the function, still makes the task a slow one.
+
+Both scenarios now cost four nodes, on the seeds 61, 62 and 63. The test is `tests/test_slow_imports_of_poison_tasks.py`. The simulator's workers do not ask for that lease, so it does not cover this.

@@ -217,4 +217,4 @@ Open again:
 - Workers import plugins that no task uses: `plugin_that_no_task_uses[instance]`, and the eight cases of `test_stand_ins.py` that require a plugin not to be imported.
 - `task_stalls_its_machine` fails: 5 stalls, and no outcome in 60 s. `poison_task` passed both its runs, but has failed in the same way.
   One of their plugins imports pandas and SciPy, which takes about a second. By `policy/strikes.rs`, an attempt that lasts a second is slow, and [a slow task](../poison-tasks.md) gets 8 nodes.
-  That time includes the worker's imports, so a task that really needs pandas should meet the same. Not tried: to leave the imports out of an attempt's length.
+  That time includes the worker's imports, so a task that really needs pandas should meet the same. [The imports have since been left out](../poison-tasks.md#slow-imports), and both scenarios pass.
