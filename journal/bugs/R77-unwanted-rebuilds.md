@@ -1,4 +1,4 @@
-# R77: a rebuild that nobody wants is never called off (open)
+# R77: a rebuild that nobody wants is never called off
 
 Found by a tester of the core, at e9aff426.
 
@@ -12,10 +12,12 @@ Files and lines are those of e9aff426.
 
 - [owners 3](../finds/owners.md#3-a-rebuild-that-nobody-wants-any-more-is-never-called-off): `owner/table.rs:549-566` sweeps an unheld result but never ends its task's rebuild run, whose cover holds the inputs (`owner/tasks.rs:455`). `owner/failing.rs:231` ignores `cancel` for a rebuild.
 
-## Fix
+## Outcome
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Fixed. When the last of a task's results is released, its rebuild ends (`call_off_if_unwanted` in `owner/starting.rs`). That releases its inputs, so their rebuilds end in turn.
+
+A rebuild that has been sent to a node goes on until it ends, since it may have left a file half written. So one whose node then dies still keeps its inputs until another node fits it.
 
 ## Tests
 
-The 2 cases of R77 in `tests/bugs/open.txt`, from `test_owners_under_faults.py`. `pytest --runxfail tests/bugs -k "nobody_wants"` runs those and their controls.
+`nobody_wants`, in `tests/bugs/test_owners_under_faults.py`.

@@ -1,4 +1,4 @@
-# R78: results that share a lost history each replay it until there is a verdict (open)
+# R78: results that share a lost history each replay it until there is a verdict
 
 Found by a tester of the core, at e9aff426.
 
@@ -12,10 +12,13 @@ Files and lines are those of e9aff426.
 
 - [owners 4](../finds/owners.md#4-until-there-is-a-verdict-results-that-share-a-lost-history-each-replay-all-of-it): `owner/replicas.rs` `on_rebuilt` archives shared ancestors only while `books.lost` is not empty, and only `copies::on_node_lost` (the verdict) fills that. `prune_lost` also wants `Value::Absent`, which a value on a suspect is not. By the code, copies lost to a damaged disk (`on_dropped`) are missed too.
 
-## Fix
+## Outcome
 
-None has been tried yet, for lack of time. The tester's notes propose one.
+Fixed. When a result is first rebuilt because its node is out of reach, that node's other results count as lost too (`on_stranded` in `owner/replicas.rs`), until they can be read again.
+So the shared steps are archived, as they are after a verdict. That costs one pass over the node's results.
+
+Copies that a damaged disk drops one by one are still not counted. That was only read in the code, and has no case.
 
 ## Tests
 
-The case of R78 in `tests/bugs/open.txt`, from `test_owners_under_faults.py`. `pytest --runxfail tests/bugs -k "replay_it_once"` runs those and their controls.
+`replay_it_once`, in `tests/bugs/test_owners_under_faults.py`.
