@@ -1,6 +1,6 @@
 # R124: results that wait for their owner's link fill their node (open)
 
-An error in a sound program. Found by a tester, in the review of fb957a63. The cause was read in the code, and no fix has been tried.
+An error in a sound program. Found by a tester, in the review of fb957a63.
 
 ## How it showed
 
@@ -13,9 +13,13 @@ A fleet that shares one driver's link gives each node such a rate.
 `accept` holds each doubted output until its owner has a copy (`owner/ending.rs:201`), even once no handle is left and its only reader has returned an inline value, which needs no recipe.
 The attempt has ended by then, so more are sent, and nothing bounds what waits on a runner. Those that find no room use up `NO_ROOM_RETRIES` (`owner/failing.rs`), though the room is only waiting for the owner.
 
-## Proposed fix
+## Outcome
 
-Send a node no more tasks while a part of its store waits for second copies, and do not count a refusal meanwhile. Call off the copy of a value that nothing will need.
+Fixed for the reported case. A node's refusal is not counted while the same owner is waiting for a second copy of an output on that node (`is_awaiting_copy_from` in `owner/precautions.rs`).
+The task rests for 4 s and tries again, as it does for a disk that is at fault, and under the same limit of 5 minutes.
+
+**Still open, with no case:** there is no back pressure. So such tasks still run several times, and one fails if it finds no room for 5 minutes, or if the room is waiting for another owner.
+Not tried: to send a node no more tasks while part of its store waits for second copies, and to call off the copy of a value that nothing will need.
 
 ## Tests
 
