@@ -685,3 +685,14 @@ Only the 16 failing seeds were run before, so seeds that fail there alone were n
    R112's page describes that wait, but the simulator has no exemption for it. So about one new seed in 7,000 now fails for it.
 
 [The review of the mirrors' share](bugs/K40-put-on-a-damaged-disk.md#review-of-the-share) found a loss that none of these runs did. Its mend came after them, and the 16 seeds fail with it as without.
+
+## Four of those seeds, traced
+
+| Seed | Cause |
+|---|---|
+| 9512500 | **The oracle was wrong, and nothing was lost.** The driver released the value at 1.85 s, with no borrower. Another job loaded its *name* at 6.49 s, and a name keeps nothing alive. The head had restarted from a folder that lacked that driver, so its verdict had the head's own term. The oracle compared terms, and took it for a verdict on a node that was already dead. It now compares numbers, and so also checks that such a verdict is fair. The seed is in `cases/seeds.rs`. |
+| 9511916 | The oracle wants the last try kept for a node that had drained and left 33 s earlier, while there was no head to give a verdict. The tries ran on its successor, on the same machine. |
+| 9544411 | A task that has the value as an argument has timed out three times, and keeps its last try for a node that has crashed, as its warning says. The check at rest does not count that task as a reference. |
+| 9555014 | A driver is declared dead while it is paused. A node's full disk refuses a value of one of that job's killed workers, which is rebuilt when the driver is back. The oracle allows that only if the owner's own node had the verdict. That the value was dropped then is inferred. |
+
+The last three look like gaps in the oracle, and still fail, since to close them would loosen it. The 40,000 seeds above were run again with the fixes to R77, R78, R112 and R124. The same ones fail, but for 9512500.

@@ -21,8 +21,13 @@ A driver had 20 MB of memory and 40 to 60 MB of disk, and its tasks returned spa
 The first is mended for that pattern. A result is now doubted in place of its inputs if it is much smaller, or if the dropped values exceed their budget (`replaces_inputs` in `owner/doubted.rs`).
 So it has a spare copy, and they are freed. Nobody else has attacked that. [Dropped values can still have no bound](../doubted-results.md#what-is-left) if their readers were ready before the drop.
 
-For the others none has been tried yet. The core now [knows how much of the disk is free](K40-put-on-a-damaged-disk.md#the-share-of-a-disk), but only mirrors are limited by that.
-The same limit on second copies would leave a result with one copy whenever no other node took it. The second needs them moved, and never freed, when room is low, and the third that the owner hands its copies on when its disk refuses.
+## Outcome
+
+Tried, for the second, and undone. The owner's second copies were given [the mirrors' share](K40-put-on-a-damaged-disk.md#the-share-of-a-disk) of its disk, and other nodes were asked for the rest.
+That mended `spare_copies_leave_room_for_the_programs_own_files`. But a driver with 60 MB of disk and one node held 40 doubted results of 1 MB that could not be rebuilt, and 25 were lost when the node was killed.
+Without the limit none is. A lost result is worse than an error.
+
+It did not mend the third, which has had no attempt of its own. The second needs the copies moved, and never freed, when room is low, and the third that the owner hands its copies on when its disk refuses.
 
 ## Tests
 

@@ -37,3 +37,14 @@ The wait for the other attempt had no limit. If the first attempt hung after its
 - **Open, and a regression:** the task still never ends if that attempt polls for ever, or hangs and has `backup=False`. A time limit on the wait would bring this bug back for every long task.
 
 The tests are `although_its_first_hangs` in `tests/bugs/test_mirrors_and_hangups.py`. A pool of one worker still counted a call once when both of its attempts raised.
+
+## Outcome
+
+Fixed for a task with `retry_exceptions`, as in the reviewer's case. After the wait for a repeat, the other attempt and its children are interrupted, and the task then runs alone.
+Their outputs were spoiled already. It costs a worker, and such a task must clean up after an exception, as its retries need in any case.
+
+**With default options it stays open.** In `tests/bugs/test_overlapped_attempts.py`, the cases `polls` and `works` look the same to the runtime until `works` ends, which could take any time.
+The first needs its attempt to be stopped. The second needs it to go on, since only that attempt removes its scratch folder. Both were run: `works` is right, and `polls` never ends.
+
+**The simulator's seeds still fail** (9513177, 9517984, 9521046 and 9526861). In each, the task waits up to 8 s for an attempt on a silent node, as the guide says, and `NoStarvation` allows 5 s.
+A wait of 4 s was built and undone. All four seeds passed with it, but a task whose first attempt held its lock through a pause of 5 s failed for good, and is right with 8 s.
