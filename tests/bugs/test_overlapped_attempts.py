@@ -44,9 +44,7 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
     assert outcome == "paths"
 
 
-def test_a_task_that_retries_exceptions_gets_the_lock_that_its_first_attempts_child_held(
-    cluster, overlapping
-):  # noqa: F811
+def test_a_task_that_retries_exceptions_gets_its_first_childs_lock(cluster, overlapping):  # noqa: F811
     program, _ = overlapping(
         """
         import fcntl
