@@ -54,6 +54,9 @@ and gives an error. It is neither worse nor likelier. `one_that_is_blocked_for_l
 `outlasts_four_outages` and `is_not_blamed` in `tests/bugs/test_lost_work.py`. In the simulator's `cases/poison.rs`, `the_calm_of_nodes…` and
 `nor_does_their_churn…`. In `policy/strikes.rs`, `cuts_are_no_strikes…`. `outlasts_four_nodes_that_are_killed` in `tests/bugs/test_checked.py`, and `nor_does_a_parent_on_four_nodes…`, which is no longer ignored.
 
+`nor_does_one_that_a_task_submits` had been switched to `backup=True`, since on default options it blamed an innocent task in 2 seeds of 600. That no longer holds: 600 seeds on each of its
+three clusters blamed none. It now runs with both.
+
 Two cases required a slow poison task to fail at four nodes, which no rule can do while an innocent one outlasts four. `so_does_one_that_takes_its_time` became
 `one_that_takes_its_time_fails_after_eight` and `or_after_half_of_a_small_cluster`. `one_that_a_task_submits_fails…` allows eight for its slow child.
 

@@ -7,6 +7,7 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use fastrand::Rng;
+use tenure_core::BackupRule;
 use tenure_sim::Report;
 use tenure_sim::plan::{Fault, Harm, Manner, Place, Step, Task};
 
@@ -218,10 +219,12 @@ fn no_task_fails_under_constant_churn() {
 fn nor_does_one_that_a_task_submits() {
     let seeds = std::env::var("TENURE_CHURN_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
     for (nodes, every, seconds) in [(4, 4.0, 5.0), (8, 1.5, 0.5), (16, 1.0, 10.0)] {
-        for seed in 0..seeds {
-            let racing = |task| Task { backup: tenure_core::BackupRule::IfLate, ..task };
-            let parent = Task::new(run_all(vec![racing(innocent(seconds)); 12]), vec![value(SMALL, &[])]);
-            let script = Script::new(nodes, run_all(vec![racing(parent); nodes]));
+        for (seed, backup) in
+            (0..seeds).flat_map(|seed| [(seed, BackupRule::IfStuck), (seed, BackupRule::IfLate)])
+        {
+            let with_rule = |task| Task { backup, ..task };
+            let parent = Task::new(run_all(vec![with_rule(innocent(seconds)); 12]), vec![value(SMALL, &[])]);
+            let script = Script::new(nodes, run_all(vec![with_rule(parent); nodes]));
             saw(&passes(&with_churn(script, nodes, every, seed).0), "error: nodes crashed", 0..=0);
         }
     }
