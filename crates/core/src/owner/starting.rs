@@ -12,17 +12,18 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::books::Books;
+use super::ending::{self, RunEnd};
 use super::entry::{Entry, Value};
 use super::pacing::Turn;
 use super::tasks::{Phase, Run, RunKind, Task};
-use super::{critical, failing, hints, pacing, packs, poison, repeats, stalling, verifying};
+use super::{critical, failing, hints, pacing, packs, poison, repeats, replicas, stalling, verifying};
 use crate::context::{Context, Services};
 use crate::locator::Asker;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::timing::HICCUP;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
-    ResultId, Seq, TaskSeq,
+    ResultId, Seq, Stop, TaskSeq,
 };
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
@@ -67,6 +68,7 @@ pub(super) fn demand_in_turn(books: &mut Books, seq: Seq, services: &mut Service
     }
     match books.results.task_of(seq) {
         Some(task) if !is_irreplaceable && books.tasks.phase(task).is_none() => {
+            replicas::on_stranded(books, seq);
             rebuild(books, task, services)
         }
         None if !is_stranded => {
@@ -87,6 +89,17 @@ pub(super) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services)
     books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
     services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
     books.stirred.push_back(task);
+}
+
+/// Ends a rebuild whose results nothing holds any more. That lets go of its inputs, so the rebuilds of those end in turn.
+/// One that has been sent to a node goes on, since it may have left a file half written.
+pub(super) fn call_off_if_unwanted(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let Some(task) = books.tasks.get(seq) else { return };
+    if task.run.as_ref().is_some_and(|run| run.is_rebuild && !run.was_sent)
+        && !task.outputs(seq).any(|result| books.results.is_held(result))
+    {
+        ending::end_run(books, seq, RunEnd::Failed(Stop::IfQueued), services);
+    }
 }
 
 /// Sends a task back to look at all its inputs afresh.
@@ -502,6 +515,7 @@ fn send(
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
+    run.was_sent = true;
     let task = books.tasks.get(seq).expect("it has a run");
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
     let inputs = task.inputs().iter().map(|&input| {
