@@ -4,10 +4,12 @@ Pickle would store each entry through that method, so one that converts values w
 it would make two tables of a dict that is its own `__dict__`.
 """
 
+import contextlib
 import copyreg
+import weakref
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
-from types import FunctionType
+from collections.abc import Callable, Collection, Iterator
+from types import FunctionType, MemberDescriptorType
 from typing import Any
 
 from tenure import _classes
@@ -17,6 +19,8 @@ _MIXINS = {"abc", "collections.abc", "typing"}
 _PICKLING = {"__getstate__", "__reduce__", "__reduce_ex__", "__setstate__"}
 
 Items = list[tuple[object, object]]
+Links = list[tuple[object, str, str]]
+"""An item, its attribute, and the name in `weakref` of what makes the link, if that is weak."""
 
 
 def is_converting(kind: type) -> bool:
@@ -45,7 +49,7 @@ def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
             part if part is mapping else {name: it for name, it in part.items() if can_travel(it)}
             for part in parts
         )
-    whole = state, entries, _links_to(mapping, entries), _items_unlike(entries, list(items))
+    whole = state, entries, links_to(mapping, entries.values()), _items_unlike(entries, list(items))
     return make, arguments, whole, None, None, set_state
 
 
@@ -63,11 +67,35 @@ def _attributes_and_slots(state: Any) -> tuple[Any, Any]:
     return {} if attributes is None else attributes, slots
 
 
-def _links_to(mapping: object, entries: dict[object, object]) -> list[tuple[object, str]]:
-    """A value that pickles itself may drop its link to the dict, and count on `__setitem__` to restore it."""
-    kinds = {it for it in set(map(type, entries.values())) if it.__dictoffset__ and _pickles_itself(it)}
-    values = (it for it in entries.values() if type(it) in kinds) if kinds else ()
-    return [(value, name) for value in values for name, it in vars(value).items() if it is mapping]
+def links_to(owner: object, items: Collection[object]) -> Links:
+    """An item that pickles itself may drop its link, and count on `__setitem__` or `append` to restore it."""
+    if not (kinds := set(filter(_pickles_itself, set(map(type, items))))):
+        return []
+    ways = {id(it): "proxy" if type(it) in weakref.ProxyTypes else "ref" for it in weakref.getweakrefs(owner)}
+    ways[id(owner)] = ""
+    return [
+        (item, name, ways[id(it)])
+        for item in items
+        if type(item) in kinds
+        for name, it in _all_attributes(item)
+        if id(it) in ways
+    ]
+
+
+def _all_attributes(item: object) -> Iterator[tuple[str, object]]:
+    yield from vars(item).items() if type(item).__dictoffset__ else ()
+    for name in copyreg._slotnames(type(item)):  # type: ignore[attr-defined]
+        with contextlib.suppress(AttributeError):
+            yield name, object.__getattribute__(item, name)
+
+
+def restore_links(owner: object, links: Links) -> None:
+    for item, name, way in links:
+        link = getattr(weakref, way)(owner) if way else owner
+        if type(getattr(type(item), name, None)) is MemberDescriptorType:
+            object.__setattr__(item, name, link)
+        else:
+            vars(item)[name] = link
 
 
 def _pickles_itself(kind: type) -> bool:
@@ -76,10 +104,9 @@ def _pickles_itself(kind: type) -> bool:
     )
 
 
-def set_state(mapping: Any, whole: tuple[Any, dict[object, object], list[tuple[object, str]], Any]) -> None:
+def set_state(mapping: Any, whole: tuple[Any, dict[object, object], Links, Any]) -> None:
     state, entries, links, items = whole
-    for value, name in links:
-        vars(value)[name] = mapping
+    restore_links(mapping, links)
     attributes, slots = _attributes_and_slots(state)
     base = _base_of(mapping)
     base.clear(mapping)  # Its `__init__` may have run.

@@ -10,7 +10,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
 
-from tenure import _classes
+from tenure import _classes, _mappings
 
 _VALUES = bytes, complex, float, int, str, tuple
 _COLLECTIONS = deque, list, set
@@ -48,14 +48,22 @@ def _is_jobs(kind: type) -> bool:
 def reduce(value: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:
     state: Any = object.__getstate__(value)
     parts = [it or {} for it in (state if type(state) is tuple else (state, None))]
+    items: Any
     if base in _COLLECTIONS:
         items = deque(deque.__iter__(value), value.maxlen) if base is deque else base(base.__iter__(value))
     else:
         items = dict(dict.items(value)) if base is Counter else None
     if base not in (*_VALUES, frozenset, list, set):
         # The constructor runs, and what it makes anew, such as a lock, may stay.
-        parts = [{name: it for name, it in part.items() if can_travel(it)} for part in parts]
-    return make, (type(value), base, _arguments_of(value, base)), (*parts, items), None, None, _set_state
+        # A deque's pickle has the rest.
+        is_sent = _is_no_lock if base is deque else can_travel
+        parts = [{name: it for name, it in part.items() if is_sent(it)} for part in parts]
+    whole = *parts, items, _mappings.links_to(value, items) if base in _COLLECTIONS else []
+    return make, (type(value), base, _arguments_of(value, base)), whole, None, None, _set_state
+
+
+def _is_no_lock(value: object) -> bool:
+    return type(value).__module__ not in ("_thread", "threading")
 
 
 def _arguments_of(value: Any, base: Any) -> tuple[Any, ...]:
@@ -86,8 +94,9 @@ def _are_same(one: Any, other: Any) -> bool:
     return one is other or (is_plain and (repr(one) == repr(other) if type(one) is float else one == other))
 
 
-def _set_state(value: Any, state: tuple[dict[str, object], dict[str, object], Any]) -> None:
-    attributes, slots, items = state
+def _set_state(value: Any, state: tuple[dict[str, object], dict[str, object], Any, _mappings.Links]) -> None:
+    attributes, slots, items, links = state
+    _mappings.restore_links(value, links)
     if type(items) is deque:
         deque.__init__(value, (), items.maxlen)
     if items is not None:
