@@ -5,9 +5,10 @@ import functools
 import importlib.util
 import json
 import os
+import re
 import sys
 from collections.abc import Iterable, Iterator
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, PathFinder
 from typing import Any
 
 from tenure import _native
@@ -110,6 +111,21 @@ def spec_of(name: str) -> ModuleSpec | None:
     return spec if isinstance(spec, ModuleSpec) else None
 
 
+def spec_of_replaced(name: str) -> ModuleSpec | None:
+    """The spec of a local top-level module that has put another module or an object in its place."""
+    if name not in sys.modules or getattr(spec_of(name), "name", None) == name:
+        return None
+    spec = PathFinder.find_spec(name)
+    return spec if spec is not None and locations(spec) and may_replace_itself(spec.origin) else None
+
+
+def may_replace_itself(path: str | None) -> bool:
+    """Otherwise it is the program that has changed `sys.modules`, perhaps to keep this very file out."""
+    with contextlib.suppress(OSError), open(path or "", "rb") as file:
+        return re.search(rb"\bmodules\[[^=\n]+\]\s*=(?!=)", file.read()) is not None
+    return False
+
+
 def folder_of_importable(name: str) -> str | None:
     """The folder of the file that importing this top-level module would run."""
     with contextlib.suppress(Exception):  # Whatever a finder raises.
@@ -129,7 +145,9 @@ def _attribute(module: str, name: str) -> Any:
 def locations(spec: ModuleSpec) -> list[str]:
     """The file of a local top-level module, or the local folders of a package that may have others too."""
     if spec.submodule_search_locations is not None:
-        paths = list(_attribute(spec.name, "__path__") or spec.submodule_search_locations)
+        is_forwarded = (spec_of(spec.name) or spec).name != spec.name
+        own = None if is_forwarded else _attribute(spec.name, "__path__")
+        paths = list(own or spec.submodule_search_locations)
     elif spec.has_location and spec.origin is not None and spec.origin.endswith(CODE_SUFFIXES):
         paths = [spec.origin]
     else:

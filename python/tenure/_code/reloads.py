@@ -153,6 +153,8 @@ class Reloads:
             checksum := file_checksum(spec.origin or "")
         ) is None:
             return
+        if spec.name != name and local.may_replace_itself(sent.path):  # It forwards in tasks too.
+            return
         mentioned = self._mentioned.pop(name, None)
         if checksum == sent.checksum:
             if name not in sys.modules or _AUTORELOAD in sys.modules:

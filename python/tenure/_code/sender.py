@@ -175,8 +175,9 @@ class Sender:
     def _freeze_imported(self) -> None:
         new = sys.modules.copy().keys() - self._seen
         specs = {name: spec for name in new if (spec := local.spec_of(name)) is not None}
-        for name, spec in specs.items():
-            if "." not in name and spec.name == name:
+        for name in (it for it in new if "." not in it and it not in local.NEVER_SENT):
+            spec = local.spec_of_replaced(name) or specs.get(name)
+            if spec is not None and spec.name == name:
                 self._freeze(name, spec)
         reloads.suspects.update(specs)
         self._seen |= new
@@ -291,7 +292,7 @@ class Sender:
         # Whatever a finder raises, the worker is answered. It then looks among its own packages.
         spec = None
         with contextlib.suppress(Exception):
-            spec = importlib.util.find_spec(name)
+            spec = local.spec_of_replaced(name) or importlib.util.find_spec(name)
         with self._lock:
             with contextlib.suppress(Exception):
                 if spec is not None:
