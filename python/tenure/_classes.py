@@ -21,7 +21,7 @@ import typing
 import uuid
 import weakref
 from collections.abc import Callable
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, GetSetDescriptorType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -132,9 +132,9 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if typing.is_typeddict(cls) and dict in arguments[2]:  # Python 3.11 forgets the bases of a derived one.
         arguments = (*arguments[:2], (typing.TypedDict,), *arguments[3:])
     is_plain = all(it.__module__ in _OF_PLAIN_METACLASSES for it in inspect.getmro(type(cls)))
-    if is_plain and body.get("__slots__") and "__dict__" not in vars(cls):
+    if is_plain and make is cloudpickle._make_skeleton_class and _is_made_with_slots(cls, arguments[2]):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
-        arguments[3]["__slots__"] = body["__slots__"]
+        arguments[3]["__slots__"] = vars(cls)["__slots__"]
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
         arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
     extras: dict[str, Any] = {"time": now()} if is_dated else {}
@@ -148,6 +148,14 @@ def reduce(cls: type, is_dated: bool) -> Any:
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def _is_made_with_slots(cls: type, bases: tuple[object, ...]) -> bool:
+    """Not if they were assigned later, which has no effect. `NamedTuple` adds its own, and refuses others."""
+    own = vars(cls)
+    if "__slots__" not in own or typing.NamedTuple in bases:
+        return False
+    return type(own.get("__dict__")) is not GetSetDescriptorType or "__dict__" in own["__slots__"]
 
 
 def add_origin(cls: type, extras: dict[str, Any]) -> None:
