@@ -37,11 +37,12 @@ def is_converting(kind: type) -> bool:
 
 
 def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
-    if type(type(mapping).__setitem__) is not FunctionType and vars(mapping) is not mapping:
+    if _suits_pickle(mapping):
         return NotImplemented  # Pickle's own way is faster, and nests twice as deep.
     make, arguments, state, _, items = mapping.__reduce_ex__(5)
     base = _base_of(mapping)
     entries = {key: dict.__getitem__(mapping, key) for key in base.__iter__(mapping)}
+    is_whole = True
     if isinstance(mapping, defaultdict):
         # Its pickle has no attributes, and runs `__init__`. What that makes anew, such as a lock, may stay.
         parts = _attributes_and_slots(object.__getstate__(mapping))
@@ -49,8 +50,28 @@ def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
             part if part is mapping else {name: it for name, it in part.items() if can_travel(it)}
             for part in parts
         )
+        is_whole = list(map(len, state)) == list(map(len, parts))
+        state[1]["default_factory"] = vars(defaultdict)["default_factory"].__get__(mapping)
+    if make is type(mapping) and is_whole:
+        make, arguments = _make, (make, *arguments)
     whole = state, entries, links_to(mapping, entries.values()), _items_unlike(entries, list(items))
     return make, arguments, whole, None, None, set_state
+
+
+def _suits_pickle(mapping: Any) -> bool:
+    kind = type(mapping)
+    if type(kind.__setitem__) is FunctionType or vars(mapping) is mapping:
+        return False
+    if isinstance(mapping, OrderedDict | defaultdict) and type(kind.__init__) is FunctionType:
+        return False
+    return not (isinstance(mapping, defaultdict) and object.__getstate__(mapping))
+
+
+def _make(kind: Any, *arguments: object) -> Any:
+    """The class may need other arguments than its base's. All that it made of those follows."""
+    with contextlib.suppress(Exception):
+        return kind(*arguments)
+    return dict.__new__(kind)
 
 
 def _items_unlike(entries: dict[object, object], items: Items) -> Items | None:

@@ -1,25 +1,31 @@
 """Instances of the job's own subclasses of built-in types. `_mappings` has those of dicts.
 
 Pickle gives their contents to the class's constructor or `append` again, so one that converts would convert
-twice. And the pickles of decimals, dates and counters have no attributes.
+twice. And the pickles of decimals, fractions, dates, counters and generators have no attributes.
 """
 
 import contextlib
 import copyreg
+import random
 from collections import Counter, deque
 from collections.abc import Callable
+from datetime import tzinfo
+from types import SimpleNamespace
 from typing import Any
 
 from tenure import _classes, _mappings
 
 _VALUES = bytes, complex, float, int, str, tuple
 _COLLECTIONS = deque, list, set
-_WITHOUT_ATTRIBUTES = {"Counter", "Decimal", "date", "datetime", "time", "timedelta"}
-_LIBRARIES = {"collections", "datetime", "decimal"}
+_WITHOUT_ATTRIBUTES = {"Counter", "Decimal", "Fraction", "Random", "date", "datetime", "time", "timedelta"}
+_LIBRARIES = {"collections", "datetime", "decimal", "fractions", "random"}
 _MIXINS = {"abc", "collections.abc", "typing"}
 _PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
-_HOOKS = {*_PICKLING, "__setstate__"}
+_HOOKS = {*_PICKLING, "__getinitargs__", "__setstate__"}
+_WITH_ATTRIBUTES = deque, SimpleNamespace, tzinfo
+"""Their pickles call the class, and then set all its attributes."""
 _FILLERS = {list: ("append", "extend"), deque: ("__init__", "append", "extend"), set: ("__init__",)}
+_FILLERS |= dict.fromkeys((SimpleNamespace, tzinfo), ("__init__",))
 
 
 def base_of(kind: type) -> Any:
@@ -32,7 +38,8 @@ def base_of(kind: type) -> Any:
     written += filter(_is_jobs, bases[bases.index(base) :])
     if any(it not in base.__mro__ and not _is_jobs(it) for it in bases):  # As an enum is.
         return None
-    if any(_HOOKS & vars(it).keys() for it in written):
+    hooks = _HOOKS | {"getstate", "setstate"} if base is random.Random else _HOOKS
+    if any(hooks & vars(it).keys() for it in written):
         return None
     if base.__module__ in _LIBRARIES and base.__name__ in _WITHOUT_ATTRIBUTES:
         return base
@@ -51,12 +58,13 @@ def reduce(value: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:
     items: Any
     if base in _COLLECTIONS:
         items = deque(deque.__iter__(value), value.maxlen) if base is deque else base(base.__iter__(value))
+    elif base is random.Random:
+        items = base.getstate(value)
     else:
         items = dict(dict.items(value)) if base is Counter else None
     if base not in (*_VALUES, frozenset, list, set):
         # The constructor runs, and what it makes anew, such as a lock, may stay.
-        # A deque's pickle has the rest.
-        is_sent = _is_no_lock if base is deque else can_travel
+        is_sent = _is_no_lock if base in _WITH_ATTRIBUTES else can_travel
         parts = [{name: it for name, it in part.items() if is_sent(it)} for part in parts]
     whole = *parts, items, _mappings.links_to(value, items) if base in _COLLECTIONS else []
     return make, (type(value), base, _arguments_of(value, base)), whole, None, None, _set_state
@@ -67,7 +75,7 @@ def _is_no_lock(value: object) -> bool:
 
 
 def _arguments_of(value: Any, base: Any) -> tuple[Any, ...]:
-    if base in (*_COLLECTIONS, Counter):
+    if base in (*_COLLECTIONS, *_WITH_ATTRIBUTES, Counter, random.Random):
         return ()
     if base is frozenset:
         return (frozenset(frozenset.__iter__(value)),)
@@ -99,7 +107,9 @@ def _set_state(value: Any, state: tuple[dict[str, object], dict[str, object], An
     _mappings.restore_links(value, links)
     if type(items) is deque:
         deque.__init__(value, (), items.maxlen)
-    if items is not None:
+    if isinstance(value, random.Random):
+        random.Random.setstate(value, items)
+    elif items is not None:
         base = type(items)
         base.clear(value)
         (base.extend if base in (deque, list) else base.update)(value, items)
