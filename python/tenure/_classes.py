@@ -7,6 +7,7 @@ A class that is in use keeps its attributes, whatever is read. So reading change
 nothing that another left in one.
 """
 
+import abc
 import contextlib
 import enum
 import functools
@@ -49,6 +50,10 @@ _PLAIN = {bool, float, int, str, type(None)}
 _NATIVE_METHODS = {type(str.__str__), type(str.join)}
 _OF_PLAIN_METACLASSES = ("__main__", "abc", "builtins", "typing")
 _OF_THE_SKELETON = {"__dict__", "__doc__", "__module__", "__slots__", "__weakref__"}
+_OF_ENUM_SKELETONS = {"_member_map_", "_member_names_", "_member_type_", "_value2member_map_"}
+_OF_MEMBER_SKELETONS = {"__objclass__", "_inverted_", "_name_", "_sort_order_"}
+_OTHER_VALUES = "_other_values_"
+"""In an enum's body: the values that it finds a member by, besides that member's own."""
 
 _BY_ID, _IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID, cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 
@@ -121,7 +126,7 @@ def now() -> int:
 def reduce(cls: type, is_dated: bool) -> Any:
     """As cloudpickle does, but with an id that lasts, and to be loaded by the rules above."""
     identify(cls, running)
-    reduced = cloudpickle._class_reduce(cls)
+    reduced = _reduce_enum(cls) if issubclass(cls, enum.Enum) else cloudpickle._class_reduce(cls)
     if reduced is NotImplemented or len(reduced) == 2:
         return reduced
     make, arguments, (body, _), *_ = reduced
@@ -141,13 +146,39 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if is_dated:
         add_origin(cls, extras)
     if issubclass(cls, enum.Enum):
-        members = cls.__members__  # Cloudpickle leaves out aliases, and the names of combined flags.
-        arguments = (*arguments[:3], contents_of(cls), *arguments[4:])
-        make = _make_enum_of_attributes if is_made_of_attributes(cls) else make
+        members = cls.__members__
         body = {name: value for name, value in body.items() if name not in members}
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def _reduce_enum(cls: type[enum.Enum]) -> Any:
+    """Cloudpickle goes by `iter`, `name` and `value`, which leave out aliases and may be the job's own."""
+    if cloudpickle._should_pickle_by_reference(cls):
+        return NotImplemented
+    make = _make_enum_of_attributes if is_made_of_attributes(cls) else _make_enum
+    names, tracking_id = (cls.__name__, cls.__qualname__), cloudpickle._get_or_create_tracker_id(cls)
+    arguments = cls.__bases__, *names, contents_of(cls), cls.__module__, tracking_id, type(cls)
+    return make, arguments, (_body_of_enum(cls), {})
+
+
+def _body_of_enum(cls: type[enum.Enum]) -> Attributes:
+    members = cls.__members__
+    left_out = {*_OF_ENUM_SKELETONS, *members, _OTHER_VALUES, "_generate_next_value_"}
+    body = {name: it for name, it in cloudpickle._class_getstate(cls)[0].items() if name not in left_out}
+    numbering = vars(cls).get("_generate_next_value_")
+    if not members and numbering and numbering.__module__ != "enum":  # A task may derive another from it.
+        body["_generate_next_value_"] = numbering
+    names = {} if issubclass(cls, enum.Flag) else {id(it): it._name_ for it in members.values()}
+    known = ((value, it) for value, it in cls._value2member_map_.copy().items() if id(it) in names)
+    if others := tuple((value, names[id(it)]) for value, it in known if not _is_value_of(it, value)):
+        body[_OTHER_VALUES] = others
+    return body
+
+
+def _is_value_of(member: enum.Enum, value: object) -> bool:
+    return value is member._value_ or (type(value) is type(member._value_) and value == member._value_)
 
 
 def _is_made_with_slots(cls: type, bases: tuple[object, ...]) -> bool:
@@ -253,7 +284,7 @@ def contents_of(cls: type[enum.Enum]) -> Attributes:
     if kind.__module__ in ("datetime", "decimal"):
         return {name: kind.__reduce__(member)[1] for name, member in cls.__members__.items()}
     if kind not in (int, float, str):
-        return {name: member.value for name, member in cls.__members__.items()}
+        return {name: member._value_ for name, member in cls.__members__.items()}
     contents = {name: kind.__getnewargs__(member)[0] for name, member in cls.__members__.items()}
     if len(set(contents.values())) < len(set(map(id, cls.__members__.values()))):
         raise TypeError(f"the enum {cls.__name__} has members that are equal, so define it in a module")
@@ -267,6 +298,21 @@ def is_made_of_attributes(cls: type[enum.Enum]) -> bool:
     return kind is not object and is_plain
 
 
+def _make_enum(bases: Any, name: str, qualname: str, members: Attributes, *rest: Any) -> type:
+    """The script's own metaclass is not run again, since it may have converted the values already."""
+    module, tracking_id, metaclass = rest
+    maker: Any = next(type(it) for it in bases[-1].__mro__ if it not in _copies and issubclass(it, enum.Enum))
+    body = maker.__prepare__(name, bases)
+    for key, value in members.items():
+        body[key] = value
+    cls: type = maker.__new__(type(bases[-1]), name, bases, body)
+    for key, value in ("__module__", module), ("__qualname__", qualname), ("__class__", metaclass):
+        type.__setattr__(cls, key, value)
+    if isinstance(cls, abc.ABCMeta) and "_abc_impl" not in vars(cls):
+        vars(abc)["_abc_init"](cls)
+    return cloudpickle._lookup_class_or_track(tracking_id, cls)  # type: ignore[no-any-return]
+
+
 def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attributes, *rest: Any) -> type:
     """The base's `__init__` is not run, since its arguments are not known."""
 
@@ -276,7 +322,7 @@ def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attr
         return member
 
     body = {"__new__": new, "__init__": lambda *_: None, "__setattr__": object.__setattr__}
-    cls: type = cloudpickle._make_skeleton_enum(bases, name, qualname, body | members, *rest)
+    cls = _make_enum(bases, name, qualname, body | members, *rest)
     for method in ("__init__", "__setattr__", "__new_member__"):
         type.__delattr__(cls, method)
     if vars(cls)["_member_type_"] is object:  # The base is still empty.
@@ -288,9 +334,7 @@ def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attr
 
 def own_attributes(member: enum.Enum) -> Attributes:
     """Those that its class's `__init__` or `__new__` gave it, which cloudpickle leaves out."""
-    return {
-        name: it for name, it in vars(member).items() if name == "_value_" or not name[0] == name[-1] == "_"
-    }
+    return {name: it for name, it in vars(member).items() if name not in _OF_MEMBER_SKELETONS}
 
 
 def is_made_by_a_task(tracking_id: str) -> bool:
@@ -395,7 +439,7 @@ def _announce() -> None:
 
 def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
     """Without running `__init_subclass__` or a metaclass again, if that is itself a copy (`_hooks`)."""
-    is_enum = make in (cloudpickle._make_skeleton_enum, _make_enum_of_attributes)
+    is_enum = make in (_make_enum, _make_enum_of_attributes)
     metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
     holders = _hooks.holders_of(metaclass, bases)
     with _making, _hooks.for_a_copy(holders, _hooks.Origins(_copies, is_of_the_job)):
@@ -462,10 +506,15 @@ def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any
 
 
 def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:
+    for name, own in members.items():
+        set_member(member_of(cls, name), own)
     for name, value in attributes.items():
         assign(cls, name, value)
-    for name, own in members.items():
-        set_member(vars(cls)["_member_map_"][name], own)
+
+
+def member_of(cls: type, name: str) -> Any:
+    """Its metaclass may have a `__getitem__` of its own."""
+    return vars(cls)["_member_map_"][name]
 
 
 def assign(cls: type, name: str, value: Any) -> None:
@@ -473,6 +522,8 @@ def assign(cls: type, name: str, value: Any) -> None:
     kinds: Any = inspect.getmro(type(cls))
     if name == "_abc_impl":  # Cloudpickle's name for the classes that are registered with it.
         cloudpickle._class_setstate(cls, ({name: value}, {}))
+    elif name == _OTHER_VALUES:
+        vars(cls)["_value2member_map_"].update((other, member_of(cls, it)) for other, it in value)
     else:
         named = (it for it in kinds if it not in _copies and it not in _kept)
         installed = (it for it in named if not is_of_the_job(str(it.__module__)))
@@ -488,13 +539,13 @@ def reorder(cls: type, names: list[str]) -> None:
 
 
 def set_member(member: enum.Enum, attributes: Attributes) -> None:
-    value = attributes.get("_value_", member.value)
-    is_scalar = isinstance(member, int | float | str) or type(member.value) is int
-    is_numbered = type(member.value) is int and type(value) is not int  # By `_make_enum_of_attributes`.
-    if is_numbered or (is_scalar and member.value != value):
+    value = attributes.get("_value_", member._value_)
+    is_scalar = isinstance(member, int | float | str) or type(member._value_) is int
+    is_numbered = type(member._value_) is int and type(value) is not int  # By `_make_enum_of_attributes`.
+    if is_numbered or (is_scalar and member._value_ != value):
         by_value = type(member)._value2member_map_
-        if by_value.get(member.value) is member:
-            del by_value[member.value]
+        if by_value.get(member._value_) is member:
+            del by_value[member._value_]
         with contextlib.suppress(TypeError):  # It is unhashable.
             by_value[value] = member
     vars(member).update(attributes)
@@ -530,9 +581,9 @@ def _may_replace(task: Task, cls: type, time: int, origin: str) -> bool:
 
 
 def _delete_all_but(cls: type, sent: Attributes) -> None:
-    get_state = cloudpickle._enum_getstate if issubclass(cls, enum.Enum) else cloudpickle._class_getstate
+    body = _body_of_enum(cls) if issubclass(cls, enum.Enum) else cloudpickle._class_getstate(cls)[0]
     # A pickle leaves out a `__module__` that is its base's too. Deleting it would change the class's digest.
-    present = _whole_body(cls, get_state(cls)[0])
+    present = _whole_body(cls, body)
     for name in present.keys() - sent.keys() - {"__module__", *vars(cls).get("_member_map_", ())}:
         with contextlib.suppress(AttributeError, TypeError):
             type.__delattr__(cls, name)

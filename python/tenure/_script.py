@@ -17,7 +17,6 @@ import enum
 import functools
 import itertools
 import logging
-import operator
 import pickle
 import sys
 from collections.abc import Iterator
@@ -302,7 +301,7 @@ def _variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
 def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:
     """A member is a holder only if it has more than what it is made from."""
     for name, content in _classes.contents_of(cls).items():
-        own = _classes.own_attributes(member := cls[name])
+        own = _classes.own_attributes(member := _classes.member_of(cls, name))
         if content is member._value_ or content == member._value_:
             del own["_value_"]
         yield from ((member, key, it) for key, it in own.items() if _can_be_pickled(it))
@@ -379,7 +378,7 @@ class _Recipe:
     def __reduce__(self) -> tuple[Any, ...]:
         holder = self._holder
         if isinstance(holder, enum.Enum):
-            return operator.getitem, (type(holder), holder._name_)
+            return _classes.member_of, (type(holder), holder._name_)
         if isinstance(holder, dict):
             return _script_copy.make_namespace, (
                 {it: holder[it] for it in _MODULE_ATTRIBUTES if it in holder},
@@ -413,7 +412,7 @@ class _HolderPickler(CallPickler):
         if type(obj) is _Reference:
             return self._refer_to(obj.holder)
         if isinstance(obj, enum.Enum) and _classes.is_made_of_attributes(type(obj)):
-            return operator.getitem, (type(obj), obj._name_)  # Its value is a variable of its own.
+            return _classes.member_of, (type(obj), obj._name_)  # Its value is a variable of its own.
         if isinstance(obj, _DEFINITIONS) and _is_by_value(obj):
             return self._refer_to(obj)
         return super().reducer_override(obj)
