@@ -17,6 +17,8 @@ from tenure import _classes
 _BASES = dict, OrderedDict, defaultdict, object
 _MIXINS = {"abc", "collections.abc", "typing"}
 _PICKLING = {"__getstate__", "__reduce__", "__reduce_ex__", "__setstate__"}
+_FACTORY = vars(defaultdict)["default_factory"]
+"""A subclass may hide it behind an attribute of that name."""
 
 Items = list[tuple[object, object]]
 Links = list[tuple[object, str, str]]
@@ -51,7 +53,7 @@ def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
             for part in parts
         )
         is_whole = list(map(len, state)) == list(map(len, parts))
-        state[1]["default_factory"] = vars(defaultdict)["default_factory"].__get__(mapping)
+        state[1][_FACTORY.__name__] = _FACTORY.__get__(mapping)
     if make is type(mapping) and is_whole:
         make, arguments = _make, (make, *arguments)
     whole = state, entries, links_to(mapping, entries.values()), _items_unlike(entries, list(items))
@@ -139,6 +141,8 @@ def set_state(mapping: Any, whole: tuple[Any, dict[object, object], Links, Any])
         object.__setattr__(mapping, "__dict__", mapping)
     elif attributes:
         vars(mapping).update(attributes)
+    if isinstance(mapping, defaultdict):
+        _FACTORY.__set__(mapping, slots.pop(_FACTORY.__name__))
     for name, value in slots.items():
         object.__setattr__(mapping, name, value)
 
