@@ -182,6 +182,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
         return _ResultPickler.reduce_with_layout
     is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
     is_special = is_special or _subclasses.base_of(cls) is not None or cls.__name__ in MANAGERS
+    is_special = is_special or _wrappers.is_derived_descriptor(cls) or name == "numpy.ufunc"
     return _ResultPickler.reduce_as_usual if is_special else None
 
 

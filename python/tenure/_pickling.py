@@ -157,6 +157,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             and (watched := _torch.reduce(obj)) is not NotImplemented
         ):
             return watched
+        if _wrappers.is_derived_descriptor(type(obj)):
+            return _wrappers.reduce_descriptor(obj)
         if type(obj).__name__ == "ufunc" and (by_name := _ufuncs.reduce(obj)) is not None:
             return by_name
         reduce = REDUCERS.get((getattr(type(obj), "__module__", ""), type(obj).__name__))

@@ -5,6 +5,7 @@ driver's script under its alias `__mp_main__`, which no worker has.
 """
 
 import functools
+import gc
 import importlib
 import sys
 from types import ModuleType
@@ -15,7 +16,20 @@ def reduce(ufunc: Any) -> tuple[Any, ...] | None:
     if type(ufunc).__module__ != "numpy" or getattr(ufunc, "__module__", None):
         return None
     module = _defining_module(ufunc)
+    if module is None and ufunc.__name__.endswith(" (vectorized)"):
+        return _reduce_vectorized(ufunc)
     return None if module is None else (load, (module, ufunc.__name__))
+
+
+def _reduce_vectorized(ufunc: Any) -> tuple[Any, ...] | None:
+    """One of `numpy.frompyfunc`. Only the garbage collector is shown its function, and its identity if any."""
+    function, *others = gc.get_referents(ufunc) or [None]
+    options = {"identity": ufunc.identity} if any(it is ufunc.identity for it in others) else {}
+    return (_vectorize, (function, ufunc.nin, ufunc.nout, options)) if callable(function) else None
+
+
+def _vectorize(function: object, inputs: int, outputs: int, options: dict[str, object]) -> object:
+    return importlib.import_module("numpy").frompyfunc(function, inputs, outputs, **options)
 
 
 def load(module: str, name: str) -> object:

@@ -9,8 +9,11 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._builtin_values import DISPATCH_TABLE
+
 Cached = functools._lru_cache_wrapper
 
+_DESCRIPTORS = classmethod, functools.cached_property, property, staticmethod
 _DISPATCHER: Any = functools.singledispatch(abs)
 _MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs)), "cache_clear"}
 
@@ -63,6 +66,32 @@ def reduce(obj: Any) -> Any:
     if type(obj) in TYPING_FORMS:
         return _reduce_typing_form(obj)
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
+
+
+def is_derived_descriptor(kind: type) -> bool:
+    """Such as a `classproperty`. Pickle refuses these, unless the class says how to pickle it."""
+    if not issubclass(kind, _DESCRIPTORS) or kind in _DESCRIPTORS or kind in DISPATCH_TABLE:
+        return False
+    methods = "__reduce__", "__reduce_ex__", "__getstate__"
+    return all(getattr(kind, it) is getattr(object, it) for it in methods)
+
+
+def reduce_descriptor(obj: Any) -> Any:
+    """Its class's `__init__` has run already, and may have wrapped the function."""
+    base = next(it for it in _DESCRIPTORS if isinstance(obj, it))
+    names = {property: ("fget", "fset", "fdel"), functools.cached_property: ()}.get(base, ("__func__",))
+    arguments = [vars(base)[it].__get__(obj) for it in names] or [vars(obj).get("func")]
+    state: Any = object.__getstate__(obj)
+    attributes, slots = state if type(state) is tuple else (state, {})
+    if base is functools.cached_property and sys.version_info < (3, 12):
+        attributes = {name: it for name, it in attributes.items() if name != "lock"}
+    return _descriptor, (type(obj), base, *arguments), (attributes, slots)
+
+
+def _descriptor(kind: type, base: Any, *functions: object) -> object:
+    made = base.__new__(kind)
+    base.__init__(made, *functions)
+    return made
 
 
 def _reduce_typing_form(obj: Any) -> Any:
