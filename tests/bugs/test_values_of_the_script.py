@@ -175,3 +175,21 @@ def test_the_scripts_own_alias_wins_over_a_file_of_that_name(site):
     site.write("home/job/model.py", "def rate():\n    import rates\n    return rates.RATE")
     driver = site.start("import sys, model, stressed\nsys.modules['rates'] = stressed\nreport(run(model.rate))")
     assert driver.read() == 5
+
+
+@pytest.mark.parametrize("body, expected", [("RATE = 5", "refused"), ("def plot(): pass", 1)])
+def test_a_module_that_the_script_makes_gives_way_only_if_it_is_a_stub(site, body, expected):
+    site.write("node/site-packages/settings.py", "RATE = 1")
+    site.add_nodes()
+    site.write("home/job/model.py", "def rate():\n    import settings\n    return settings.RATE")
+    driver = site.start(f"""
+        import sys, types, model
+
+        settings = sys.modules["settings"] = types.ModuleType("settings")
+        exec({body!r}, vars(settings))
+        try:
+            report(tenure.get(tenure.remote(model.rate).remote()))
+        except ModuleNotFoundError:
+            report("refused")
+        """)
+    assert driver.read() == expected

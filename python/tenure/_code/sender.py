@@ -28,9 +28,10 @@ import sys
 import threading
 import warnings
 from importlib.machinery import ModuleSpec, PathFinder
+from types import ModuleType
 from zipimport import zipimporter
 
-from tenure import _command_line, _open_files
+from tenure import _command_line, _main_module, _open_files
 from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
@@ -42,6 +43,7 @@ _NOT_IN_WORKING_DIR = (
     "it is in runtime_env['working_dir'], which was packed without it. Either .gitignore or "
     "runtime_env['excludes'] leaves it out, or it was written after tenure.init()."
 )
+_MADE_BY_THE_SCRIPT = "the script has made it, so it has no file. Write it to one, or pass its values."
 # How long a driver that is leaving waits for a warning that has arrived to be shown.
 _STOP_TIMEOUT_S = 1
 
@@ -179,15 +181,19 @@ class Sender:
             spec = local.spec_of_replaced(name) or specs.get(name)
             if spec is not None and spec.name == name:
                 self._freeze(name, spec)
+            elif spec is None and not self._is_sent(name) and _is_scripts_own(sys.modules.get(name)):
+                self._offer_source(name, Source.unsent("", _MADE_BY_THE_SCRIPT, {}))
         reloads.suspects.update(specs)
         self._seen |= new
 
     def _freeze(self, name: str, spec: ModuleSpec) -> None:
         if not self._is_sent(name) and (source := self._source_of(name, spec)) is not None:
-            source = source._replace(is_imported=name in sys.modules)
-            self._client.offer(f"module/{name}", source.encode())
-            self._names.add(name)
-            self._frozen.add(name)
+            self._offer_source(name, source._replace(is_imported=name in sys.modules))
+
+    def _offer_source(self, name: str, source: Source) -> None:
+        self._client.offer(f"module/{name}", source.encode())
+        self._names.add(name)
+        self._frozen.add(name)
 
     def _source_of(self, name: str, spec: ModuleSpec) -> Source | None:
         """`None` if the module is not local. Only then may a worker import the node's own."""
@@ -299,6 +305,15 @@ class Sender:
                     self._freeze(name, spec)
             if name not in self._frozen:
                 self._client.offer(key, b"null")
+
+
+def _is_scripts_own(module: object) -> bool:
+    """Whether the script has made it, with data. One with only functions stands in for a node's library."""
+    if type(module) is not ModuleType or "__file__" in vars(module):
+        return False
+    values = (it for name, it in vars(module).copy().items() if name[:1] != "_")
+    has_data = any(not callable(it) and type(it) is not ModuleType for it in values)
+    return has_data and any(it is module for it in _main_module.script_globals().copy().values())
 
 
 def _check_size(files: dict[str, str]) -> None:
