@@ -18,7 +18,7 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _circles, _classes, _mappings, _native, _subclasses, _trust, _wrappers
+from tenure import _canonical, _circles, _classes, _main_module, _mappings, _native, _subclasses, _trust, _wrappers
 from tenure._columns import MANAGERS
 from tenure._native import ObjectRef
 from tenure._pickling import (
@@ -183,6 +183,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
     is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
     is_special = is_special or _subclasses.base_of(cls) is not None or cls.__name__ in MANAGERS
     is_special = is_special or _wrappers.is_derived_descriptor(cls) or name == "numpy.ufunc"
+    is_special = is_special or _main_module.may_be_sentinel(cls)
     return _ResultPickler.reduce_as_usual if is_special else None
 
 

@@ -3,6 +3,7 @@
 In a worker each function has its own copy, so no module can be it. Its `__main__` looks names up instead.
 """
 
+import copyreg
 import sys
 import traceback
 from collections.abc import Callable, Iterable
@@ -10,6 +11,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 _run_by_a_tool: dict[str, Any] | None = None
+_sentinels: dict[tuple[type, str], object] = {}
 
 
 def note_start_of_driver() -> None:
@@ -23,6 +25,27 @@ def note_start_of_driver() -> None:
 
 def script_globals() -> dict[str, Any]:
     return _run_by_a_tool or getattr(sys.modules.get("__main__"), "__dict__", {})
+
+
+def may_be_sentinel(kind: type) -> bool:
+    is_by_name = kind.__module__ == "__main__" and type(kind.__reduce__) is FunctionType
+    is_plain = is_by_name and kind.__base__ is object and kind.__reduce_ex__ is object.__reduce_ex__
+    return is_plain and kind not in copyreg.dispatch_table
+
+
+def reduce_sentinel(obj: object) -> Any:
+    """A worker cannot look up the name that its `__reduce__` gives. `None` if it has attributes to lose."""
+    if object.__getstate__(obj):
+        return None
+    name = obj.__reduce__()
+    is_named = type(name) is str and _sentinels.get((type(obj), name), script_globals().get(name)) is obj
+    return (sentinel, (type(obj), name)) if is_named else name
+
+
+def sentinel(kind: type, name: str) -> object:
+    """A process has one of each, since programs compare them by identity."""
+    own = script_globals().get(name)
+    return own if type(own) is kind else _sentinels.setdefault((kind, name), object.__new__(kind))
 
 
 def finder_of(definitions: Callable[[], Iterable[type | FunctionType]]) -> Callable[[str], object]:

@@ -27,6 +27,7 @@ from tenure import (
     _classes,
     _decorated,
     _exception_values,
+    _main_module,
     _mappings,
     _originals,
     _private_memory,
@@ -157,6 +158,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             and (watched := _torch.reduce(obj)) is not NotImplemented
         ):
             return watched
+        if _main_module.may_be_sentinel(type(obj)) and (named := _main_module.reduce_sentinel(obj)):
+            return named
         if _wrappers.is_derived_descriptor(type(obj)):
             return _wrappers.reduce_descriptor(obj)
         if type(obj).__name__ == "ufunc" and (by_name := _ufuncs.reduce(obj)) is not None:

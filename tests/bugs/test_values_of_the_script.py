@@ -145,6 +145,13 @@ CASES = {
         VALUE = Bond()
         def show(bond): return bond.price, Bond.price.factor, bond.rate, bond.kind(), bond.days()
     """,
+    "sentinel": """
+        class Missing:
+            def __reduce__(self): return "VALUE"
+
+        VALUE = Missing()
+        def show(it): return it is VALUE
+    """,
     "ufunc": """
         import numpy
 
