@@ -18,7 +18,17 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure import _canonical, _circles, _classes, _main_module, _mappings, _native, _subclasses, _trust, _wrappers
+from tenure import (
+    _canonical,
+    _circles,
+    _classes,
+    _main_module,
+    _mappings,
+    _native,
+    _subclasses,
+    _trust,
+    _wrappers,
+)
 from tenure._columns import MANAGERS
 from tenure._native import ObjectRef
 from tenure._pickling import (

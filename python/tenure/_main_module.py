@@ -27,7 +27,7 @@ def script_globals() -> dict[str, Any]:
     return _run_by_a_tool or getattr(sys.modules.get("__main__"), "__dict__", {})
 
 
-def may_be_sentinel(kind: type) -> bool:
+def may_be_sentinel(kind: Any) -> bool:
     is_by_name = kind.__module__ == "__main__" and type(kind.__reduce__) is FunctionType
     is_plain = is_by_name and kind.__base__ is object and kind.__reduce_ex__ is object.__reduce_ex__
     return is_plain and kind not in copyreg.dispatch_table

@@ -24,6 +24,7 @@ _PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__"
 _HOOKS = {*_PICKLING, "__getinitargs__", "__setstate__"}
 _WITH_ATTRIBUTES = deque, SimpleNamespace, tzinfo
 """Their pickles call the class, and then set all its attributes."""
+_FILLERS: dict[type, tuple[str, ...]]
 _FILLERS = {list: ("append", "extend"), deque: ("__init__", "append", "extend"), set: ("__init__",)}
 _FILLERS |= dict.fromkeys((SimpleNamespace, tzinfo), ("__init__",))
 

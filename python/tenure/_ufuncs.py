@@ -22,7 +22,7 @@ def reduce(ufunc: Any) -> tuple[Any, ...] | None:
 
 
 def _reduce_vectorized(ufunc: Any) -> tuple[Any, ...] | None:
-    """One of `numpy.frompyfunc`. Only the garbage collector is shown its function, and its identity if any."""
+    """One of `numpy.frompyfunc`. Only the garbage collector is shown its function, and any identity."""
     function, *others = gc.get_referents(ufunc) or [None]
     options = {"identity": ufunc.identity} if any(it is ufunc.identity for it in others) else {}
     return (_vectorize, (function, ufunc.nin, ufunc.nout, options)) if callable(function) else None

@@ -180,7 +180,9 @@ def test_the_scripts_own_alias_wins_over_a_file_of_that_name(site):
     site.write("home/job/rates.py", "RATE = 1")
     site.write("home/job/stressed.py", "RATE = 5")
     site.write("home/job/model.py", "def rate():\n    import rates\n    return rates.RATE")
-    driver = site.start("import sys, model, stressed\nsys.modules['rates'] = stressed\nreport(run(model.rate))")
+    driver = site.start(
+        "import sys, model, stressed\nsys.modules['rates'] = stressed\nreport(run(model.rate))"
+    )
     assert driver.read() == 5
 
 
