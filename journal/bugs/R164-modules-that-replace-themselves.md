@@ -1,4 +1,4 @@
-# R164: A module that replaces itself in `sys.modules` is sent wrongly, or not at all (open)
+# R164: A module that replaces itself in `sys.modules` is sent wrongly, or not at all
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,10 +16,18 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 `_freeze_imported` (`_code/sender.py:179`) passes over an entry of `sys.modules` that has no spec, or another module's. `_serve_module` (`_code/sender.py:294`) then calls `importlib.util.find_spec`, which answers from `sys.modules` too. For a forwarder it gives the target's spec, whose file is packed under the forwarder's name. For an object it raises, and the worker is told that the module is not local.
 
-## Proposed fix
+## Outcome
 
-Note each top-level module's spec as it is imported, and send that file if the entry has since been replaced. For a module that was imported before tenure, ask `PathFinder`. An alias that the script itself has assigned must go on working.
+Fixed. If an entry of `sys.modules` is not the module of its name, and a local file of that name assigns to `modules[...]`, that file is sent, and replaces itself in the worker too. Otherwise the program has made the alias, which works as before. A forwarder no longer gets a warning that its tasks run other code.
+
+The file's text decides, since Python keeps no record of who changed the entry. So a module that has a helper in another file replace it is treated as before.
+
+A module that the script has made with `types.ModuleType` also lost to a node's installed one. Its import now raises in a task, if it has data and is among the script's globals when a call first follows. One with only functions is taken for a stub of a library, and tasks get the node's as before.
 
 ## Tests
 
-The cases of R164 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "under_its_old_name or replaces_itself"` runs those and their controls.
+`-k "under_its_old_name or replaces_itself"` in `test_clients_fourth_review.py`, and `old_name`, `own_alias` and `script_makes` in `test_values_of_the_script.py`.
+
+## Cost
+
+The driver looks once on its path for each top-level entry that has no spec of its own.

@@ -1,4 +1,4 @@
-# R165: A deque of the job's class loses its generator, and a list's items lose their links (open)
+# R165: A deque of the job's class loses its generator, and a list's items lose their links
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -18,10 +18,16 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 `_subclasses.reduce` (`_subclasses.py:55`) keeps only those attributes of a deque that pass `can_travel`, which refuses generators. That suits the types whose pickles have no attributes, but a deque's has them. `make` has meanwhile run the constructor with its defaults. `_set_state` (`_subclasses.py:89`) fills a list with `list.extend`, and has nothing like `_mappings._links_to`.
 
-## Proposed fix
+## Outcome
 
-Keep all of a deque's attributes, as for a list. Restore the links of items that pickle themselves, as `_mappings` does.
+Fixed. A deque keeps all its attributes, as in `pickle`, but for locks and the like, which its constructor makes anew. An item that pickles itself gets back its links to its list, deque, set or dict, also in slots and through `weakref`.
+
+Deleting the reducer would bring back R148. So `append` is still not called again, and anything else that it gives an item, and that the item's own pickle leaves out, is not made again.
 
 ## Tests
 
-The cases of R165 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "deque_of_the_jobs or list_of_the_jobs"` runs those and their controls.
+`-k "deque_of_the_jobs or list_of_the_jobs"` in `test_clients_fourth_review.py`, and `links` in `test_values_of_the_script.py`.
+
+## Cost
+
+A deque with another attribute that cannot be pickled raises, as in `pickle`. It used to get its constructor's default.

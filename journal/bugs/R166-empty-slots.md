@@ -1,4 +1,4 @@
-# R166: A script's class with empty `__slots__` gets a `__dict__` (open)
+# R166: A script's class with empty `__slots__` gets a `__dict__`
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,10 +16,14 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 `_classes.reduce` (`_classes.py:135`) gives the copy its `__slots__` only if they are not empty and the class has no `__dict__`. [R153](R153-protocols-and-typed-dicts.md) mended only the condition on the metaclass.
 
-## Proposed fix
+## Outcome
 
-Give the copy `__slots__` whenever the class has them.
+Fixed. The copy is made with `__slots__` whenever the class was. `typing.NamedTuple` adds its own. A class whose metaclass is a module's is still made without them, since that metaclass runs again.
 
 ## Tests
 
-The cases of R166 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "slots_that_it_was_given"` runs those and their controls.
+`-k "slots_that_it_was_given"` in `test_clients_fourth_review.py`, and `slots` in `test_values_of_the_script.py`.
+
+## Cost
+
+An instance of a script's named tuple no longer takes new attributes in a task, as it does not in the script.

@@ -1,4 +1,4 @@
-# R167: A script's enum loses its other values, its metaclass and its members' descriptions (open)
+# R167: A script's enum loses its other values, its metaclass and its members' descriptions
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,10 +16,14 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 Cloudpickle makes the copy with the metaclass of its last base, which `_make_copy` (`_classes.py:391`) repeats. `_value2member_map_` is not sent. `own_attributes` (`_classes.py:281`) leaves out special names. `contents_of` (`_classes.py:248`) and `set_member` (`_classes.py:482`) read `member.value`, and not `_value_`.
 
-## Proposed fix
+## Outcome
 
-Send the metaclass, the extra entries of `_value2member_map_` and the members' `__doc__`. Read `_value_` and `_name_`.
+Fixed. The runtime reduces and makes such an enum itself, by `_name_` and `_value_`. The copy gets its metaclass, whose `__new__` is not run again, and the other entries of `_value2member_map_`. Members keep all attributes but the four that `enum` gives them. An enum with no members keeps its `_generate_next_value_`, for those that a task derives from it.
 
 ## Tests
 
-The cases of R167 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "enum_answers_as or property_named_value"` runs those and their controls.
+`-k "enum_answers_as or property_named_value"` in `test_clients_fourth_review.py`, and `metaclass`, `other_values` and `numbering` in `test_values_of_the_script.py`.
+
+## Cost
+
+The metaclass and that method are sent, with the globals that they use.

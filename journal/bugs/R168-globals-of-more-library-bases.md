@@ -1,4 +1,4 @@
-# R168: A global whose class derives from `defaultdict`, `Random` or `Fraction` arrives changed (open)
+# R168: A global whose class derives from `defaultdict`, `Random` or `Fraction` arrives changed
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,10 +14,16 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 `_mappings.reduce` (`_mappings.py:37`) leaves a dict with no `__setitem__` to `pickle`, before it comes to the code that adds a `defaultdict`'s attributes. `_subclasses.base_of` (`_subclasses.py:25`) knows none of the other bases. Their pickles call the class again, and some have no attributes.
 
-## Proposed fix
+## Outcome
 
-Take the short way in `_mappings.reduce` only for classes that derive straight from `dict`. Add the other bases to `_subclasses`.
+Fixed. A `defaultdict` with attributes, and a `defaultdict` or `OrderedDict` with its own `__init__`, go by `_mappings`. The factory is set afterwards, and if the constructor raises, the instance is made without it. `_subclasses` knows `Fraction`, `Random`, `SimpleNamespace` and `tzinfo`.
+
+Where the base's pickle has no attributes, one that has a lock or a random generator is still left to the constructor, as in `pickle`.
 
 ## Tests
 
-The cases of R168 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "derives_from_a_librarys"` runs those and their controls.
+`-k "derives_from_a_librarys"` in `test_clients_fourth_review.py`, and `library_bases` in `test_values_of_the_script.py`.
+
+## Cost
+
+Such instances are pickled and loaded by Python code, which is slower and nests less deep.

@@ -1,4 +1,4 @@
-# R172: A script's subclass of `property`, named sentinel or `frompyfunc` fails its calls (open)
+# R172: A script's subclass of `property`, named sentinel or `frompyfunc` fails its calls
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,10 +14,14 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 The table of reducers (`_builtin_values.py:22`) goes by the exact type. A `__reduce__` that returns a string is looked up in the worker's `__main__`, which finds only classes and functions (`_main_module.finder_of`). `_ufuncs.reduce` finds no module for such a ufunc.
 
-## Proposed fix
+## Outcome
 
-Reduce subclasses of those descriptors to their functions and attributes. Send a script's named object by value, once for each process. For the ufunc, raise an error that says to use `numpy.vectorize`, unless its function can be had.
+Fixed. A subclass of a descriptor goes as its functions and attributes, and a ufunc of `frompyfunc` as its function. Each process has one copy of a script's sentinel. One that has attributes, or a base class, still raises.
 
 ## Tests
 
-The cases of R172 in `tests/bugs/open.txt`, from `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "may_use_what_the_script"` runs those and their controls.
+`-k "may_use_what_the_script"` in `test_clients_fourth_review.py`, and `descriptors`, `sentinel` and `ufunc` in `test_values_of_the_script.py`.
+
+## Cost
+
+Two more checks for each object that is pickled through Python code.

@@ -14,9 +14,11 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 Each top-level module is unpacked into a folder of its own (`Importer._fetch`, `_code/importer.py:204`), so modules that are neighbours in the driver are not in a worker.
 
-## Proposed fix
+## Outcome
 
-When two parcels come from one folder of the driver's, link each package beside the other's copy.
+Tried. When two parcels came from one folder of the driver's, `Importer._fetch` linked each package beside the other's copy. The case passed.
+
+But it made errors into wrong answers. In `reader.py`, `Path(__file__).parent.rglob("*.txt")` and `os.walk` of that folder then found no file, where the driver finds one. They do not follow links, and the check for unsent files took the link for the package. Without the link they raise. So it was undone.
 
 ## Tests
 
