@@ -18,7 +18,7 @@ Cloudpickle makes the copy with the metaclass of its last base, which `_make_cop
 
 ## Outcome
 
-Fixed. The runtime reduces and makes such an enum itself, by `_name_` and `_value_`. The copy gets its metaclass, whose `__new__` is not run again, and the other entries of `_value2member_map_`. Members keep all attributes but the four that `enum` gives them. An enum with no members keeps its `_generate_next_value_`, for those that a task derives from it.
+Fixed. The runtime reduces and makes such an enum itself, by `_name_` and `_value_`. The copy gets its metaclass, whose `__new__` is not run again, and the other entries of `_value2member_map_`. Members keep all attributes but the four that `enum` gives them. An enum with no members keeps its `_generate_next_value_`, for those that a task derives from it. If that method uses data, which may not be picklable, the copy's raises instead.
 
 ## Tests
 
@@ -26,4 +26,4 @@ Fixed. The runtime reduces and makes such an enum itself, by `_name_` and `_valu
 
 ## Cost
 
-The metaclass and that method are sent, with the globals that they use.
+The metaclass is sent, with the globals that it uses.

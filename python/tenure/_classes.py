@@ -169,12 +169,19 @@ def _body_of_enum(cls: type[enum.Enum]) -> Attributes:
     body = {name: it for name, it in cloudpickle._class_getstate(cls)[0].items() if name not in left_out}
     numbering = vars(cls).get("_generate_next_value_")
     if not members and numbering and numbering.__module__ != "enum":  # A task may derive another from it.
-        body["_generate_next_value_"] = numbering
+        function = getattr(numbering, "__func__", numbering)
+        is_named = type(function) is FunctionType and cloudpickle._should_pickle_by_reference(function)
+        body["_generate_next_value_"] = numbering if is_named or _needs_no_data(function) else _no_numbering
     names = {} if issubclass(cls, enum.Flag) else {id(it): it._name_ for it in members.values()}
     known = ((value, it) for value, it in cls._value2member_map_.copy().items() if id(it) in names)
     if others := tuple((value, names[id(it)]) for value, it in known if not _is_value_of(it, value)):
         body[_OTHER_VALUES] = others
     return body
+
+
+def _no_numbering(*_: object) -> object:
+    """Stands in for one that uses data, such as a counter and its lock. Few tasks have any use for it."""
+    raise TypeError("this enum's _generate_next_value_ was not sent, so define its base in a module")
 
 
 def _is_value_of(member: enum.Enum, value: object) -> bool:

@@ -126,6 +126,16 @@ CASES = {
         VALUE = Named
         def show(base): return [it.value for it in base("Side", "BUY SELL")]
     """,
+    "numbering_with_a_lock": """
+        LOCK = threading.Lock()
+
+        class Numbered(enum.Enum):
+            def _generate_next_value_(*_):
+                with LOCK: return 7
+
+        VALUE = Numbered("Side", "BUY").BUY
+        def show(side): return side.value
+    """,
     "descriptors": """
         class scaled(property):
             def __init__(self, function, factor=2):
