@@ -20,9 +20,11 @@ Cloudpickle makes the copy with the metaclass of its last base, which `_make_cop
 
 Fixed. The runtime reduces and makes such an enum itself, by `_name_` and `_value_`. The copy gets its metaclass, whose `__new__` is not run again, and the other entries of `_value2member_map_`. Members keep all attributes but the four that `enum` gives them. An enum with no members keeps its `_generate_next_value_`, for those that a task derives from it. If that method uses data, which may not be picklable, the copy's raises instead.
 
+A global that was a member whose value is a list made an Executor's call raise `RecursionError`, since its piece and its class's needed each other. Such a member now goes by its name.
+
 ## Tests
 
-`-k "enum_answers_as or property_named_value"` in `test_clients_fourth_review.py`, and `metaclass`, `other_values` and `numbering` in `test_values_of_the_script.py`.
+`-k "enum_answers_as or property_named_value"` in `test_clients_fourth_review.py`, and `metaclass`, `other_values`, `list_as_value` and `numbering` in `test_values_of_the_script.py`.
 
 ## Cost
 

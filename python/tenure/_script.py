@@ -411,8 +411,8 @@ class _HolderPickler(CallPickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is _Reference:
             return self._refer_to(obj.holder)
-        if isinstance(obj, enum.Enum) and _classes.is_made_of_attributes(type(obj)):
-            return _classes.member_of, (type(obj), obj._name_)  # Its value is a variable of its own.
+        if isinstance(obj, enum.Enum) and _goes_by_name(obj):
+            return _classes.member_of, (type(obj), obj._name_)
         if isinstance(obj, _DEFINITIONS) and _is_by_value(obj):
             return self._refer_to(obj)
         return super().reducer_override(obj)
@@ -420,6 +420,13 @@ class _HolderPickler(CallPickler):
     def _refer_to(self, holder: object) -> Any:
         self.mentions[id(holder)] = holder
         return _script_copy.find_holder, (id(holder),)
+
+
+def _goes_by_name(member: enum.Enum) -> bool:
+    """Its value is a variable of its own, or an object that the class's piece must not need another for."""
+    kind = type(member)
+    is_named = type(member._value_) not in _ATOMS and kind.__members__.get(member._name_) is member
+    return _classes.is_made_of_attributes(kind) or (is_named and kind.__module__ == "__main__")
 
 
 class Mentions(NamedTuple):

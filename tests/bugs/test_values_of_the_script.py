@@ -118,6 +118,10 @@ CASES = {
         Tenor._value2member_map_["1W"] = VALUE = Tenor.WEEK
         def show(tenor): return Tenor("1W") is tenor, [it.name for it in Tenor]
     """,
+    "list_as_value": """
+        VALUE = enum.Enum("Ladder", {"SHORT": [1, 2]}).SHORT
+        def show(ladder): return repr(ladder)
+    """,
     "numbering": """
         class Named(enum.Enum):
             @staticmethod
