@@ -4,10 +4,12 @@ Pickle would store each entry through that method, so one that converts values w
 it would make two tables of a dict that is its own `__dict__`.
 """
 
+import contextlib
 import copyreg
+import weakref
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
-from types import FunctionType
+from collections.abc import Callable, Collection, Iterator
+from types import FunctionType, MemberDescriptorType
 from typing import Any
 
 from tenure import _classes
@@ -15,8 +17,12 @@ from tenure import _classes
 _BASES = dict, OrderedDict, defaultdict, object
 _MIXINS = {"abc", "collections.abc", "typing"}
 _PICKLING = {"__getstate__", "__reduce__", "__reduce_ex__", "__setstate__"}
+_FACTORY = vars(defaultdict)["default_factory"]
+"""A subclass may hide it behind an attribute of that name."""
 
 Items = list[tuple[object, object]]
+Links = list[tuple[object, str, str]]
+"""An item, its attribute, and the name in `weakref` of what makes the link, if that is weak."""
 
 
 def is_converting(kind: type) -> bool:
@@ -33,11 +39,12 @@ def is_converting(kind: type) -> bool:
 
 
 def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
-    if type(type(mapping).__setitem__) is not FunctionType and vars(mapping) is not mapping:
+    if _suits_pickle(mapping):
         return NotImplemented  # Pickle's own way is faster, and nests twice as deep.
     make, arguments, state, _, items = mapping.__reduce_ex__(5)
     base = _base_of(mapping)
     entries = {key: dict.__getitem__(mapping, key) for key in base.__iter__(mapping)}
+    is_whole = True
     if isinstance(mapping, defaultdict):
         # Its pickle has no attributes, and runs `__init__`. What that makes anew, such as a lock, may stay.
         parts = _attributes_and_slots(object.__getstate__(mapping))
@@ -45,8 +52,28 @@ def reduce(mapping: Any, can_travel: Callable[[object], bool]) -> Any:
             part if part is mapping else {name: it for name, it in part.items() if can_travel(it)}
             for part in parts
         )
-    whole = state, entries, _links_to(mapping, entries), _items_unlike(entries, list(items))
+        is_whole = list(map(len, state)) == list(map(len, parts))
+        state[1][_FACTORY.__name__] = _FACTORY.__get__(mapping)
+    if make is type(mapping) and is_whole:
+        make, arguments = _make, (make, *arguments)
+    whole = state, entries, links_to(mapping, entries.values()), _items_unlike(entries, list(items))
     return make, arguments, whole, None, None, set_state
+
+
+def _suits_pickle(mapping: Any) -> bool:
+    kind = type(mapping)
+    if type(kind.__setitem__) is FunctionType or vars(mapping) is mapping:
+        return False
+    if isinstance(mapping, OrderedDict | defaultdict) and type(kind.__init__) is FunctionType:
+        return False
+    return not (isinstance(mapping, defaultdict) and object.__getstate__(mapping))
+
+
+def _make(kind: Any, *arguments: object) -> Any:
+    """The class may need other arguments than its base's. All that it made of those follows."""
+    with contextlib.suppress(Exception):
+        return kind(*arguments)
+    return dict.__new__(kind)
 
 
 def _items_unlike(entries: dict[object, object], items: Items) -> Items | None:
@@ -63,11 +90,35 @@ def _attributes_and_slots(state: Any) -> tuple[Any, Any]:
     return {} if attributes is None else attributes, slots
 
 
-def _links_to(mapping: object, entries: dict[object, object]) -> list[tuple[object, str]]:
-    """A value that pickles itself may drop its link to the dict, and count on `__setitem__` to restore it."""
-    kinds = {it for it in set(map(type, entries.values())) if it.__dictoffset__ and _pickles_itself(it)}
-    values = (it for it in entries.values() if type(it) in kinds) if kinds else ()
-    return [(value, name) for value in values for name, it in vars(value).items() if it is mapping]
+def links_to(owner: object, items: Collection[object]) -> Links:
+    """An item that pickles itself may drop its link, and count on `__setitem__` or `append` to restore it."""
+    if not (kinds := set(filter(_pickles_itself, set(map(type, items))))):
+        return []
+    ways = {id(it): "proxy" if type(it) in weakref.ProxyTypes else "ref" for it in weakref.getweakrefs(owner)}
+    ways[id(owner)] = ""
+    return [
+        (item, name, ways[id(it)])
+        for item in items
+        if type(item) in kinds
+        for name, it in _all_attributes(item)
+        if id(it) in ways
+    ]
+
+
+def _all_attributes(item: object) -> Iterator[tuple[str, object]]:
+    yield from vars(item).items() if type(item).__dictoffset__ else ()
+    for name in copyreg._slotnames(type(item)):  # type: ignore[attr-defined]
+        with contextlib.suppress(AttributeError):
+            yield name, object.__getattribute__(item, name)
+
+
+def restore_links(owner: object, links: Links) -> None:
+    for item, name, way in links:
+        link = getattr(weakref, way)(owner) if way else owner
+        if type(getattr(type(item), name, None)) is MemberDescriptorType:
+            object.__setattr__(item, name, link)
+        else:
+            vars(item)[name] = link
 
 
 def _pickles_itself(kind: type) -> bool:
@@ -76,10 +127,9 @@ def _pickles_itself(kind: type) -> bool:
     )
 
 
-def set_state(mapping: Any, whole: tuple[Any, dict[object, object], list[tuple[object, str]], Any]) -> None:
+def set_state(mapping: Any, whole: tuple[Any, dict[object, object], Links, Any]) -> None:
     state, entries, links, items = whole
-    for value, name in links:
-        vars(value)[name] = mapping
+    restore_links(mapping, links)
     attributes, slots = _attributes_and_slots(state)
     base = _base_of(mapping)
     base.clear(mapping)  # Its `__init__` may have run.
@@ -91,6 +141,8 @@ def set_state(mapping: Any, whole: tuple[Any, dict[object, object], list[tuple[o
         object.__setattr__(mapping, "__dict__", mapping)
     elif attributes:
         vars(mapping).update(attributes)
+    if isinstance(mapping, defaultdict):
+        _FACTORY.__set__(mapping, slots.pop(_FACTORY.__name__))
     for name, value in slots.items():
         object.__setattr__(mapping, name, value)
 
