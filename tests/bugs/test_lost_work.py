@@ -492,6 +492,29 @@ def share_is_unmounted_during_a_rebuild():
     expect(dependent, MIB)
 
 
+def length_unless_unmounted(handles):
+    with contextlib.suppress(OSError):
+        return length_of_first(handles)
+
+
+def task_catches_the_error_of_a_rebuild():
+    node = Stage(0).add_node(1)
+    finish(block := submit(needs_the_share))
+    flag("unmounted").touch()
+    node.kill()
+    node.start()
+    with pytest.raises(OSError, match="not mounted"):
+        fallback = tenure.get(length := submit(length_unless_unmounted, [block]), timeout=60)
+        require(False, f"the fallback {fallback} stands")
+    flag("unmounted").unlink()
+    expect(length, MIB)
+
+
+@pytest.mark.xfail(reason="L25")
+def test_what_a_task_makes_of_a_rebuilds_passing_error_does_not_count(sandboxed):
+    sandboxed(task_catches_the_error_of_a_rebuild)
+
+
 def test_a_task_runs_once_the_rebuild_of_its_input_stops_raising(sandboxed):
     sandboxed(share_is_unmounted_during_a_rebuild)
 

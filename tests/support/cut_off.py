@@ -110,7 +110,7 @@ def play(outage_s: float, how: str = "unplugged") -> str:
     assert driver.call(read_job) == expected()
     before, after = trace.count("step before the cut"), trace.count("step")
     assert before == CHAINS * DEPTH // 2, "finished steps were run again"
-    most_void = CHAINS if outage_s > GIVES_UP_AFTER_S else 0
+    most_void = min(CHAINS, trace.count("gave up")) if outage_s > GIVES_UP_AFTER_S else 0
     assert (after > before) if outage_s > RECLAIM_LIMIT_S else (before <= after <= before + most_void), (
         f"{after} runs of {before} steps"
     )
@@ -130,6 +130,7 @@ def step(trace: Trace, state: np.ndarray, curves: list, depth: int) -> np.ndarra
     try:
         return advance(state, tenure.get(curves[0]))
     except tenure.exceptions.OwnerLostError:
+        trace.note("gave up")
         return state
 
 

@@ -67,6 +67,12 @@ fn a_driver_that_can_hear_but_not_send_repeats_nothing() {
 }
 
 #[test]
+fn a_driver_that_is_muted_and_then_cut_off_repeats_nothing() {
+    let script = || cut(mute(reading_beside_other_tasks(), 3.9, 2.1), 6.5, 10.0);
+    with_and_without_head(script).into_iter().for_each(repeats_nothing);
+}
+
+#[test]
 fn a_short_cut_repeats_nothing_though_another_node_is_silent() {
     for paused_at in [1.0, 3.0] {
         let script = || {
