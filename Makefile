@@ -25,7 +25,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
 .PHONY: help install demo test lint test-rust test-sim test-python test-versions test-bugs test-acceptance \
-	test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
+	test-marks test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s%s\n", $$1, $$2 }' Makefile
@@ -77,6 +77,9 @@ test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short
 	$(BIN)/python acceptance/history_selftest.py
 	@$(PRIVILEGED) $(BIN)/python acceptance/promises.py --jobs $(JOBS)
 	@$(PRIVILEGED) $(BIN)/python acceptance/chaos.py --seconds 45 --seed $(CHAOS_SEED)
+
+test-marks: install $(VENV)/.tools ## Long: no expected failure counts as expected on a broken runtime (needs root)
+	$(BIN)/python tests/broken_runtime.py
 
 test-saturation: install $(VENV)/.tools ## Long: five minutes of full cores and 200 MB transfers
 	$(BIN)/pytest -m saturation

@@ -25,6 +25,8 @@ from support.trace import Trace  # noqa: E402
 
 TESTS = Path(__file__).parent
 
+pytest_plugins = ["support.expected_failures"]
+
 
 def pytest_configure():
     # A shell starts a background job with Ctrl-C ignored, and the programs under test would inherit that.

@@ -261,6 +261,7 @@ PROGRAMS = {
     "W182-secret": (
         """
         from tenure import _sending
+        call(int)
         os.environ["PASSWORD"] = "only for the driver"
         seen.append(b"only for the driver" in _sending.dump_function(_sending.Sending(read))[0])
         """,

@@ -1031,7 +1031,9 @@ STILL_DIFFERENT = {
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it, strict=it.startswith(("W5g", "W91"))))
+        pytest.param(
+            it, marks=pytest.mark.xfail(reason=it, strict=it != "W96")
+        )  # Its calls may get two workers.
         for it in STILL_DIFFERENT
     ],
 )

@@ -128,7 +128,7 @@ report(run(lambda: tenure.get(licensed(use).remote(0)), memory=1000))
     [(20, "tenure.wait([child], timeout=1)"), (4, "child.future().add_done_callback(id), time.sleep(2)")],
     ids=["long borrower", "callback"],
 )
-@pytest.mark.xfail(reason="P1")
+@pytest.mark.xfail(reason="P1, if the child starts in time", strict=False)
 def test_task_that_goes_on_without_its_child_does_not_share_its_licence(site, seconds, wait):
     site.add_nodes(cpus=2, resources={"licence": 1})
     driver = site.start(f"""{LICENCE}

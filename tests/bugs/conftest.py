@@ -2,9 +2,7 @@
 
 import os
 import tempfile
-import traceback
 from pathlib import Path
-from typing import NamedTuple
 
 import pytest
 from harness import sandbox
@@ -12,53 +10,11 @@ from harness import sandbox
 HERE = Path(__file__).parent
 
 
-class BugShown(Exception):
-    """A case of an open bug has come as far as its own comparison, and that has failed."""
-
-
-class OpenCase(NamedTuple):
-    bug: str
-    may_pass: bool
-    text: str
-
-
-def read_open_cases() -> dict[str, OpenCase]:
-    cases = {}
-    for line in (HERE / "open.txt").read_text().splitlines():
-        if line and not line.startswith("#"):
-            bug, rest = line.split(" ", 1)
-            case, _, text = rest.partition(" | ")
-            cases[case] = OpenCase(bug.rstrip("?"), bug.endswith("?"), text)
-    return cases
-
-
-OPEN_CASES = read_open_cases()
-
-
-def open_case(item) -> OpenCase | None:
-    return OPEN_CASES.get(f"{item.path.name}::{item.name}") if item.path.parent == HERE else None
-
-
 def pytest_collection_modifyitems(items):
     for item in items:
-        if case := open_case(item):
-            item.add_marker(pytest.mark.xfail(reason=case.bug, raises=BugShown, strict=not case.may_pass))
         if item.path.parent == HERE:
             item.add_marker(pytest.mark.privileged)
             item.add_marker(pytest.mark.timeout(600))  # Each test has a shorter limit of its own.
-
-
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_call(item):
-    """A driver that crashes or a cluster that does not start fails inside `support`, and shows no bug."""
-    try:
-        return (yield)
-    except AssertionError as error:
-        place, case = Path(traceback.extract_tb(error.__traceback__)[-1].filename), open_case(item)
-        is_comparison = place.parent == HERE and place.name.startswith("test_")
-        if case and (case.text in str(error) if case.text else is_comparison):
-            raise BugShown(case.bug) from error
-        raise
 
 
 @pytest.fixture
