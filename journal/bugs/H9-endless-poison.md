@@ -1,4 +1,4 @@
-# H9: a slow poison task, or a poison child, killed nodes for ever on a small cluster
+# H9: a slow poison task, or a poison child, killed nodes for ever on a small cluster (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# K13: a value was freed after `pickle.loads` of its name had returned
+# K13: a value was freed after `pickle.loads` of its name had returned (open)
 
 The test passes at d808c23.
 

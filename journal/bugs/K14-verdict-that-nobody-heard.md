@@ -1,4 +1,4 @@
-# K14: a verdict that nobody heard took what was made long after it
+# K14: a verdict that nobody heard took what was made long after it (open)
 
 It was there at d808c23. No value was wrong.
 

@@ -1,4 +1,4 @@
-# K20: a task that had returned a silent lender's handle ran again after its own driver's verdict
+# K20: a task that had returned a silent lender's handle ran again after its own driver's verdict (open)
 
 It cost time, and repeated the task's side effects. The value was right. One case [is still open](#what-is-left).
 

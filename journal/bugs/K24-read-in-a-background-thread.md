@@ -1,4 +1,4 @@
-# K24: a read in a background thread lent the CPU of a task that ran on
+# K24: a read in a background thread lent the CPU of a task that ran on (open)
 
 ## How it showed
 

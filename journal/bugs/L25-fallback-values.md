@@ -29,4 +29,4 @@ handle as a top-level argument. The task then stalls, and runs when the value ca
 
 ## Tests
 
-In `tests/bugs/test_lost_work.py`, `does_not_count_after_its_verdict` is expected to fail. `fallback_counts_if_the_lender_has_lost_power` pins the other side.
+In `tests/bugs/test_lost_work.py`, `does_not_count_after_its_verdict` and `rebuilds_passing_error` are expected to fail. `fallback_counts_if_the_lender_has_lost_power` pins the other side.

@@ -25,3 +25,4 @@ None.
 
 It held with `MemoryError` before or after `ImportError`, and beside `ValueError` and `KeyError`. A class whose bases are
 `(MemoryError, OSError)`, in that order, still arrives as a bare `TaskError`, as it did before. Python refuses that class's own `__new__`.
+That has since been mended: `memory_error_before_os_error` in `tests/bugs/test_leftover_cases.py` passes.

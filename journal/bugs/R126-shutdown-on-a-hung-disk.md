@@ -18,7 +18,7 @@ The folder is removed on a thread of its own, and the node waits 15 s for that. 
 ## Still open
 
 The kernel does not let a process end while one of its threads waits for a frozen file system, so the program's exit, and a drained node's, still wait for the disk.
-Another process would have to do the removal. That has not been built, and has no test.
+Another process would have to do the removal. That has not been built. `test_a_driver_exits_while_its_disk_hangs` is expected to fail.
 
 ## Tests
 

@@ -19,4 +19,4 @@ its children still have their limits. No fix for that has been tried.
 
 ## Tests
 
-`pytest --runxfail tests/bugs -k "time_limit_does_not_lose"` runs its cases.
+`pytest --runxfail tests/bugs -k "time_limit_does_not_lose"` runs its cases. `no_room_for_a_copy` in `tests/bugs/test_leftover_cases.py` shows what is left, and is expected to fail.

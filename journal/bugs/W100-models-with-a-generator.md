@@ -1,4 +1,4 @@
-# W100: a task had half of a model that the driver had fitted
+# W100: a task had half of a model that the driver had fitted (open)
 
 ## How it showed
 
@@ -36,3 +36,8 @@ An independent attack tried a pipeline, an unseeded model, a splitter, and pools
 The test is `agrees_with_one_process` in `tests/test_sent_state.py`.
 
 Kept as a cost: a task raises if it takes from a deque of the driver's connections through a helper function. It used to find the deque empty.
+
+## Still open
+
+All workers draw the same numbers from the generator that fitting has left in a model. No fix has been tried.
+`generator_of_a_fitted_model` in `tests/bugs/test_leftover_cases.py` is expected to fail.

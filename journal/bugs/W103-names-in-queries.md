@@ -20,7 +20,7 @@ that is not a list's or a deque's.
 
 ## Cost
 
-None that was measured. A query that is kept outside the function that runs it is still missed.
+None that was measured. A query that is kept outside the function that runs it was missed. That has since been mended: `query_in_a_global` in `tests/bugs/test_leftover_cases.py` passes.
 
 ## Review
 

@@ -24,4 +24,4 @@ By reasoning: one comparison for each registered type, at each call.
 ## Review
 
 An independent attack found that an entry for `object` that the module had made, and that cannot be pickled, kept the driver's other entries from travelling, with no error. Such an entry
-now stays behind alone. So the driver's own is still missed if it cannot be pickled. Decorated functions and a built-in default were right.
+now stays behind alone. So the driver's own was missed if it could not be pickled, which has since been mended (`registered_function` in `tests/bugs/test_leftover_cases.py`). Decorated functions and a built-in default were right.

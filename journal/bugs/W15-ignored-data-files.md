@@ -1,4 +1,4 @@
-# W15: a task that asks for regular files passes over those that git ignores
+# W15: a task that asks for regular files passes over those that git ignores (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W151: a shutdown cut a task's subprocess short, and the task's result stood
+# W151: a shutdown cut a task's subprocess short, and the task's result stood (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W152: a module that reads the command line used its defaults in a task
+# W152: a module that reads the command line used its defaults in a task (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W153: tasks missed a type that the script registered between calls
+# W153: tasks missed a type that the script registered between calls (open)
 
 ## How it showed
 
@@ -21,9 +21,9 @@ It is watched (`_sending.py`). A module's function is another case: [W113](W113-
 
 Each call compares the registry's entries.
 
-## What is left
+## Still open
 
-An `Executor`'s running workers miss such a registration, as those of the standard pool do.
+An `Executor`'s running workers miss such a registration, as those of the standard pool do. `after_a_pool_has_begun` in `tests/bugs/test_leftover_cases.py` is expected to fail.
 
 ## Review
 

@@ -1,4 +1,4 @@
-# W154: a task's own `sys.path.insert` still lost to the driver's module
+# W154: a task's own `sys.path.insert` still lost to the driver's module (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W155: a worker emptied the file that the driver's command line names
+# W155: a worker emptied the file that the driver's command line names (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W164: the methods of a `put` value had the script's variables of that moment
+# W164: the methods of a `put` value had the script's variables of that moment (open)
 
 ## How it showed
 
@@ -25,7 +25,7 @@ among its own variables, is from then on pickled and watched as if it mentioned 
 
 ## Tests
 
-"the methods of an earlier put" in `tests/test_one_process.py`. The three `W164` cases there are expected to fail. `inside_an_argument` and `agrees_with_the_script_after` in `tests/test_script_pickles.py`, whose `W164` cases are expected to fail too.
+"the methods of an earlier put" in `tests/test_one_process.py`. The three `W164` cases there are expected to fail. `inside_an_argument` and `agrees_with_the_script_after` in `tests/test_script_pickles.py`, whose `W164` cases are expected to fail too. So is `helper_of_a_put` in `tests/bugs/test_leftover_cases.py`.
 
 ## Cost
 

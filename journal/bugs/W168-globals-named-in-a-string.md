@@ -1,4 +1,4 @@
-# W168: a task lacked the globals that it names only in a string
+# W168: a task lacked the globals that it names only in a string (open)
 
 ## How it showed
 

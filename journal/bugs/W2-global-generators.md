@@ -1,4 +1,4 @@
-# W2: a task's seed was ignored
+# W2: a task's seed was ignored (open)
 
 ## How it showed
 

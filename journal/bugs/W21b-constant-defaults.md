@@ -1,4 +1,4 @@
-# W21b: a default argument made each parent pickle its child again
+# W21b: a default argument made each parent pickle its child again (open)
 
 ## How it showed
 
@@ -39,3 +39,8 @@ A third review found that watching those five parts in a driver restarted worker
 where the look takes 2.8 µs. That last change has a test ("does not restart a worker's count"), but was not reviewed.
 
 The review of those later changes is in [W106](W106-set-ups-in-other-forms.md#review).
+
+## Still open
+
+A new attribute on one of the script's functions restarts a worker's counter. No fix has been tried.
+`new_attribute_of_its_function` in `tests/bugs/test_leftover_cases.py` is expected to fail.

@@ -1,4 +1,4 @@
-# W22: a script's task had a copy of what it imported from a module
+# W22: a script's task had a copy of what it imported from a module (open)
 
 ## How it showed
 
@@ -33,3 +33,8 @@ The first fix counted references, and an independent review got the old value th
 an import in the task's body. That rule is deleted. The test is "a module's object is shared by any route".
 
 It held against new programs in an independent review.
+
+## Still open
+
+A second global that is a part of the module's object stays a copy, so the module misses what a task does to it. No fix has been tried.
+`part_of_an_imported_object` in `tests/bugs/test_leftover_cases.py` is expected to fail.

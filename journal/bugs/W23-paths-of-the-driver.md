@@ -1,4 +1,4 @@
-# W23: a decorated function read its data from a node's old checkout
+# W23: a decorated function read its data from a node's old checkout (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W24: a module's table was loaded twice
+# W24: a module's table was loaded twice (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W330: a Dask graph saw what an earlier one had left in a module
+# W330: a Dask graph saw what an earlier one had left in a module (open)
 
 ## How it showed
 
@@ -55,3 +55,8 @@ on one CPU, some with graphs inside, which left no worker. Only Dask reached the
 
 `has_left_a_thread_is_rebuilt_on_another_node` is as strict as it was. Its first run still waits until its node is killed, and its comparison is unchanged.
 A second run that began before `go_on` used to report again, and that report was taken for the result. The test never counted runs.
+
+## Still open
+
+A loop of `compute` repeats the draws of a module's seeded generator, as [above](#cost). No fix has been tried.
+`graphs_that_draw` in `tests/bugs/test_leftover_cases.py` is expected to fail.

@@ -1,4 +1,4 @@
-# W5: a pool's worker merged the script's globals by name
+# W5: a pool's worker merged the script's globals by name (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W54: some arrays and frames were wrong, or refused, as an Executor's globals
+# W54: some arrays and frames were wrong, or refused, as an Executor's globals (open)
 
 ## How it showed
 
@@ -28,3 +28,8 @@ Nineteen kinds of global were compared with one process, among them strided, mas
 with time zones, periods, categories and Arrow columns. So were six changes to a frame that calls had read. One was refused:
 [L40](L40-frame-of-the-scripts-class.md). By reading, a frame's added attribute is still left out if its name begins with `_` and is
 not in `_metadata`.
+
+## Still open
+
+An ordinary task loses every attribute that was added to a global frame, and a pool's call one whose name begins with `_`. No fix has been tried.
+Each case of `attribute_of_a_frame` in `tests/bugs/test_leftover_cases.py` is expected to fail.

@@ -36,6 +36,9 @@ These are still not seen, and a call then has the value that importing gives:
 
 Make such changes in the initializer.
 
+Later fixes have mended four of these, which now have tests in `tests/bugs/test_leftover_cases.py`: a name that starts with `__`, what `__getstate__` leaves out of a module's object,
+a value that cannot be pickled in place of `None`, and the end of a large array. `looks_up_in_main` there is expected to fail.
+
 ## Tests
 
 `tests/test_changed_modules.py` and "the plain values that it has assigned in installed packages" in `tests/test_pools.py` have what is fixed. `test_a_known_difference_from_the_standard_pool_is_gone[W5g]` in `tests/test_pools.py` is expected to fail, with a new example.

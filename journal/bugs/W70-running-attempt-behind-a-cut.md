@@ -52,7 +52,7 @@ on its own side of the cut, once that has healed or has lasted 25 s. The file is
 A task that adds to a file that it has begun waits for its driver, and is killed after 25 s. So it runs twice if the driver is paused for 30 s with no head. The file ends whole, but a log that it only appends to has its lines twice.
 `through_a_long_pause` in `tests/bugs/test_fencing.py` shows that, and is expected to fail. The node cannot tell that pause from a cut. Going on would spoil a finished file, and waiting without end gave the two hangs below, so no fix is left to try.
 
-Two attempts that are both within reach may append to one file at once. Have the task write under another name, and rename the file when it is whole.
+Two attempts that are both within reach may append to one file at once (`attempts_within_reach` in `tests/bugs/test_leftover_cases.py`, which is expected to fail). Have the task write under another name, and rename the file when it is whole.
 
 ## Second attempt
 

@@ -1,4 +1,4 @@
-# W83: a task passed over objects that the driver had added to a module
+# W83: a task passed over objects that the driver had added to a module (open)
 
 [Patches](R41-routes-to-a-modules-setting.md#fix) have since mended the rest, and its tests pass. What follows describes the earlier state.
 

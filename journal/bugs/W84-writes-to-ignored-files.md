@@ -1,4 +1,4 @@
-# W84: a task could not write a file that git ignores
+# W84: a task could not write a file that git ignores (open)
 
 ## How it showed
 
@@ -28,3 +28,8 @@ A task that appends to such a file and then reads it finds only what tasks have 
 ## Review
 
 An independent attack tried twelve writers. NumPy, pandas, joblib and `shutil` held, but see [W108](W108-native-writes-to-ignored-files.md).
+
+## Still open
+
+A task that appends to such a file reads back only what tasks have added. No fix has been tried.
+`reads_the_drivers_rows_too` in `tests/bugs/test_leftover_cases.py` is expected to fail.

@@ -1,4 +1,4 @@
-# W88: a log that the driver and its tasks add to took a worker for each call
+# W88: a log that the driver and its tasks add to took a worker for each call (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W9: a job that succeeded left a truncated file
+# W9: a job that succeeded left a truncated file (open)
 
 It is fixed, but for the cases under [What is left](#what-is-left).
 
@@ -38,7 +38,7 @@ If the repeat of a task with `backup=False` keeps a lock that the next run needs
 
 ## What is left
 
-These are reasoned. The file may stay short if:
+The second is shown by `backup_that_loses_its_race` in `tests/bugs/test_leftover_cases.py`, which is expected to fail. The others are reasoned. The file may stay short if:
 
 - a repeat that outlasted the bound wakes after the next run, and empties the file in native code;
 - a backup attempt loses its race, which is why the guide says not to ask for backups of such a task;

@@ -1,4 +1,4 @@
-# W91: a new worker emptied the caller's report
+# W91: a new worker emptied the caller's report (open)
 
 ## How it showed
 

@@ -237,6 +237,25 @@ def test_shutdown_returns_while_the_drivers_disk_hangs(site, volume_at, disk):
     assert site.watch(lambda: "shut down" in driver.reports(), 30), driver.output()[-400:]
 
 
+def test_a_driver_exits_while_its_disk_hangs(site, volume_at):
+    volume = volume_at(site.root / "temporary")
+    driver = site.start(f"""
+        if "HAS_DISK" not in os.environ:
+            os.environ["HAS_DISK"] = os.environ["TMPDIR"] = "{site.root}/temporary"
+            os.execvp("nsenter", [*{volume.prefix}, sys.executable, *sys.argv])
+        tenure.init()
+        report("connected")
+        pause()
+        tenure.shutdown()
+        report("shut down")
+        """)
+    driver.read()
+    volume.freeze()
+    driver.go_on()
+    driver.read()
+    assert site.watch(driver.has_ended, 5)
+
+
 @pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")
 @pytest.mark.parametrize("database", ["down_for_a_moment", "control"])
 def test_a_result_on_a_hung_disk_is_rebuilt_once_a_passing_error_has_gone(site, database):
