@@ -1,4 +1,4 @@
-# W26: an enum's members lost their attributes
+# W26: an enum's members lost their attributes (open)
 
 ## How it showed
 
@@ -24,3 +24,8 @@ By reasoning: an enum whose members have an unpicklable attribute can no longer 
 ## Review
 
 An independent review tried `__new__`, members that refer to each other, aliases and flags, and found [W32](W32-aliases-of-enums.md).
+
+## Still open
+
+An enum whose members have an attribute that cannot be pickled cannot be sent. No fix has been tried.
+`member_has_a_lock` in `tests/bugs/test_leftover_cases.py` is expected to fail.

@@ -1,4 +1,4 @@
-# W32: a script's enum lost its aliases, or its members' numbers
+# W32: a script's enum lost its aliases, or its members' numbers (open)
 
 ## How it showed
 
@@ -24,3 +24,8 @@ An enum of the script's in which two distinct members are equal numbers or strin
 ## Review
 
 It held against new programs in an independent review.
+
+## Still open
+
+An enum with equal members is refused. No fix has been tried.
+`equal_members` in `tests/bugs/test_leftover_cases.py` is expected to fail.

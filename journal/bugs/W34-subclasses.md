@@ -1,4 +1,4 @@
-# W34: `__subclasses__` found none in a task
+# W34: `__subclasses__` found none in a task (open)
 
 ## How it showed
 
@@ -26,3 +26,8 @@ through those classes.
 ## Review
 
 It held against new programs in an independent review.
+
+## Still open
+
+A function that asks for subclasses cannot be sent if one of them cannot be pickled. No fix has been tried.
+`subclass_that_cannot` in `tests/bugs/test_leftover_cases.py` is expected to fail.

@@ -32,6 +32,8 @@ A late import still sees the worker's changes in these cases:
   initializer may be repeating them. An import must see that.
 
 An import also reads the final options of libraries, and a module that was imported before tenure has none of W94.
+The long list and the options have cases that are expected to fail: `about and late_import` in `tests/bugs/test_leftover_cases.py`.
+
 Read such a value as `config.RATE` when it is needed, and import tenure first.
 
 ## Tests

@@ -170,6 +170,78 @@ PROGRAMS = {
             seen = isinstance(error, model.Full)
         """,
     ),
+    "late_import_beside_a_long_list": (
+        "ROWS = list(range(20_000))",
+        """
+        open("reader.py", "w").write("import model\\nROWS = tuple(model.ROWS)")
+        import reader
+        with Pool(1) as pool:
+            pool.submit(lambda: model.ROWS.append(0)).result()
+            seen = pool.submit(lambda: len(reader.ROWS)).result()
+        """,
+    ),
+    "late_import_after_an_option_of_a_library": (
+        "import pandas\nROWS = pandas.get_option('display.max_rows')",
+        """
+        import pandas
+        with Pool(1) as pool:
+            pool.submit(lambda: pandas.set_option("display.max_rows", 5)).result()
+            seen = pool.submit(lambda: model.ROWS).result()
+        """,
+    ),
+    "enum_whose_member_has_a_lock": (
+        "",
+        """
+        import enum, threading
+        class Desk(enum.Enum):
+            RATES = 1
+            def __init__(self, value): self.lock = threading.Lock()
+        seen = call(lambda: Desk.RATES.value)
+        """,
+    ),
+    "enum_with_equal_members": (
+        "",
+        """
+        import enum
+        class Tenor(int, enum.Enum):
+            SPOT, CASH = (0, "spot"), (0, "cash")
+            def __new__(cls, days, code):
+                member = int.__new__(cls, days)
+                member._value_ = code
+                return member
+        seen = call(lambda: [it.value for it in Tenor])
+        """,
+    ),
+    "subclass_that_cannot_be_pickled": (
+        "",
+        """
+        import threading
+        class Shock: pass
+        class Rates(Shock): lock = threading.Lock()
+        seen = call(lambda: [it.__name__ for it in Shock.__subclasses__()])
+        """,
+    ),
+    "defaultdict_with_a_constructor_of_its_own": (
+        """
+        import collections
+        class Totals(collections.defaultdict):
+            def __init__(self): super().__init__(int)
+        TOTALS = Totals()
+        def read(): return TOTALS["usd"]
+        """,
+        "model.TOTALS['usd'] = 5; seen = call(model.read)",
+    ),
+    "deque_of_connections": (
+        """
+        import collections, threading
+        class Connection:
+            def __init__(self): self.lock, self.rate = threading.Lock(), 5
+        IDLE = collections.deque()
+        def take(idle): return idle.pop() if idle else Connection()
+        def read(): return take(IDLE).rate
+        """,
+        "model.IDLE.append(model.Connection()); seen = call(model.read)",
+    ),
 }
 
 LIBRARY = """
