@@ -31,3 +31,8 @@ A mixed fleet has more kinds. A rebuild has fewer nodes to prefer, and more task
 Left, a regression: a rebuild waits for a busy node of its kind, for as long as that node's task lasts, while a node that differs only in its cores is idle
 (`differs_only_in_its_cores` in `tests/bugs/test_pinned_programs_and_classes.py`). `NodeOfAnotherPlatform` allows that wait, but it used to take other processors or numeric libraries.
 After a few seconds the rebuild could be tried on another kind, since a value that differs there is not final.
+
+## With no machine of its kind left
+
+The rebuild of a parallel sum then differs, and the read raises `NondeterministicTaskError`. `parallel_sum_of_numba` in `tests/bugs/test_lineage.py` shows that, and is expected to fail.
+It had been skipped for want of Numba. No fix has been built. Giving workers `NUMBA_NUM_THREADS=1` would make a task's `numba.set_num_threads(2)` raise.
