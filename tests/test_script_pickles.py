@@ -568,7 +568,7 @@ MODELS = {
 @pytest.mark.parametrize("library", MODELS)
 def test_a_task_can_use_the_scripts_model_of(script, library):
     pytest.importorskip(library)
-    succeed(script, MODELS[library] + "check(lambda: Quote(size=1).size)")
+    succeed(script, MODELS[library] + "check(int), check(lambda: Quote(size=1).size)")
 
 
 IN_A_STRING = {

@@ -1240,6 +1240,7 @@ def test_a_large_table_that_only_seems_changed_need_not_fit_the_store(script, tm
         "def read(): return table()[0] + BOOK['base'][0]"
     )
     start = "import tenure, data\ntenure.init(num_cpus=1, object_store_memory=64 << 20)\n"
+    start += "tenure.get(tenure.remote(int).remote())\n"
     script(f"{start}{change}\nassert tenure.get(tenure.remote(data.read).remote()) == 1").succeed()
 
 

@@ -138,6 +138,7 @@ def test_a_task_leaves_a_full_node_whose_memory_cannot_load_its_library(site, na
 def test_a_program_runs_where_the_temporary_folder_is_a_containers_volume(tmp_path, mode):
     """Kubernetes gives an `emptyDir` to root with mode 777, so the pod's user cannot make it sticky."""
     script = "import tenure; tenure.init(num_cpus=1); print(tenure.get(tenure.remote(lambda: 5).remote()))"
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=60)  # It works in an ordinary folder.
     environment = os.environ | {"TMPDIR": str(make(tmp_path / "volume", mode=mode))}
     done = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, timeout=60)
     assert done.stdout == b"5\n", done.stderr
