@@ -995,3 +995,33 @@ Checked by somebody who wrote neither [the rule](trusted-results.md) nor its tes
 
 `tests/test_script_classes.py` did not change, and the simulator's `seeds.rs` only gained cases. `test_deterministic_result_is_readable_after_its_node_dies` did not change either,
 but its doubted kinds are now read from their second copy. The corpus covers their digests, and `test_doubted_result_that_its_owner_has_no_room_for_is_rebuilt` covers a real rebuild.
+
+## Tests that were loosened or deleted between d808c23 and e9aff426
+
+A review of e9aff426 listed these. Somebody who wrote none of the changes then read each against the old test and [the promises](../check/PROMISES.md).
+Nobody else has checked the four that are restored or tightened here.
+
+These had no record:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `broken.rs`: the bound on failed starts | It followed the time limit, and so rose from 125 to 191, and from 95 to 128. | **Wrongly looser.** The old bounds are back, and pass. |
+| `a_driver_that_is_muted_and_then_cut_off_repeats_nothing` | Deleted in 5059b70c, as "a case that showed nothing". | **Restored** as it was. It passes. |
+| `test_what_a_task_makes_of_a_rebuilds_passing_error_does_not_count` | Deleted in fac1f56e, when the fix to [L25](bugs/L25-fallback-values.md) was undone. | **Restored**, and expected to fail. It now names the fallback that stands. |
+| `an_excluded_node_is_tried_again_ever_less_often…` | Renamed. | As strict: its body is the same. The old name is no longer true, since trials are 4 s apart, and D7 promises no back-off. |
+
+These were declared in a bug's page:
+
+| Test | Verdict |
+|---|---|
+| `test_laggards.py`, `test_backups.py`, and the simulator's `backups.rs`, `laggards.rs` and `locality.rs` ask for backups | As strict with backups, which D11 now needs, since F1 forbids them by default. The defaults have cases of their own, that nothing runs twice and that a clogged link ends in 35 s. **The old time limits no longer hold for the defaults**, and `locality.rs` has no case for them. |
+| `test_outages.py` and `a_read_of_a_workers_handle…` require an error in a cut of 15 s | As strict as C30 allows. The error must come within 10 s and the next read must be right. The first also requires it to be provisional, and the second forbids it in a wait of under 7 s. |
+| `cannot_reach_its_driver_either…` | As strict as C30 allows: exactly one error, and one repeat. |
+| `cut_off.py`: `play` | **Looser than needed.** It allowed a repeat for each chain. It now allows one only for each attempt that noted that it gave up. |
+| `a_silence_of_fifteen_seconds`, `a_second_silence`, `the_grace_period_outlasts` | As strict as D1 allows. Errors and repeats must both equal the reads that gave up, which are at most one for each silence of over 8 s. No worker may be killed. |
+| `tasks_of_other_jobs_fail_in_time`, and three cases of `headless.rs` | As strict. Each count is still exact, and has grown by the provisional errors and the repeat that C30 requires. |
+| `an_owners_silence_does_not_count` | C30 forbids its old claim. Its successor makes it for the driver's own handle, and for a longer cut too. |
+| `failovers.limits` | As strict about the 10 s and the 30 s, which it measures as before. It now checks the roster too, and so may accept a verdict that no head logged. |
+| `broken.rs`: the times of two `…is_not_waited_for` | As narrow as before. They moved by the rests of [L13](bugs/L13-tries-spent-in-an-instant.md), and are far below the 300 s of a wait. |
+| `sick.rs`: `a_bug_that_has_failed_on_two_nodes…` | Looser in time, as D6 requires: the last try waits for a node that has not failed. It pins when that wait occurs, and the number of crashes. |
+| `test_code.py`: `takes_its_code_along` | As strict. The limit is now 64 MiB, and the file is just over it, as before. |
