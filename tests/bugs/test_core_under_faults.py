@@ -217,8 +217,7 @@ def test_a_time_limit_ends_a_task_that_is_stuck_on_a_disk(site, volume_at, disk)
     assert driver.read() == "TaskTimeoutError"
 
 
-@pytest.mark.parametrize("disk", ["frozen", "control"])
-def test_shutdown_returns_while_the_drivers_disk_hangs(site, volume_at, disk):
+def shut_down_on_a_volume(site, volume_at, disk):
     volume = volume_at(site.root / "temporary")
     driver = site.start(f"""
         if "HAS_DISK" not in os.environ:
@@ -234,24 +233,17 @@ def test_shutdown_returns_while_the_drivers_disk_hangs(site, volume_at, disk):
     if disk == "frozen":
         volume.freeze()
     driver.go_on()
+    return driver
+
+
+@pytest.mark.parametrize("disk", ["frozen", "control"])
+def test_shutdown_returns_while_the_drivers_disk_hangs(site, volume_at, disk):
+    driver = shut_down_on_a_volume(site, volume_at, disk)
     assert site.watch(lambda: "shut down" in driver.reports(), 30), driver.output()[-400:]
 
 
 def test_a_driver_exits_while_its_disk_hangs(site, volume_at):
-    volume = volume_at(site.root / "temporary")
-    driver = site.start(f"""
-        if "HAS_DISK" not in os.environ:
-            os.environ["HAS_DISK"] = os.environ["TMPDIR"] = "{site.root}/temporary"
-            os.execvp("nsenter", [*{volume.prefix}, sys.executable, *sys.argv])
-        tenure.init()
-        report("connected")
-        pause()
-        tenure.shutdown()
-        report("shut down")
-        """)
-    driver.read()
-    volume.freeze()
-    driver.go_on()
+    driver = shut_down_on_a_volume(site, volume_at, "frozen")
     driver.read()
     assert site.watch(driver.has_ended, 5)
 
