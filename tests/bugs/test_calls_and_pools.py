@@ -518,6 +518,7 @@ def test_joblib_calls_may_read_a_mapped_file_that_is_larger_than_the_store(print
         numpy.memmap(os.environ["FILE"], dtype="u1", mode="w+", shape=100 << 20).flush()
         paths = numpy.memmap(os.environ["FILE"], dtype="u1", mode="r")
         tenure.init(num_cpus=2, object_store_memory=64 << 20)
+        tenure.get(tenure.remote(int).remote())
         calls = (joblib.delayed(lambda array, at: int(array[at]))(paths, at) for at in range(3))
         try:
             print(joblib.Parallel(2, backend=os.environ["BACKEND"])(calls))

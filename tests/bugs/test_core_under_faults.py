@@ -243,6 +243,8 @@ def test_shutdown_returns_while_the_drivers_disk_hangs(site, volume_at, disk):
 
 
 def test_a_driver_exits_while_its_disk_hangs(site, volume_at):
+    site.add_nodes()
+    site.start("tenure.get(tenure.remote(int).remote())").finish()  # On a sound disk, a driver exits.
     driver = shut_down_on_a_volume(site, volume_at, "frozen")
     driver.read()
     assert site.watch(driver.has_ended, 5)

@@ -196,6 +196,7 @@ PROGRAMS = {
         class Desk(enum.Enum):
             RATES = 1
             def __init__(self, value): self.lock = threading.Lock()
+        call(int)
         seen = call(lambda: Desk.RATES.value)
         """,
     ),
@@ -209,6 +210,7 @@ PROGRAMS = {
                 member = int.__new__(cls, days)
                 member._value_ = code
                 return member
+        call(int)
         seen = call(lambda: [it.value for it in Tenor])
         """,
     ),
@@ -218,6 +220,7 @@ PROGRAMS = {
         import threading
         class Shock: pass
         class Rates(Shock): lock = threading.Lock()
+        call(int)
         seen = call(lambda: [it.__name__ for it in Shock.__subclasses__()])
         """,
     ),
