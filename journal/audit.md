@@ -1025,3 +1025,27 @@ These were declared in a bug's page:
 | `broken.rs`: the times of two `…is_not_waited_for` | As narrow as before. They moved by the rests of [L13](bugs/L13-tries-spent-in-an-instant.md), and are far below the 300 s of a wait. |
 | `sick.rs`: `a_bug_that_has_failed_on_two_nodes…` | Looser in time, as D6 requires: the last try waits for a node that has not failed. It pins when that wait occurs, and the number of crashes. |
 | `test_code.py`: `takes_its_code_along` | As strict. The limit is now 64 MiB, and the file is just over it, as before. |
+
+## Expected failures that could not fail for another reason
+
+At e9aff426, with `init` broken, 194 of 210 cases still counted as expected failures. Now [one rule](../tests/support/expected_failures.py) covers the inline marks and
+`tests/bugs/open.txt`: a case counts only if its own comparison fails with no error on the way, or if it shows the text that is listed for it.
+`make test-marks` runs all of them on three broken copies of the package. These are the counts for 320 cases:
+
+| What is broken | Still expected | Failed | Passed |
+|---|---|---|---|
+| `init` raises | 0 | 299 | 21 |
+| Every task raises before it starts | 0 | 298 | 22 |
+| No runtime: `init` raises, and no head or node starts | 0 | 320 | 0 |
+
+The first runs, of 308 cases, left 6 expected with `init` broken, and 11 with tasks broken. The next left 5 with tasks broken. Each caught errors by itself, or needed no task, and now names its text or runs a task first.
+Only those five were run again, and they are counted as failed above.
+
+The cases that pass accept an error as an answer, or only count workers. Their marks are strict, so that pass fails the run. Once such a mark is removed, its case would pass on a broken runtime too.
+A comparison that fails for a `"timeout"` still counts as expected, and a wrong value is pinned only where a text is listed.
+
+Thirteen cases allow a pass, since each depends on a race: the eight with `?` in `open.txt`, and the inline marks of K12, P1 (two), R18 and W96.
+L25 and `W5-slices` are now strict. On Python 3.12 and 3.13, the 110 cases that `make test-versions` runs fail as they do on 3.11.
+
+The cases that only the journal had are in `tests/bugs/test_leftover_cases.py`. Those that no longer show are ordinary tests there. These still have no test: R24, which needs a machine whose clocks all stop,
+K13's last item, two of W9's three, W37's growing dict, W90's crash, W151's subprocess that native code reaps, and the waits and repeats of H1, H30, L2, W4b, T11, T14, K5, S15, W150, P6, L14 and S27.
