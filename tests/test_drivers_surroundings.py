@@ -346,7 +346,7 @@ PROGRAMS = {
         + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
         ["1"],
     ),
-    "a pool's two modules that move": (
+    "W232-two-modules": (
         IN_A_SHARED_FOLDER
         + """
 import twice
@@ -380,7 +380,7 @@ seen.append(call(lambda: reads.RATE))
         + "import once\nwith tenure.Executor(1) as pool: seen.append(pool.submit(once.rate).result(60))",
         ["1"],
     ),
-    "a module that moves, in joblib": (
+    "W232-joblib": (
         IN_A_SHARED_FOLDER
         + """
 import climbs, joblib
@@ -388,7 +388,7 @@ with joblib.parallel_config("tenure"): seen += joblib.Parallel(2)([joblib.delaye
 """,
         ["1"],
     ),
-    "a module that moves, in Dask": (
+    "W232-dask": (
         IN_A_SHARED_FOLDER
         + """
 import climbs, dask, tenure.dask
@@ -396,7 +396,7 @@ seen.append(dask.delayed(climbs.read)().compute(scheduler=tenure.dask.get))
 """,
         ["1"],
     ),
-    "a package that was imported before a move and an Executor": (
+    "W141-directory": (
         IN_A_SHARED_FOLDER
         + """
 import rated
@@ -405,7 +405,7 @@ with tenure.Executor(1) as pool: seen.append(pool.submit(lambda: rated.RATE).res
 """,
         ["2"],
     ),
-    "a module that has moved before init": (
+    "W232-init": (
         IN_A_SHARED_FOLDER
         + "import climbs; tenure.shutdown(), tenure.init(); seen.append(call(climbs.read))",
         ["1"],
@@ -419,7 +419,7 @@ seen += [call(lambda: log.set_up()), open("down/log").read()]
 """,
         [None, "row"],
     ),
-    "a module that reads before an inner one moves": (
+    "W232-outer": (
         IN_A_SHARED_FOLDER + "import reads_first; seen.append(call(lambda: reads_first.RATE))",
         ["2"],
     ),
@@ -431,7 +431,7 @@ seen += [call(lambda: log.set_up()), open("down/log").read()]
         BESIDE_A_THREAD.replace("MODULE", "signals"),
         ["1"],
     ),
-    "an inner module that was imported before a move": (
+    "W300": (
         IN_A_SHARED_FOLDER
         + "import parts.rated; os.chdir('..'); seen.append(call(lambda: parts.rated.RATE))",
         ["2"],
@@ -448,13 +448,13 @@ seen.append(call(load))
 """,
         ["2"],
     ),
-    "a package that a pool's function uses after a move": (
+    "W300-pool": (
         IN_A_SHARED_FOLDER
         + "import rated; os.chdir('..')\ndef rate(): return rated.RATE\n"
         + "with tenure.Executor(1) as pool: seen.append(pool.submit(rate).result(60))",
         ["2"],
     ),
-    "a package that was imported before a move and init": (
+    "W300-init": (
         IN_A_SHARED_FOLDER
         + "import rated; os.chdir('..'); tenure.shutdown(), tenure.init()\n"
         + "seen.append(call(lambda: rated.RATE))",

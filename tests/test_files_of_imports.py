@@ -82,7 +82,7 @@ def test_a_module_that_was_imported_before_tenure_leaves_the_drivers_rows(site, 
     [
         "os.system('printf \"head \" > ' + OUT)",
         "import pyarrow\nwith pyarrow.output_stream(OUT) as file: file.write(b'head ')",
-        "import mmap\nwith open(OUT, 'wb+', 0) as file: file.write(b'head '), mmap.mmap(file.fileno(), 0)",
+        "with open(OUT, 'wb+') as file: file.write(b'head ')",
         "os.write(os.open(OUT, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b'head ')",
     ],
     ids=["a subprocess", "native code", "for a map", "a descriptor"],
@@ -119,10 +119,8 @@ def test_an_import_that_may_be_making_a_saved_result_is_refused_once_that_has_gr
 
 STILL_EMPTIED = {
     "W155": EMPTIES,
-    "a command that is not run": "RATE or subprocess.run('true'); open(OUT, 'w').write('head ')",
     "W91-command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
-    "for updating": "open(OUT, 'wb+').write(b'head ')",
-    "W91-map": "import mmap; it = open(OUT, 'wb+', 0); it.write(b'head '); mmap.mmap(it.fileno(), 0)",
+    "W91-map": "open(OUT, 'wb+').write(b'head ')",
     "W91-lock": "import fcntl; fcntl.flock; pathlib.Path(OUT).unlink(True); open(OUT, 'a').write('head ')",
 }
 
@@ -130,9 +128,7 @@ STILL_EMPTIED = {
 @pytest.mark.parametrize(
     "bug",
     [
-        pytest.param(
-            it, marks=[pytest.mark.xfail(reason=it, raises=AssertionError, strict=True)] * (it[0] == "W")
-        )
+        pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
         for it in STILL_EMPTIED
     ],
 )
@@ -340,13 +336,8 @@ NOW_FAILS = {
 }
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "named",
-        pytest.param("folder", marks=pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)),
-    ],
-)
+@pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("case", NOW_FAILS)
 def test_an_import_may_write_the_same_again(site, tmp_path, case):
     (out := tmp_path / "results/out.npz").parent.mkdir()
     program = "import cli; report(run(lambda: cli.RATE))"
@@ -399,7 +390,7 @@ READS_BACK = {
     "a folder that it has cleared": CLEARS
     + "os.mkdir(OUT); FOUND = str(1 + len(os.listdir(OUT)) + len(list(os.scandir(OUT))))\n"
     "open(OUT + '/part', 'w')",
-    "a size": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')" + READS,
+    "W134-size": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')" + READS,
     "W134-overwritten": "import _io; open(OUT, 'w').close(); _io.FileIO(OUT, 'w').write(b'1')" + READS,
     "W134-random-name": CLEARS + "os.mkdir(OUT); tempfile.mkstemp(dir=OUT)",
     "W134-command": "from subprocess import run\nopen(OUT, 'w').close(); run(f'printf 1 >>{OUT}', shell=1)",

@@ -1,34 +1,8 @@
-"""An import that opens a file with "wb+", asks for its size, or is run again."""
+"""An import that shares a file which it has written, or is run again."""
 
 import pytest
 
-from test_files_of_imports import ADDS_ROWS, start
-
-KEEPS_THE_ROWS = {
-    "fixed": ("OUT = '{out}'", False),
-    "named": ("OUT = sys.argv[2]", True),
-}
-
-
-@pytest.mark.parametrize("path", KEEPS_THE_ROWS)
-def test_a_file_that_is_opened_for_updating_keeps_the_drivers_rows(site, tmp_path, path):
-    (out := tmp_path / "results/out").parent.mkdir()
-    line, is_named = KEEPS_THE_ROWS[path]
-    source = f"{line.format(out=out)}\nwith open(OUT, 'wb+') as file: file.write(b'head ')"
-    driver = start(site, source, ADDS_ROWS, [out] * is_named)
-    assert driver.read() == ["head first 3 ", ["out"]], driver.output()
-
-
-def test_an_archive_keeps_what_the_driver_has_added(site, tmp_path):
-    source = f"""import zipfile; OUT = '{tmp_path}/out.zip'
-with zipfile.ZipFile(OUT, 'w') as archive: archive.writestr('head', '')
-NAMES = zipfile.ZipFile(OUT).namelist()
-def names(): return NAMES"""
-    program = """import cli, zipfile
-with zipfile.ZipFile(cli.OUT, 'a') as archive: archive.writestr('row', '')
-report([run(cli.names), zipfile.ZipFile(cli.OUT).namelist()])"""
-    assert start(site, source, program).read() == [["head"], ["head", "row"]]
-
+from test_files_of_imports import start
 
 WRITES = "file = open(OUT, 'wb+'); file.write(b'1'); file.flush()\n"
 SHARES_IT = {
@@ -76,14 +50,6 @@ def test_a_task_maps_the_real_file_that_its_import_has_left_open(site, tmp_path)
     source = f"OUT = '{tmp_path}/out'\n{WRITES}def add(): __import__('mmap').mmap(file.fileno(), 1)[0] += 1"
     driver = start(site, source, "import cli; cli.add(), run(cli.add), report(open(cli.OUT).read())")
     assert driver.read() == "3", driver.output()
-
-
-def test_an_import_has_the_size_of_what_it_wrote_itself(site, tmp_path):
-    source = f"""OUT = pathlib.Path('{tmp_path}/out'); OUT.write_text('head')
-SIZES = [OUT.stat().st_size, os.path.getsize(OUT)]
-def sizes(): return SIZES"""
-    driver = start(site, source, "import cli; cli.OUT.write_text('head row'); report(run(cli.sizes))")
-    assert driver.read() == [4, 4], driver.output()
 
 
 def test_tasks_follow_a_reload_that_has_read_another_file(site, tmp_path):

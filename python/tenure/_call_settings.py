@@ -71,7 +71,7 @@ class Settings(NamedTuple):
         """What the caller's modules were imported with, where that differs from these."""
         now, found = _import_context.arithmetic(), dict[str, Context]()
         for name, (span, parts, *_) in _import_context.contexts_of(
-            snapshots_of_imports(), lambda _: b"", is_fork=True
+            _imports(), lambda _: b"", is_fork=True
         ).items():
             kept: dict[str, Any] = {part: parts[part] for part in now if part in parts}
             if variables := {k: v for k, v in parts.get("environment", {}).items() if k in self.variables}:
@@ -135,7 +135,7 @@ def _installed_modules() -> dict[str, list[str]]:
     return found
 
 
-def snapshots_of_imports() -> dict[str, list[_import_context.Snapshot]]:
+def _imports() -> dict[str, list[_import_context.Snapshot]]:
     return {
         name: [_first] * 2 if record.predates_tenure or not record.snapshots else record.snapshots
         for name, record in _modules.records.copy().items()
@@ -149,12 +149,31 @@ def _folders_of_imports() -> Iterator[tuple[str, Any]]:
     yield from ((it, None) for it in sorted(packages - _import_context.imported_after_a_move))
     moving = {
         name: (start, end)
-        for name, (start, end) in snapshots_of_imports().items()
+        for name, (start, end) in _imports().items()
         if start.parts.get("folder") != end.parts.get("folder")
     }
     for name, (start, end) in moving.items():
         if not any(start.number < it.number < end.number for it, _ in moving.values()):
             yield name, _surroundings.as_found_elsewhere(start.parts.get("folder"))
+
+
+def moving_imports() -> tuple[Any, dict[str, Any]] | None:
+    """For `expect_moves`, if just one module has moved. A second may have gone on from the first."""
+    imports, found = _imports(), dict[str, Any]()
+    for name, (start, end) in imports.items():
+        if start.parts.get("folder") != end.parts.get("folder"):
+            folders = [it.parts.get("folder") for it in _import_context._edges(start, end, imports.values())]
+            if folders[::2] != folders[1::2]:  # Its own statements have moved.
+                found[name] = _surroundings.as_found_elsewhere(folders[0])
+    here = _surroundings.this_folder() if len(found) == 1 else None
+    is_left = _surroundings._start.working_dir is not None and not isinstance(here, str)
+    return None if here is None or is_left else (here, found)
+
+
+def expect_moves(callers: Any, moving: dict[str, Any]) -> None:
+    """In a worker. If its machine lacks the caller's directory, an import's own move must last."""
+    if _surroundings.is_here(callers):
+        _import_context.moving.update(moving)
 
 
 def _imported_with(installed: str) -> dict[str, Any]:
@@ -201,9 +220,7 @@ def imported_already(reach: _reach.Reach | None, script_code: Iterable[CodeType]
     }
     unknown = dict.fromkeys((*_ARITHMETIC, "folder"))
     contexts = (
-        _import_context.contexts_of(snapshots_of_imports(), lambda _: b"", is_fork=False, now=unknown)
-        if own
-        else {}
+        _import_context.contexts_of(_imports(), lambda _: b"", is_fork=False, now=unknown) if own else {}
     )
     for name in sorted(own & contexts.keys()):
         parts = found.setdefault(name, contexts[name]).parts

@@ -50,9 +50,6 @@ class Context(NamedTuple):
     modules: bytes | None = None
     """For `package.*`, the compressed names of the modules that it stands for, unless that is all."""
 
-    def without_folder(self) -> "Context":
-        return self._replace(parts={part: it for part, it in self.parts.items() if part != "folder"})
-
 
 class _Variable(NamedTuple):
     name: bytes
@@ -69,7 +66,6 @@ class _Variable(NamedTuple):
 _numbers = itertools.count()
 _last: dict[str, Any] = {}
 """Snapshots share a part until it changes."""
-folders_seen: set[folders.Current | None] = set()
 
 
 def snapshot() -> Snapshot:
@@ -78,7 +74,6 @@ def snapshot() -> Snapshot:
         with contextlib.suppress(Exception):  # Its library is not imported.
             value = read()
             parts[name] = _last[name] = _last[name] if name in _last and _last[name] == value else value
-    folders_seen.add(parts.get("folder"))
     return Snapshot(next(_numbers), parts)
 
 
@@ -196,6 +191,10 @@ _importing = threading.local()
 
 of_the_caller: dict[str, Context] = {}
 """By module or `package.*`, in a worker whose tasks have come with their caller's settings."""
+
+
+moving: dict[str, folders.Current | str | None] = {}
+"""In a pool's worker, the module that moved as the caller imported it, with where that import began."""
 
 
 def of_installed(name: str) -> Context | None:

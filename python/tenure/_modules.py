@@ -20,7 +20,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _command_line, _heap, _import_context, _import_folders, _open_files
+from tenure import _command_line, _heap, _import_context, _open_files, _surroundings
 from tenure._code import local, pins
 from tenure._summaries import Summary, read_in_parts, reading_tables_once, serial_of, summary_of
 
@@ -171,14 +171,12 @@ class _Watcher(Finder):
         if isinstance(spec.loader, SourceFileLoader) and _is_users(spec):
             vars(spec.loader).setdefault("exec_module", functools.partial(_execute, spec.loader))
         elif isinstance(spec.loader, SourceFileLoader):
-            has_context = _import_context.of_installed(spec.name) is not None
-            if has_context or _import_folders.is_from_elsewhere(spec.name):
+            if _import_context.of_installed(spec.name):
                 vars(spec.loader).setdefault(
                     "exec_module", functools.partial(_execute_installed, spec.loader)
                 )
-            if not has_context and spec.name.partition(".")[0] not in _ALWAYS_IMPORTED_ALIKE:
+            elif spec.name.partition(".")[0] not in _ALWAYS_IMPORTED_ALIKE:
                 _import_context.note_installed(spec.name)
-                _import_folders.note_installed(spec.name)
 
 
 _watcher = _Watcher()
@@ -240,20 +238,12 @@ def _is_users(spec: ModuleSpec) -> bool:
 def _execute_installed(loader: SourceFileLoader, module: ModuleType) -> None:
     """An inner import goes on with what the outer one has, since that may have changed it."""
     vars(loader).pop("exec_module", None)
-    context = None if _import_context.is_within_one() else _import_context.of_installed(loader.name)
-    if context and threading.active_count() > 1:  # They would move too, and two imports might never return.
-        context = context.without_folder()
-    with _as_for_the_caller(loader.name, context):
+    context = _import_context.of_installed(loader.name)
+    assert context is not None
+    if threading.active_count() > 1:  # The others would move too, and two such imports might never move back.
+        context = context._replace(parts={part: it for part, it in context.parts.items() if part != "folder"})
+    with contextlib.nullcontext() if _import_context.is_within_one() else _import_context.within(context):
         loader.exec_module(module)
-
-
-@contextlib.contextmanager
-def _as_for_the_caller(name: str, context: _import_context.Context | None) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        has_folder = stack.enter_context(_import_folders.visiting(name))
-        if context is not None:
-            stack.enter_context(_import_context.within(context.without_folder() if has_folder else context))
-        yield
 
 
 def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
@@ -266,13 +256,15 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         _importing.large, _importing.stack, _importing.notes_files = set(), contextlib.ExitStack(), False
     used, old, large_before = _importing.used, records.get(name), len(_large)
     read, files_before = _importing.large, _open_files.written_by_imports.copy()
-    context = _import_context.of_the_caller.get(name)
+    context = _import_context.of_the_caller.get(name) if old is None else None
+    has_moved = old is None and name in _import_context.moving
     from tenure._patching import Import  # That module needs this one.
 
     patching = Import(name)
     try:
         with (
-            _as_for_the_caller(name, context) if old is None else contextlib.nullcontext(),
+            _import_context.within(context) if context else contextlib.nullcontext(),
+            _surroundings.visiting(_import_context.moving[name]) if has_moved else contextlib.nullcontext(),
             _command_line.around_import(name, functools.partial(_sources_of, name), is_first=old is None),
             _open_files.protecting_the_drivers(name) if old is None else contextlib.nullcontext(),
         ):
@@ -298,7 +290,7 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
         patching.end()
 
 
-hide(_execute, _execute_installed, Loader.exec_module)
+hide(_execute, Loader.exec_module)
 
 
 def _sources_of(name: str) -> Iterator[bytes]:

@@ -28,7 +28,7 @@ from typing import IO, Any, NamedTuple
 
 from tenure import _command_line, _databases
 from tenure._code import cache, folders, questions, writes
-from tenure._native import Client, add_audit_hook
+from tenure._native import Client
 
 File = tuple[str, int]
 """Its name and inode. That only finds a candidate: see `questions.is_same_file`."""
@@ -36,8 +36,17 @@ File = tuple[str, int]
 KEY = "work_folders"
 
 MAY_EMPTY_A_FILE = re.compile(rb"""["'][bt]?w[bt+]?["']|\.(write_text|write_bytes|to_csv)\b""")
-_COMMANDS = {"Popen", "check_call", "popen", "subprocess", "system"}
-NATIVE_WRITERS = _COMMANDS | {"OSFile", "duckdb", "executescript", "sqlite3"}
+NATIVE_WRITERS = {
+    "OSFile",
+    "Popen",
+    "check_call",
+    "duckdb",
+    "executescript",
+    "popen",
+    "sqlite3",
+    "subprocess",
+    "system",
+}
 """With these an import may go on to fill the real file, which must then be empty, or it has all twice."""
 
 _REBUILDERS = {"create_engine", "partition_cols", "write_dataset", "write_to_dataset"}
@@ -48,16 +57,6 @@ _NOT_DATA = re.compile(r"^/(proc|sys)/|/(__pycache__|\.cache)/|[./](lock|lck)$")
 """A library's cache may have an index, which would be wrong if only some of its writes were dropped."""
 _MAY_REMOVE = re.compile(rb"\b(os\.(remove|replace)|unlink|rename|rmtree|shutil\.move)\(")
 _QUOTED = re.compile(rb"""["']([\w./-]+)""")
-_SHARING_EVENTS = [
-    "fcntl.flock",
-    "fcntl.lockf",
-    "mmap.__new__",
-    "os.fork",
-    "os.posix_spawn",
-    "os.system",
-    "sqlite3.connect",
-    "subprocess.Popen",
-]
 _OPEN_FOR_OTHERS = (__name__, "pathlib", "pathlib._abc", "pathlib._local")
 written_by_imports: set[str] = set()
 _changed: dict[str, bool] = {}
@@ -82,8 +81,6 @@ class _Claim(NamedTuple):
     """By the command line."""
     is_seen: bool = True
     """Otherwise the caller was never seen to touch it, and it may be left over from an earlier worker."""
-    yields_to_commands: bool = False
-    """The import may run one, which needs the real file. So this holds only for `open`, and till then."""
 
 
 Files = dict[File, _Claim]
@@ -129,17 +126,14 @@ def claim_on(path: str, inode: int, was_watched: bool, names: set[str]) -> _Clai
     named = set(map(os.path.realpath, _command_line.named_paths()))
     is_within = any(f"{path}/".startswith(f"{it}/") for it in named)
     is_named = path in named
-    is_for_native_code = False
     if names & NATIVE_WRITERS and known is None and not is_named:
-        is_for_native_code = not was_watched or not is_within or _command_line.was_given_to_native_code(path)
-        if is_for_native_code and names & (NATIVE_WRITERS - _COMMANDS):  # No event shows what these write.
+        is_filled = not was_watched or _command_line.was_given_to_native_code(path)
+        if is_filled or not is_within:
             return None
     is_seen = known is not None or is_named or os.path.realpath(path) in _changed or not was_watched
     is_still_open = known is not None and known.is_still_open
     is_output = known is not None or is_within or _changed.get(os.path.realpath(path), False)
-    return _Claim(
-        path, folders.identity(path), is_still_open, is_output, is_named, is_seen, is_for_native_code
-    )
+    return _Claim(path, folders.identity(path), is_still_open, is_output, is_named, is_seen)
 
 
 @functools.cache
@@ -248,8 +242,6 @@ def _standing_in(opened: "_Opened") -> Iterator[None]:
         methods |= {(os, name): opened.remove for name in ("remove", "rmdir", "unlink")}
         methods |= {(os, "mkdir"): opened.make_folder, (os, "open"): opened.open_descriptor}
         methods[os, "lstat"] = opened.look  # Python 3.13's `rmtree` fails if this is replaced while it runs.
-        _deferring.add(opened)
-        _watch_sharing()
     stand_ins = opened.stand_ins
     opened.stand_in_for(methods)
     try:
@@ -310,13 +302,6 @@ def _read_on_from(path: str, scratch: int) -> None:
         os.dup2(file.fileno(), scratch, inheritable=False)
 
 
-def _go_on_in(path: str, scratch: int) -> None:
-    with io.FileIO(path, "r+") as file:
-        file.seek(os.lseek(scratch, 0, os.SEEK_CUR))
-        fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(scratch, fcntl.F_GETFL) & os.O_APPEND)
-        os.dup2(file.fileno(), scratch, inheritable=False)
-
-
 def _path_of(descriptor: int) -> str:
     return f"/proc/self/fd/{descriptor}"
 
@@ -351,19 +336,6 @@ def _is_for_a_map() -> bool:
     return "mmap" in frame.f_code.co_names
 
 
-_deferring: set["_Opened"] = set()
-"""The imports that have seen none of `_SHARING_EVENTS`. From the first on, they need the real files."""
-
-
-@functools.cache
-def _watch_sharing() -> None:
-    def stop_deferring(*_: object) -> None:
-        for opened in _deferring.copy():
-            opened.empty_deferred_files()
-
-    add_audit_hook(_SHARING_EVENTS, stop_deferring)
-
-
 class _Opened:
     """The files that one import opens. Each method stands for the function that it is given first."""
 
@@ -373,10 +345,6 @@ class _Opened:
         self.has_ended = False
         self._claims: dict[str, _Claim | None] = {"": None}
         self._scratch_files: dict[str, IO[bytes]] = {}
-        self._times: dict[str, int] = {}
-        """When each real file had been modified, as its scratch file began."""
-        self._deferred: set[str] = set()
-        """These stand for their real files only until the import maps or locks a file, or runs a command."""
         self._removed: set[str] = set()
         self._own_folders: set[str] = set()
         """Those that the import has made. Native code may have filled them."""
@@ -405,11 +373,9 @@ class _Opened:
             self._check_not_gone(path, file)
             return real(file, mode, *args, **options)
         self._note_if_new(path)
-        claim = self._any_claim_on(path) if "w" in mode else None
-        if {"w", "b", "+"} <= set(mode) or (claim and claim.yields_to_commands):
-            self._defer_emptying(path)
-        elif {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`.
-            self._stop_deferring(path)
+        if {"b", "+"} <= set(mode):  # Processes may share that kind with `mmap`, so it must be the real file.
+            if "w" in mode:
+                self._check_not_named(path)
             if path in self._scratch_files:
                 self._scratch_files.pop(path).close()
         elif "w" in mode:
@@ -425,8 +391,6 @@ class _Opened:
         return opened
 
     def open_descriptor(self, real: Any, path: Any, flags: int, *args: Any, **options: Any) -> Any:
-        if self._deferred:
-            self._stop_deferring(_real_path(path, options.get("dir_fd")))
         if flags & (os.O_CREAT | os.O_TRUNC):
             self._note_if_new(real_path := _real_path(path, options.get("dir_fd")))
             self._note_made(real_path)
@@ -439,7 +403,6 @@ class _Opened:
 
     def remove(self, real: Any, path: Any, *, dir_fd: int | None = None) -> None:
         real_path = _real_path(path, dir_fd, follows_link=False)
-        self._stop_deferring(real_path)
         if not self._must_stay(real_path):
             real(path, dir_fd=dir_fd)
             self._claims[real_path] = None
@@ -462,15 +425,9 @@ class _Opened:
             self._own_folders.add(f"{real_path}/")
 
     def look(self, real: Any, path: Any, **options: Any) -> Any:
-        if not self._gone and not self._scratch_files:
-            return real(path, **options)
-        self._check_not_gone(real_path := _real_path(path, options.get("dir_fd"), follows_link=False), path)
-        status, scratch = real(path, **options), self._scratch_files.get(real_path)
-        if scratch is None or status.st_mtime_ns != self._times[real_path]:
-            return status  # Native code may have written it.
-        fields, others = status.__reduce__()[1]
-        size = os.fstat(scratch.fileno()).st_size
-        return type(status)((*fields[: stat.ST_SIZE], size, *fields[stat.ST_SIZE + 1 :]), others)
+        if self._gone:
+            self._check_not_gone(_real_path(path, options.get("dir_fd"), follows_link=False), path)
+        return real(path, **options)
 
     def list_names(self, real: Any, path: Any = None) -> Any:
         gone = self._gone_from(path)
@@ -490,7 +447,6 @@ class _Opened:
     def rename(self, real: Any, src: Any, dst: Any, **options: Any) -> None:
         old = _real_path(src, options.get("src_dir_fd"), follows_link=False)
         new = _real_path(dst, options.get("dst_dir_fd"), follows_link=False)
-        self._stop_deferring(old)
         if old in self._emptied:
             self._emptied.add(new)
         replaces_a_file = self._claim_on(old) is None and self._claim_on(new) is not None
@@ -508,35 +464,7 @@ class _Opened:
                 shutil.copyfileobj(source, target)
         self.remove(os.unlink, old)
 
-    def empty_deferred_files(self) -> None:
-        """Each real file gets what the import has written so far, and takes the place of its scratch file."""
-        _deferring.discard(self)
-        for path in self._deferred & self._scratch_files.keys():
-            self._check_not_named(path)
-            with self._scratch_files.pop(path) as scratch, io.BufferedWriter(io.FileIO(path, "w")) as file:
-                shutil.copyfileobj(scratch, file)
-            for opened in [reference() for reference, it in self._held_back if it == path]:
-                if opened is not None and not opened.closed:
-                    _go_on_in(path, opened.fileno())
-            self._held_back = [it for it in self._held_back if it[1] != path]
-        self._deferred.clear()
-
-    def _stop_deferring(self, path: str) -> None:
-        if path in self._deferred:
-            self.empty_deferred_files()
-
-    def _defer_emptying(self, path: str) -> None:
-        if self in _deferring and self._any_claim_on(path):
-            self._begin_scratch_file(path)
-            self._deferred.add(path)
-            return
-        self._check_not_named(path)
-        if path in self._scratch_files:
-            self._scratch_files.pop(path).close()
-
     def finish(self) -> None:
-        refused = set() if self in _deferring else self._deferred & self._scratch_files.keys()
-        _deferring.discard(self)
         held_back, self._held_back, self.thread, self.has_ended = self._held_back, [], None, True
         for path, scratch in self._scratch_files.items():
             if (claim := self._claims.get(path)) and not claim.is_seen:
@@ -553,17 +481,13 @@ class _Opened:
                     _read_on_from(path, opened.fileno())
         for scratch in self._scratch_files.values():
             scratch.close()
-        for path in refused:  # The import may have caught that error, and gone on without its command.
-            self._check_not_named(path)
 
     def _begin_scratch_file(self, path: str) -> None:
         """An empty one, unless the real file is gone."""
         if path in self._scratch_files:
             self._scratch_files.pop(path).close()
-        if (status := _status_of(path)) is not None and stat.S_ISREG(status.st_mode):
+        if os.path.isfile(path):
             self._scratch_files[path] = tempfile.TemporaryFile()  # noqa: SIM115
-            self._times[path] = status.st_mtime_ns
-            self.stand_in_for({(os, "stat"): self.look})
 
     def _note_made(self, path: str) -> None:
         """`mkdir(parents=True)` does not go on to the folders above."""
@@ -591,9 +515,6 @@ class _Opened:
             self._claims[path] = None
 
     def _claim_on(self, path: str) -> _Claim | None:
-        return None if (claim := self._any_claim_on(path)) and claim.yields_to_commands else claim
-
-    def _any_claim_on(self, path: str) -> _Claim | None:
         if path not in self._claims and (status := _status_of(path)) is not None:
             is_plain = stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)
             is_own = path.startswith(tuple(self._own_folders))

@@ -26,7 +26,6 @@ from tenure import (
     _backlog,
     _call_settings,
     _classes,
-    _import_folders,
     _inheritance,
     _late_imports,
     _library_values,
@@ -77,7 +76,7 @@ class Start(NamedTuple):
     load_inheritance: Any = None
     """A `Deferred` of the arguments of `_inherit`."""
     has_one_worker: bool = False
-    import_folders: _import_folders.ImportFolders | None = None
+    moving_imports: Any = None
 
 
 class Apart(NamedTuple):
@@ -170,22 +169,20 @@ class Pool:
         imported = _late_imports.of_this_process(is_fork=self._is_fork) if is_watched else None
         inheritance = Deferred((settings, modules, imported)) if settings or modules or imported else None
         start = start._replace(load_inheritance=inheritance, has_one_worker=self._has_one_worker)
-        folders = _import_folders.for_a_pool(
-            _call_settings.snapshots_of_imports, is_fork=is_watched and self._is_fork
-        )
-        start = start._replace(import_folders=folders)
+        if is_watched and self._is_fork:  # The other imports of such a pool have their own directories.
+            start = start._replace(moving_imports=_call_settings.moving_imports())
         if start.is_stateful or self._inherits:
             self.group = int.from_bytes(os.urandom(8)), True
             self._end = weakref.finalize(self, _end_group, self.group[0])
         else:
-            self.group = int(_native.checksum(repr((start.changes, folders)).encode())[:16], 16), False
+            self.group = int(_native.checksum(repr(start.changes).encode())[:16], 16), False
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         is_small = (
             inheritance is None
             or not (modules or imported)
             or inheritance.detach_if_small(_INLINE_START_BYTES)
         )
-        self.start = start if initializer is None and is_small and folders is None else put(start)
+        self.start = start if initializer is None and is_small else put(start)
 
 
 def await_workers(client: Client, group: int, nodes: set[int]) -> None:
@@ -284,8 +281,8 @@ def prepare(start: Start, state: State | None, watch: _Watch = contextlib.nullco
         _become_a_child_process()
         pins.follow_driver(_session.client())
         start.changes.apply()
-        if start.import_folders is not None:
-            _import_folders.expect(start.import_folders)
+        if start.moving_imports is not None:
+            _call_settings.expect_moves(*start.moving_imports)
         _script_copy.current.has_callers_modules = start.inherits
         _script_copy.current.is_only_worker = start.has_one_worker
         if start.load_inheritance is not None:

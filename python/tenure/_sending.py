@@ -21,7 +21,6 @@ from tenure import (
     _environment,
     _globals,
     _heap,
-    _import_folders,
     _library_options,
     _loaded,
     _originals,
@@ -286,8 +285,6 @@ def _first_steps(sending: Sending, pickler: _TaskPickler) -> list[object]:
         steps.append(_Loads(_environment.adopt, history, sorted(settings.variables if settings else ())))
     if settings is not None:
         steps.append(_Loads(_call_settings.enter, settings, settings.of_imports()))
-    if folders := _import_folders.for_tasks(_call_settings.snapshots_of_imports):
-        steps.append(_Loads(_import_folders.expect, folders))
     if imported := _call_settings.imported_already(reach, pickler.script_code):
         steps.append(_Loads(_call_settings.note_imports_of_driver, imported))
     if assigned := sending.surroundings.assigned:
