@@ -272,6 +272,8 @@ def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
                 _note_start(name)
             patching.begin()
             loader.exec_module(module)
+            if old is not None:  # Only now, or each retry of an import that fails would cost new workers.
+                pins.note_reload()
             with contextlib.suppress(Exception):
                 _note_end(name, old)
                 records[name].snapshots.append(_import_context.snapshot())
@@ -314,7 +316,6 @@ def _add_record(spec: ModuleSpec) -> Record:
 
 def _note_start(name: str) -> None:
     if name in records:  # It is being reloaded.
-        pins.note_reload()
         look([name])
         del records[name]
     if (spec := local.spec_of(name)) is not None:
