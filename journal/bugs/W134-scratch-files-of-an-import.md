@@ -61,9 +61,8 @@ Undoing W91's fix would lose rows, which is worse than a repeated row.
 
 ## Outcome
 
-Tried, and one case is fixed. During a worker's import, `os.stat` now gives the size of the scratch file, unless the real file has changed since that began, as native code would make it.
-The tests are `has_the_size_of_what_it_wrote_itself` and `reads_back[a size]`, which was `W134-size`. It costs a wrapper of `os.stat` for the rest of such an import.
-By reading, an import that adds a heading in native code only if the size is 0 now adds it twice, as one with no such test did already.
+Tried, and undone. During a worker's import, `os.stat` gave the size of the scratch file, unless the real file had changed since that began. `W134-size` passed.
+But a review showed that an import which adds a heading in native code only if the size is 0 then added it twice, with no error, where it had been right (`adds_once[if it is empty]` in `tests/bugs/test_review_of_imports.py`).
 
 For the rest, the rule itself was deleted: no scratch files, and no refusals. All five `W134` cases passed, and so did W302 and the four cases of W229.
 But the driver's rows were then lost, with no error, in the plainest programs: `leaves_the_drivers_rows[open-fixed]` and `[clear the folder-fixed]` had `head 3` for `head first 3`,

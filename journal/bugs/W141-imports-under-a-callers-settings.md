@@ -26,13 +26,16 @@ A parent passes that on, so its child's import of such a module ignores the pare
 - A parent makes a setting after it has imported a package, and its child imports an inner module that the parent has not. That gets the settings of the package's latest import.
   The parent does not know whether the driver has imported it, and then those are right. To send every task the driver's list is left to try.
 - Tasks import a module that the driver has not, under one setting and then under another. Each worker has it with its own setting, where one process keeps the first. Only a record of every task's imports could tell.
+- An Executor's worker imports an installed package in the present directory, so one that reads a relative path as it is imported has another file after a move. Tasks are right.
+  The last review found this, also in the version before. No fix was tried. To give pools the list that tasks get (`_folders_of_imports`) is left to try.
 
 W112's fix stays, since it was worse that no task had the precision which its script had set.
 
 ## Tests
 
 In `tests/test_one_process.py`: "A module is not imported with", twice, "that only a child imports", "nor with its parent's variables" and `the_settings_of_its_time`.
-"A child's first import" is a guard. `inner_module_that_only` and `came_after_its_import` each have a case that passes, and one that is expected to fail. `keeps_the_first_ones_settings` is expected to fail too.
+"A child's first import" is a guard. `inner_module_that_only` and `came_after_its_import` each have a case that passes, and one that is expected to fail. `keeps_the_first_ones_settings` is expected to fail too,
+and so is `W141-directory` in `tests/test_drivers_surroundings.py`.
 
 ## Cost
 
@@ -70,7 +73,7 @@ A top-level module did that already. The fix stays, since that program relies on
 
 ## Outcome
 
-Tried, and one case is fixed: an Executor now imports an installed package in the directory of its import in the caller ([W232](W232-modules-that-move.md#outcome)). That was `W141-directory`.
+Tried. `W141-directory` was mended by [an attempt that made right programs wrong](W232-modules-that-move.md#review-of-that-attempt), and that was undone.
 
 A module that was imported before tenure was given the default decimal context. That mended a program which imports it, sets the precision, and then imports tenure.
 It broke the one that sets the precision first, which had 28 digits for 4 (`came_before_it_and_before_tenure` in `tests/test_import_guards.py`). Tenure runs only after both steps, so it cannot tell the two apart. It was undone.

@@ -52,3 +52,9 @@ Tried, and the wrong answer is now an error. A module that a task finds in a fol
 If they differ, and no task has written it, the import raises `RuntimeError`, as the reading of a data file does. The test is `folder_that_a_task_adds` in `tests/test_old_checkouts.py`.
 
 It costs a question to the driver for each such import. A module that each machine keeps differently in such a folder is now refused. The driver's version is not sent, so that case of `folder_beside_a_module` is still expected to fail.
+
+## Review of the refusal
+
+It also refuses an extension that each machine has built in its own checkout, since the bytes differ, and a module that the task has just written there with a command.
+Both programs were right (`node_has_built` in `tests/bugs/test_review_of_imports.py`, which is expected to fail). A module that the task writes, copies or renames in Python is loaded.
+The fix stays: the error names the file, and an extension that was built from old sources would be silently wrong.

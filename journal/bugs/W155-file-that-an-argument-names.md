@@ -75,7 +75,8 @@ The other is a private mount for each import, on machines that allow it.
 
 ## Outcome
 
-Tried. A named file that an import opens with `"wb+"` and does not map is now protected, where the import was refused: see [W91](W91-imports-that-no-call-needs.md#outcome). Deleting the exemptions there did not mend `no_longer_emptied[W155]`, whose shell raises no event for its `>`.
+Tried. Protecting a file that an import opens with `"wb+"` and does not map [lost rows, and was undone](W91-imports-that-no-call-needs.md#review-of-that-attempt).
+Deleting the exemptions there did not mend `no_longer_emptied[W155]`, whose shell raises no event for its `>`.
 
 The refusal for SQLite was extended from the databases that an argument names to all that the driver shares. `W155-derived` passed, and the other four cases did not.
 But an import that only builds its own table again was refused (`build_a_table_again` in `tests/test_import_guards.py`). That program is right today, so it was undone.

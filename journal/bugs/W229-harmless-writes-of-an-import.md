@@ -20,6 +20,6 @@ The worker cannot know that it would write the same bytes, or that nobody will a
 
 ## Outcome
 
-Tried, and one case is fixed. `numpy.savez` and other users of `"wb+"` now write to a scratch file ([W91](W91-imports-that-no-call-needs.md#outcome)), so `may_write_the_same_again[named]` passes.
+Tried. With a scratch file for `numpy.savez` and other users of `"wb+"`, `may_write_the_same_again[named]` passed. But that [lost rows, and was undone](W91-imports-that-no-call-needs.md#review-of-that-attempt).
 
 Deleting the refusals made the other three cases pass, and lost the driver's rows in a database with no error: see [W134](W134-scratch-files-of-an-import.md#outcome). It was undone.

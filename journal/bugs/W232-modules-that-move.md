@@ -18,8 +18,6 @@ The same holds for an Executor's calls, if just one module has moved, and its im
 
 ## What is left
 
-This section is older than [the outcome](#outcome), which has mended most of it.
-
 For tasks, an import that came before `init`. For an Executor, one that came before tenure's, which repeats an absolute move too, or two modules that move. For joblib and Dask, any.
 These are older than W169's fix.
 A fix for these was built and taken out: see the review. Left to try for tasks: give every import before `init` its own directory, as an Executor does. The same goes for joblib and Dask.
@@ -55,21 +53,19 @@ The worker has the variable, so it reads where the import began. A move with no 
 
 ## Outcome
 
-Tried, and most cases are fixed. One rule replaces that for an Executor's single move: **a worker begins each import in the directory in which the caller's began, and returns afterwards** (`_import_folders.py`).
-An inner import's move lasts until the outer one ends. It holds for tasks, their children and an Executor, and for joblib and Dask if one of the job's modules has moved. It covers the job's modules and installed ones.
-It does not apply on a machine that lacks the caller's present directory, or to tasks with a `working_dir`, where a module's own move must last. Beside other threads, which would move along, it applies only to an Executor's import that moves anyway.
+Tried, and undone. A worker began each import, of the job's modules and of installed ones, in the directory in which the caller's began, and returned afterwards. An inner import's move lasted until the outer one ended.
+That mended five `W232` cases, three of [W300](W300-packages-imported-before-a-move.md#outcome) and `W141-directory`. But it made right programs wrong, as the next section says.
 
-The tests are in `tests/test_import_folders.py`. Five `W232` cases in `tests/test_drivers_surroundings.py` now pass, under names that say what they do.
+Leaving an Executor's import in the present directory, if it also sets an environment variable, was tried too.
+`W232-once` passed, but a module with no such guard then moved twice (`also_sets_a_variable` in `tests/test_import_guards.py`).
 
-It costs nothing but a look at the directory, for each function's pickle and each installed module's import, unless the program has moved. If it has, the pickle lists the modules.
-With pandas, SciPy and scikit-learn imported before a move and `init`, a lambda's pickle grew from 0.5 to 6.9 kB, and from 0.5 to 0.8 ms (one run, on a busy machine).
+## Review of that attempt
 
-These are left:
+Three programs that were right in a task became wrong, with no error. They are guards in `tests/bugs/test_review_of_imports.py`.
 
-- An import that moves and also sets an environment variable is treated as before, since the variable may keep it from moving again. Leaving an Executor's such import in the present directory was tried.
-  `W232-once` passed, but a module with no such guard then moved twice (`also_sets_a_variable` in `tests/test_import_guards.py`).
-- Two modules call a function that moves only once, before `init`, and a task imports them in the other order. The one that moved in the driver then reads where it began (`in_another_order` in `tests/test_import_folders.py`).
-  With an absolute move that was right in a task, and wrong in an Executor already. The fix stays, since a script that moves between its imports and `init` is far more common, and was as silently wrong.
-- Nobody saw where an import before tenure's began.
-- By reading, a move that came before `init` is still repeated beside a task's other threads, and so is any beside those of joblib's or Dask's calls.
-- By reading, a module that reads a file before it imports one that moves reads it in the new directory, if its worker has imported the inner one already.
+- A module is the first to import tenure, then imports one that moves to an absolute path, and reads a relative file. Nobody saw its import begin, so the inner move was taken back, and it read the old directory's file (`first_to_import_tenure`).
+- Before `init`, a module moves to a folder that it makes with `mkdtemp`. Each worker made its own, and then returned to the driver's. So it wrote a relative file there, and read a stale one in its own (`each_process_its_own`).
+- An import runs a command and begins a report at a relative path, and the script moves before `init`. A worker's import now reached the driver's report, and [emptied it](W91-imports-that-no-call-needs.md#still-open) (`moved_away_from`).
+
+The attempt's own tests had a fourth: two modules call a function that moves only once, and a task imports them in the other order.
+The second and third follow from the rule itself, so there was no small mend. The renamed cases have their old names again, and are expected to fail.

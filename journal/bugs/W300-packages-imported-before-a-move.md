@@ -14,15 +14,15 @@ The driver notes only whether a top-level package came before a move, and only t
 
 ## What was tried
 
-Moving beside threads was built, and undone, since it left whole workers in the wrong directory. For the others, see [the outcome](#outcome).
+Moving beside threads was built, and undone, since it left whole workers in the wrong directory. Nothing was built for the others. A fix is left to try: note the directory of each installed module's import.
 
 ## Tests
 
-`W300-thread` in `tests/test_drivers_surroundings.py` is expected to fail.
+The `W300` cases in `tests/test_drivers_surroundings.py` are expected to fail.
 
 ## Outcome
 
-Tried, and three of the four cases are fixed: an inner module, an Executor, and a move before `init`. The driver now notes the directory of each installed module's import: see [W232](W232-modules-that-move.md#outcome).
+Tried, and undone. The driver noted the directory of each installed module's import, which mended an inner module, an Executor, and a move before `init`.
+That was part of [an attempt that made right programs wrong](W232-modules-that-move.md#review-of-that-attempt). None of those was about an installed module, so this part is left to try alone.
 
-An import beside another thread still stays in the present directory. The attempt of [W301](W301-threads-beside-an-import.md#outcome) mended `W300-thread`, and was undone.
-So do the imports of joblib and Dask, as in their own processes, unless one of the job's modules has moved.
+The attempt of [W301](W301-threads-beside-an-import.md#outcome) mended `W300-thread`, and was undone too.

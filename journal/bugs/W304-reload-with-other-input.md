@@ -27,3 +27,12 @@ The test is `follow_a_reload_that_has_read_another_file` in `tests/test_updating
 By reading, a new worker reads the file as it is then. So a call that still waits when the file changes again has the later contents, and so has a module that copied a value and was not reloaded.
 
 For the rest, workers were given the command line of the module's first import. `W304-kept` and `W304-older-pool` passed, but both cases of `reloaded_for_each_command_line` had the first scenario for all, with no error. It was undone.
+
+## Review
+
+An `Executor(1)` kept its state over a reload. Two things were found, and their tests are in `tests/bugs/test_review_of_imports.py`.
+
+Each retry of an import that fails counted as a reload. So a script that tries an optional module before each call had a new worker for each. That is mended: only an import that ends counts (`optional_import`).
+
+A file changes, and the script reloads a module that does not read it. The new workers read it again for the module that does, where the old ones had the driver's value (`another_is_reloaded`, which is expected to fail).
+The fix stays, since that program was right only until any worker started, while a reload that reads a changed file was wrong in every worker that had the module.

@@ -78,14 +78,23 @@ Maps, `os.open`, shell commands and imports that take a lock were also kept from
 
 ## Outcome
 
-Tried, and two cases are fixed. The scratch file used to be ruled out by a guess: the mode `"wb+"`, since the file might be mapped, or the mere mention of a subprocess.
-Now such a file is a scratch file until the import really maps or locks a file, runs a command, forks or opens a database (`_SHARING_EVENTS` in `_open_files.py`).
-The real file then gets what the import has written, and from there on all is as before. So `zipfile`, `numpy.savez` and a command that is not run no longer empty the driver's file.
-
-The tests are in `tests/test_updating_imports.py`, and `no_longer_emptied[for updating]` and `[a command that is not run]`. Two tests in `tests/test_files_of_imports.py` opened a file "for a map" and never mapped it:
-`no_longer_emptied[W91-map]`, and `is_refused[for a map]`, which expected an error. Both now map it. Their old programs must now keep the driver's rows with no error, in `[for updating]` and `opened_for_updating[named]`.
-
-It costs a native audit hook in a worker that imports one of the job's modules. By reading, native code that goes on to add to such a file now has the faults of [W134](W134-scratch-files-of-an-import.md#outcome), as with `"wb"`.
+Tried, and undone. The scratch file is ruled out by a guess: the mode `"wb+"`, since the file might be mapped, or the mere mention of a subprocess.
+Instead, such a file was a scratch file until the import really mapped or locked a file, ran a command, forked or opened a database.
+So `zipfile`, `numpy.savez` and a command that is not run no longer emptied the driver's file. But right programs became wrong, as the next section says. `tests/test_updating_imports.py` keeps the attempt's guards.
 
 For the rest, the exemptions for commands, databases, locks and datasets were deleted. `W91-command` and `W91-lock` passed. But a command then read the driver's file and not the import's (`own_work[a command]`, 77777 for 2),
 a dataset had its rows twice, and two processes took the same slot (`has_the_real_files_of`). None gave an error, so it was undone. Nothing more was tried for the shared log.
+
+## Review of that attempt
+
+These programs were right, and became wrong with no error. They are guards in `tests/bugs/test_review_of_imports.py`.
+
+- An import writes a table with `"wb+"` and leaves the file open, so the driver has it only in its buffer. The worker's copy was dropped with the scratch file, and a task read nothing (`has_left_open`).
+- If that is a heading, a task's row went to the start of the file, and the driver's flush wrote over it (`has_not_flushed`). Both also happened with `"w+"` beside the mention of a subprocess.
+- An import empties a file in either way, and native code adds a heading. The file had it twice (`heading_that_it_adds_once`).
+
+A file that is left open could count as shared, which should mend the first two. No event shows the third, so the attempt was undone.
+
+**The replaced tests were as strict as before.** `no_longer_emptied[W91-map]` and `is_refused[for a map]` kept their assertions, and only gained the map that their names promise.
+Their old programs moved to cases that demanded the driver's rows and no error, which is stricter. The renamed cases of W232, W300, W141 and W134 kept their programs and expected values, and only lost the mark of an expected failure.
+All of them are now as they were before the attempts.
