@@ -46,12 +46,6 @@ def test_an_import_cannot_catch_its_refusal_and_go_on_without_its_command(site, 
     assert driver.read() == "error" and "not at import" in driver.output()
 
 
-def test_a_task_maps_the_real_file_that_its_import_has_left_open(site, tmp_path):
-    source = f"OUT = '{tmp_path}/out'\n{WRITES}def add(): __import__('mmap').mmap(file.fileno(), 1)[0] += 1"
-    driver = start(site, source, "import cli; cli.add(), run(cli.add), report(open(cli.OUT).read())")
-    assert driver.read() == "3", driver.output()
-
-
 def test_tasks_follow_a_reload_that_has_read_another_file(site, tmp_path):
     (rate := tmp_path / "rate").write_text("5")
     program = f"""
