@@ -52,13 +52,17 @@ or a generator, it has a cache, or it has an object in a default or a closure. A
 `own_import_has_made` expected each worker to have its own `uuid4()`. One process and a forked pool have the driver's, so that case is replaced by
 `id_of_the_run` in `test_what_stays_the_drivers.py`. Workers share the driver's `mkdtemp` folder again, as forked ones do.
 
-**Left.** The tasks that still go by name have the cost above, and miss a reload (`driver_has_seeded`).
+**Left.** The tasks that still go by name have the cost above, and miss a reload: the `with_a_default` cases and `driver_has_seeded`.
 A copy of a seeded generator would be right for one call, but would make all workers draw alike.
 
 ## Outcome
 
-Fixed for a default that is the task's own, such as `options={}`: the `with_a_default` cases pass. A dict, list or set of constants, to which nothing else refers as the function is decorated, no longer makes a task go by name.
-The first form of this gave a recursive task's children its note that a set-up had run. So a task that mentions another task still goes by name, as does one with a lock or any other object in a default.
-The guards are `keeps_a_default_that_its_module_has_too` and `a_recursive_task` in `tests/bugs/test_remaining_changes.py`.
+A fix for a default that is the task's own, such as `options={}`, was tried and undone. It sent such a task by value, and the `with_a_default` cases passed.
+But a task may note in that default that a set-up has run. The note then belonged to a copy, and the set-up's effect to the process, so two right programs became silently wrong:
+
+- A worker that got the task from two callers ran the set-up twice.
+- A child that the task reached through a table of tasks got the note, and skipped the set-up.
+
+Both are `notes_in_a_default` in `tests/bugs/test_review_of_endings_and_moves.py`. `keeps_a_default_that_its_module_has_too` and `a_recursive_task` in `tests/bugs/test_remaining_changes.py` guard against two earlier forms.
 
 The seed has no fix. [The two programs of W38](W38-generators-of-modules.md#outcome) were run with a decorated task, with the same results.

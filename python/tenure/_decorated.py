@@ -14,28 +14,9 @@ import sys
 from types import FunctionType
 from typing import Any
 
-from cloudpickle import cloudpickle
-
 from tenure import _classes, _globals, _heap, _native, _twins
 from tenure._reach import has_identity
 from tenure._wrappers import Cached
-
-_private_defaults: dict[int, object] = {}
-"""By `id`, the collections that only a decorated function had, as with `options={}`. A copy will do."""
-
-
-def note_defaults(function: Any) -> None:
-    """As it is decorated. Later the watch of the modules has references too."""
-    with contextlib.suppress(Exception):  # Any callable may be asked for `__wrapped__`.
-        function = inspect.unwrap(function)
-    spec = function.__globals__.get("__spec__") if type(function) is FunctionType else None
-    if spec is not None and "<locals>" not in function.__qualname__:  # Others may be made without end.
-        control: tuple[list[object]] = ([],)
-        defaults = [*control, *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
-        counts = list(map(sys.getrefcount, defaults))
-        for value, count in zip(defaults[1:], counts[1:], strict=True):
-            if count == counts[0] and type(value) in (dict, list, set):
-                _private_defaults[id(value)] = value
 
 
 def name_of(function: Any, copier: Any = None) -> tuple[str, str] | None:
@@ -57,19 +38,7 @@ def _keeps_objects(function: Any) -> bool:
     kept = _twins.kept_by(function) if type(function) is FunctionType else []
     kept += _twins.kept_by(inner) if type(inner := inspect.unwrap(function)) is FunctionType else ()
     named = set(map(id, vars(sys.modules[function.__module__]).copy().values()))
-    if type(inner) is FunctionType and not _mentions_a_task(inner):
-        kept = [
-            it
-            for it in kept
-            if id(it) not in _private_defaults or _heap.objects_among(_heap.state_of(it).parts())
-        ]
     return type(function) is Cached or any(_has_objects(it, named) for it in kept)
-
-
-def _mentions_a_task(function: FunctionType) -> bool:
-    """Then it may call itself, and a copy would give its children what it has noted in its defaults."""
-    names = cloudpickle._extract_code_globals(function.__code__)
-    return any(_globals.is_remote(function.__globals__.get(it)) for it in names)
 
 
 def _has_objects(value: Any, named: set[int]) -> bool:

@@ -16,18 +16,7 @@ from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, 
 
 from cloudpickle import cloudpickle
 
-from tenure import (
-    _changes,
-    _classes,
-    _decorated,
-    _expiry,
-    _globals,
-    _lacking,
-    _loaded,
-    _modules,
-    _put_globals,
-    _session,
-)
+from tenure import _changes, _classes, _expiry, _globals, _lacking, _loaded, _modules, _put_globals, _session
 from tenure._code import sender
 from tenure._digests import Uncompared
 from tenure._native import Client, Code, ObjectRef, Template
@@ -336,7 +325,6 @@ def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
     if inspect.iscoroutinefunction(function):
         raise TypeError(f"{function!r} is `async def`. Wrap it in a function that calls asyncio.run.")
     _globals.note_decorated(function)
-    _decorated.note_defaults(function)
     wrapper: RemoteFunction[Any] = RemoteFunction(_Function(function, int.from_bytes(os.urandom(8))), options)
     for attribute in ("__module__", "__name__", "__qualname__", "__doc__"):
         if hasattr(function, attribute):
