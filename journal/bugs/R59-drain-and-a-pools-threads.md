@@ -59,3 +59,13 @@ Its task never finishes, so the 0 that it used to require reported a drain that 
 Fixed. A plain task's worker now waits for its threads before it closes executors, and tells the executors' own threads by their modules' lists (`_pool.finish_threads`). A worker that owns and borrows nothing is told to finish at once.
 `keeps_what_it_uses_through_a_drain` and `another_job_holds_the_drain_up` show both. A thread that submits to an executor for ever now holds a drain up, as any endless thread does.
 A worker that owns or borrows a result still misses its finalizers if the drain runs out of time, which the node's exit status reports.
+
+## Review of the outcome
+
+Two regressions were found and mended. The cases are in `tests/bugs/test_review_of_endings_and_moves.py`.
+
+- An idle worker was finished at once, and with it a server that its task had started as a daemon thread or a command. A running task that used the server failed for good (`server_of_an_idle_worker`).
+  A plain task's worker now goes early only once its node runs no task. So it also misses its finalizers if a task outlasts the drain.
+- A thread that a hook of `threading._register_atexit` stops was waited for before that hook ran, so the drain never ended (`thread_that_the_exit_stops`). Only the executors' hooks now run last.
+
+Nothing was found on Python 3.11, 3.12.1 or 3.13.0 with open pools of threads or processes, loky, Dask or an Executor, nor with threads that join the main one and then fork or `put`.

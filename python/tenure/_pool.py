@@ -13,6 +13,7 @@ the top of the script again. loky does neither.
 
 import contextlib
 import functools
+import inspect
 import os
 import sys
 import threading
@@ -60,6 +61,7 @@ _PROCESS_POOLS = (
     "joblib.externals.loky.process_executor",
     "loky.process_executor",
 )
+_EXECUTORS = ("concurrent.futures.thread", *_PROCESS_POOLS)
 
 
 class InitializerError(Exception):
@@ -369,9 +371,13 @@ def finish_threads() -> None:
     else:
         internals["_shutdown"]()
         return
+    hooks = internals["_threading_atexits"]
+    for stop in [it for it in reversed(hooks) if not _closes_executors(it)]:  # A thread may wait for one.
+        hooks.remove(stop)
+        stop()
     _join_threads(but=_is_an_executors)
     internals["_SHUTTING_DOWN"] = True
-    for close in reversed(internals["_threading_atexits"]):
+    for close in reversed(hooks):
         close()
     _join_threads(but=lambda _: False)
 
@@ -381,8 +387,14 @@ def _join_threads(but: Callable[[threading.Thread], bool]) -> None:
         left[0].join(_JOIN_POLL_S)  # An executor lists its thread only after it has started it.
 
 
+def _closes_executors(hook: Any) -> bool:
+    """Python 3.13 wraps each hook in a closure, and the earlier ones in a `partial`."""
+    function = getattr(hook, "func", None) or inspect.getclosurevars(hook).nonlocals.get("func")
+    return getattr(function, "__module__", None) in ("tenure._executor", *_EXECUTORS)
+
+
 def _is_an_executors(thread: threading.Thread) -> bool:
-    modules = map(sys.modules.get, ("concurrent.futures.thread", *_PROCESS_POOLS))
+    modules = map(sys.modules.get, _EXECUTORS)
     lists = (getattr(it, name, ()) for it in modules for name in ("_threads_queues", "_threads_wakeups"))
     return thread.name.startswith("tenure-") or any(thread in it for it in lists)
 

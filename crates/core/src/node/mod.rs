@@ -470,11 +470,13 @@ impl Node {
                 && self.owners.is_empty();
             let Services { cx, processes, .. } = &mut self.services;
             let node = cx.me.node;
+            // A running task may be using a server that another has started, which ends with that one's worker.
+            let has_no_tasks = self.runner.attempts() == 0;
             let is_needless = |process| {
                 let owns_nothing =
                     self.owners.get(OwnerId { node, process }).is_some_and(|owner| owner.is_empty());
-                has_only_workers
-                    || (owns_nothing && processes.get(process).is_some_and(|it| it.holds.is_empty()))
+                let borrows_nothing = processes.get(process).is_some_and(|it| it.holds.is_empty());
+                has_only_workers || (has_no_tasks && owns_nothing && borrows_nothing)
             };
             self.is_drained = self.runner.finish_workers(is_needless, cx) && has_only_workers;
         }
