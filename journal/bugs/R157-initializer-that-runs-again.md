@@ -55,3 +55,13 @@ No event comes before the `truncate` of an open file, so the pool breaks only af
 
 Other native code, subprocesses and servers are still not seen (`command_empties_a_file`), nor is a `connect` that the script has imported by name. An initializer that runs a harmless command looks the same as one that empties a file,
 so only refusing both would mend it. By reading, a draw that is kept only in a library's variable or inside a native object is not compared either ([W4d](W4d-state-that-does-not-move.md)).
+
+## Review of the outcome
+
+Ten initializers were run again after a kill. Two regressions were mended (`second_run_does_what_its_first_did` in `tests/bugs/test_review_of_endings_and_moves.py`):
+
+- An initializer's own replacement of `sqlite3.connect` was silently undone in the new worker.
+- A second run could not rename a folder that it had just made itself.
+
+Two moves that used to go on still break the pool: a second run that drops a table in a database of its own making, and one that tries to rename a folder onto the full one of the first run.
+Temporary folders and tables, a full-text index, `vacuum`, a log that is appended to and a later call's `delete` did no harm.

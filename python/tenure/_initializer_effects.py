@@ -83,15 +83,18 @@ def watching_files(earlier: Files | None) -> Iterator[Files]:
     written, refusals = Files(), list[Exception]()
 
     kept = Files()  # Those that a second run opens as they are, as it found them.
+    made = set[str]()  # The folders that this run has made, which hold nothing of an earlier one's.
 
     def on_change(path: str, event: str) -> None:
         if _open_files.is_left_to_imports(path) or path in written:
             return
-        if event == "update" and earlier is not None:
+        if event == "os.mkdir" and not os.path.lexists(path):
+            made.add(path)
+        elif event == "update" and earlier is not None:
             kept.setdefault(path, _status_of(path))
         elif event in ("open", "os.remove", "os.rename", "os.truncate"):
             is_as_left = earlier is None or _status_of(path) in (None, earlier.get(path))
-            if not is_as_left or (earlier is not None and _is_a_full_folder(path)):
+            if not is_as_left or (earlier is not None and path not in made and _is_a_full_folder(path)):
                 refusals.append(
                     RuntimeError(f"it would destroy {path}, which a lost worker's calls may have written")
                 )
@@ -120,8 +123,9 @@ def _keeping_rows() -> Iterator[None]:
     guard = _databases.Guard(lambda _: is_running, is_watched=lambda path: is_running and bool(path))
     with contextlib.ExitStack() as stack:
         for (module, name), stand_in in guard.stand_ins().items():
-            stack.callback(setattr, module, name, real := getattr(module, name))
-            setattr(module, name, functools.update_wrapper(functools.partial(stand_in, real), real))
+            real = getattr(module, name)
+            setattr(module, name, ours := functools.update_wrapper(functools.partial(stand_in, real), real))
+            stack.callback(_restore, module, name, ours, real)
         try:
             yield
         finally:
@@ -130,6 +134,11 @@ def _keeping_rows() -> Iterator[None]:
                 raise RuntimeError(
                     f"it would remove rows from {refused}, which a lost worker's calls may have added"
                 )
+
+
+def _restore(module: Any, name: str, ours: object, real: object) -> None:
+    if getattr(module, name) is ours:  # Otherwise the initializer has replaced it, and its calls need that.
+        setattr(module, name, real)
 
 
 @functools.cache
