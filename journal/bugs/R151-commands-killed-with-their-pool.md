@@ -27,3 +27,8 @@ What a command prints after its worker has gone is dropped, and its memory is no
 ## Tests
 
 They are in `test_everyday_scripts.py`. `pytest --runxfail tests/bugs -k "command_that_a_call_has_started"` runs those and their controls.
+
+## Review
+
+No regression was found. The commands and their two readers ended when the driver exited or was killed, with its pools shut down or open, and when the node was drained or killed, also after the fork server's death. They held no descriptor of the runtime's.
+While a cluster has no head, a node does not learn that a job has ended, so its commands go on.

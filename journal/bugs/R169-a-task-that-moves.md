@@ -27,3 +27,8 @@ A job in which every task moves now starts a worker for each. `test_tasks_that_m
 ## Tests
 
 They are in `test_clients_fourth_review.py`. `pytest --runxfail tests/bugs/test_clients_fourth_review.py -k "earlier_one_has_moved"` runs those and their controls.
+
+## Review
+
+No wrong answer was found, and no process was left when moving tasks returned handles or had children. The cost is felt by a job whose tasks all move to one folder:
+150 empty tasks took 2.9 s instead of 0.3 s, and 20 that import pandas took 4.6 s instead of 0.7 s.

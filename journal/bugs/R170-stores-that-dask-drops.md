@@ -22,3 +22,7 @@ A target of the program's own class is not refused, since its `__setitem__` may 
 ## Tests
 
 They are in `test_clients_fourth_review.py`. `pytest tests/bugs/test_clients_fourth_review.py -k "stores_into_the_callers"` runs those and their controls.
+
+## Review
+
+Stores into a mapped file and into the program's own class behave as before, with and without `return_stored`. Nothing was found.

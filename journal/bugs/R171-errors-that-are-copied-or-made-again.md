@@ -26,3 +26,7 @@ A `SyntaxError` has the remote traceback for its cause.
 ## Tests
 
 They are in `test_clients_fourth_review.py`. `pytest tests/bugs/test_clients_fourth_review.py -k "error_can_be_copied or another_message or says_which_task"` runs those and their controls.
+
+## Review
+
+About 80 exceptions were raised by tasks, pickled again and split: the built-in ones, some of libraries, and classes with their own `__new__` or `derive`. Nothing was found.

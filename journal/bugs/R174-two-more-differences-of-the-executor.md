@@ -22,3 +22,7 @@ The report is pickled beside the exception, and is attached once that has been m
 ## Tests
 
 They are in `test_clients_fourth_review.py`. `pytest tests/bugs/test_clients_fourth_review.py -k "second_argument or only_its_own_details"` runs those and their controls.
+
+## Review
+
+Six orders of positional arguments were tried, and all worked. `Executor(2, context, initializer=begin)` still raises `TypeError`, as it did before. Give the context as `mp_context`.

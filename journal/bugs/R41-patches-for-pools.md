@@ -120,3 +120,8 @@ The rest stays open:
 - **`set_up_that_runs_on_first_use` and `once_with_no_result`** have no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome).
 - **`plugin_that_came_after_it`** was tried in two ways. To keep a patch's first undoing mended nothing, since the plugin's entry is there by then. To give a late import the registry as its own import had left it mended the case.
   But if one module has imported a plugin and then its reader, and a task imports the two by name, the reader then missed the plugin's entry, with no error. Imports inside another share one record of what they found. That program is right today, so the change was not kept.
+
+## Review of the outcome
+
+Pools were nested two and three deep, and inside a task, with a changed number, function, handle, lock and large array. No regression was found.
+A call that gives a module one of the script's functions, and then uses it two pools further in, gets an error unless the pool between has imported that module. It used to get the import's value.

@@ -229,3 +229,7 @@ The rest stays open:
 - **`set_up_beside_data`** has no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome).
 - **`collects_its_handles`** was tried. A variable that would be refused was left as the worker's import made it, so that it needs no new worker. That mended the case.
   But a task that reaches a growing list through a pickled function then counted 0 items from the ninth on, with no error, where it raises today. So the change was not kept.
+
+## Review of the outcome
+
+No wrong answer was found, and a method's default now raises too. With an array of another shape, two uses that were right also raise: reading another item of a tuple that has the array, and calling a function without using that default.

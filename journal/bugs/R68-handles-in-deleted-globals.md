@@ -50,3 +50,7 @@ A second review dropped handles from a global, an array of objects, a reducer an
 - A regression, since mended: the timer runs the `__getstate__` of the function's variables on its own thread. If that raised there, as SQLite does, the pickle went and a chain's count started again.
   The timer now keeps a pickle that it cannot compare (`needs_its_own_thread` in `tests/bugs/test_pauses_and_puts.py`).
 - A handle in a subclass that the script had deleted was still held after 22 s, where the function calls `__subclasses__`.
+
+## Review of the outcome
+
+The timer's new comparison was read, and nothing was found. No further program was run.

@@ -63,3 +63,9 @@ Fixed for mocks. A mock with a spec is pickled by its real class, and a recorded
 `W256-tasks` and `W256-executor` pass, and `tests/bugs/test_remaining_changes.py` has a method and a spy. As with any change, a mock that the driver calls between two tasks needs a new worker.
 
 A wrapper that cannot be pickled is still ignored. To raise there would refuse every wrapper that only times or logs behind a connection, and was not tried again.
+
+## Review of the outcome
+
+Mocks of instances, classes and methods were tried, with `wraps`, `spec_set` and side effects. One bug is left (`mocks_new_return_value` in `tests/bugs/test_review_of_endings_and_moves.py`).
+If the driver gives another `return_value` to a mock that a task has used, later tasks silently get the old one. A pool gets the new one.
+A plain mock did so before the fix. One with a spec raised, since it could not be sent at all.

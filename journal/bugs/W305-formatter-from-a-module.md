@@ -16,3 +16,7 @@ The case `W305` in `tests/test_drivers_surroundings.py`.
 ## Outcome
 
 Fixed. An option whose function does not exist yet is made as the thread's outermost import ends, unless that import has set it. The case is "a formatter from the module that imports pandas".
+
+## Review
+
+A task and a pool were compared with the driver, for a module that also formats at import, and after a reset of the option. Nothing was found.

@@ -68,3 +68,8 @@ That work found that tasks also missed the driver's later writes to such a map. 
 The tests are `small_mapped_file`, `later_write_to_a_map` and `closed_the_memory` in `tests/bugs/test_remaining_changes.py`.
 
 The flag has no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome). For the large table, the attempt above stands, and no other was made.
+
+## Review of the outcome
+
+No wrong answer was found. A task's write now raises for a private anonymous `mmap` too, where a copy was right. A copied map of 50 MB adds about 7 ms to each call, and one of 2 GB, which is not copied, adds nothing.
+As before the fix, the driver crashes if it pickles another function while a module has a map that is closed, or whose file has been emptied.
