@@ -48,17 +48,21 @@ Tried: bumps, rebound and swapped globals, closures, class attributes, puts and 
 and was given the earlier task's scenario instead: a profit of 2 for 6. It was right before. Once a function has run, a part of a global must now
 equal the copy to take its place for the first time (`stays_in_place`). Test: `put_in_its_place` in `test_what_stays_the_drivers.py`.
 
-A `put` was matched by equality alone, so it got an equal object that the script had since assigned to the global. That is mended below.
-
-**Left.** What an argument's code writes to a shared object now lasts into the worker's later calls, as a task's own writes do.
+**Left.** A `put` is matched by equality, so it gets an equal object that the script has since assigned to the global (`has_been_given_another`).
+And what an argument's code writes to a shared object now lasts into the worker's later calls, as a task's own writes do.
 
 ## Outcome
 
 Tried, for a late entry of a large global. The limit of 1,000 objects was taken out, and `late_entry_of_a_large_global` passed. But if any task had mentioned a table of 500,000 dicts, each call of another
 function then took 0.5 s in place of 0.012 s, for an argument whose class has a list. A job of 100,000 such calls would spend 14 hours on it, so the limit stays. Nothing was tried for a library's objects.
 
-The regression is fixed. A `put` now sends the address that each such object has in the driver, and a function the addresses that are in those places when it is pickled (`_twins.addresses`).
-The two are united only if these agree and the objects are equal. The driver keeps no object alive for this, so an equal object that has since been given a freed one's address still passes for it.
-If the script has given the new object to the `put` value's class as well, they are united as before.
-The tests are `has_been_given_another`, and `only_while_the_script_has` and `given_it_that_too` in `tests/bugs/test_globals_and_values.py`.
-It costs a few dozen bytes in a function's pickle for each such place. A function that is pickled again after such a `put` is a new one to its workers, so their own changes to its globals start again.
+Tried, for the regression. A `put` sent the address that each such object had in the driver, and was united with a global only while that place had the same address.
+`has_been_given_another` passed, and so did `only_while_the_script_has` and `given_it_that_too` in `tests/bugs/test_globals_and_values.py`. All three are expected to fail again.
+
+A review found programs that are right today, and that this made silently wrong. In each, the put's code missed a task's bump, or had another sentinel:
+
+- The script copied the container, as in `MARKET = dict(MARKET)`, or reordered a list. The shared object was still there.
+- The script made its market again, and that has a sentinel, so the put's method kept its earlier copy.
+- The script gave the new object to the put's closure too, or to a dict in its default.
+
+So it was not kept. The tests are `only_moved` and `made_its_market_again` in `tests/bugs/test_review_of_globals.py`.

@@ -1,4 +1,4 @@
-# R144: A decorated task's defaults are copies of its module's objects
+# R144: A decorated task's defaults are copies of its module's objects (open)
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -28,6 +28,11 @@ The function goes by its name, so its defaults are the worker's own. See [R142](
 
 A worker imports the module of such a function.
 
+## Still open
+
+An installed package's task still goes by value. By name it would silently lose the driver's changes to that package, which no patch carries.
+`sentinel_for_a_default` in `test_one_object.py` is expected to fail.
+
 ## Review
 
 Defaults with objects still go by name after the [review of R142](R142-a-decorated-tasks-generator.md#review). A tuple of constants no longer does, nor a path or a date
@@ -35,8 +40,10 @@ that the module has no name for.
 
 ## Outcome
 
-Fixed. An installed package's task still goes by value, since no patch carries the driver's changes to that package. But a global that it has for a default now counts as mentioned (`_globals.in_defaults`).
-So the default is the worker's own object if the driver's is unchanged. Otherwise the driver's stands in for the global while the task runs.
-A random generator is left out and stays a copy, as in [W2](W2-global-generators.md), since the worker's would lack the driver's seed.
+Tried. A global that an installed package's task has for a default counted as mentioned. `sentinel_for_a_default` passed, and so did `through_its_tasks_default` in `tests/bugs/test_globals_and_values.py`.
 
-The tests are `sentinel_for_a_default` in `test_one_object.py`, and `through_its_tasks_default` in `tests/bugs/test_globals_and_values.py`.
+But a review found that an object which differs in each process then passed for one that the driver had changed, and took the place of the worker's own for the task's helpers.
+With an unseeded generator inside it, every worker drew the same numbers, with no error. With the package's folder inside it, a helper had the driver's path.
+Both are right today, so it was not kept. The tests are `an_installed_tasks_helper` in `tests/bugs/test_review_of_globals.py`.
+
+Exchanging only a default that equals the worker's object, and never covering the global, has not been tried.

@@ -87,10 +87,9 @@ class Script:
             if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
                 self._covered[name], self.namespace[name] = self.namespace[name], table
 
-    def note_links(self, links: list[_twins.Link]) -> None:
+    def note_links(self, links: list[tuple[_twins.Path, object]]) -> None:
         if _classes.running is not None and not _classes.running.has_started:
-            links = [it for it in links if not _twins.is_replaced(self.namespace, it)]
-            self._links += ((path, copy, self.is_loading_arguments) for path, copy, _ in links)
+            self._links += ((path, copy, self.is_loading_arguments) for path, copy in links)
 
     def unite(self, classes: Iterable[type]) -> None:
         """The task's inputs have been loaded, with these classes."""
@@ -354,14 +353,13 @@ def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:
         values = state[0][1]["__globals__"]
         links = search.links_of([*_twins.kept_by(code), *values.values()])
     else:
-        links = search.links_of(_twins.kept_by_class(state[1]))
+        links = search.links_of([it for name, it in state[1].items() if name[:2] != "__"])
     if not links:
         return reduced
-    sent = _twins.of_a_put(code, links) if _put_globals.is_in_drivers_put() else [(*it, None) for it in links]
-    return make, arguments, (setter, state, sent, _classes.running is None), None, None, set_state_and_links
+    return make, arguments, (setter, state, links, _classes.running is None), None, None, set_state_and_links
 
 
-def set_state_and_links(code: Any, whole: tuple[Any, Any, list[_twins.Link], bool]) -> None:
+def set_state_and_links(code: Any, whole: tuple[Any, Any, list[tuple[_twins.Path, object]], bool]) -> None:
     setter, state, links, is_drivers = whole
     setter(code, state)
     if current is not None and (is_drivers or current.is_loading_arguments):

@@ -72,27 +72,13 @@ def is_of_the_script(function: FunctionType) -> bool:
 
 
 def data_names(function: FunctionType) -> list[str]:
-    """The globals that it mentions or has for defaults, other than code."""
+    """The globals that it mentions, other than code."""
     namespace = function.__globals__
     return [
         name
-        for name in cloudpickle._extract_code_globals(function.__code__) | in_defaults(function)
+        for name in cloudpickle._extract_code_globals(function.__code__)
         if (not is_code(namespace[name]) if name in namespace else name not in vars(builtins))
     ]
-
-
-def in_defaults(function: FunctionType) -> Namespace:
-    """The globals of an installed package that it has for defaults. Its helpers must have the same objects.
-
-    Not a random generator, since the worker's would lack the driver's seed.
-    """
-    from tenure._pickling import is_generator  # That module needs this one.
-
-    defaults = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
-    ids = {id(it) for it in defaults if not (_is_constant(it) or is_code(it) or is_generator(it))}
-    if not ids or _classes.is_of_the_job(str(function.__globals__.get("__name__"))):
-        return {}
-    return {name: it for name, it in function.__globals__.copy().items() if id(it) in ids}
 
 
 def _has_loaded_table(function: FunctionType) -> bool:

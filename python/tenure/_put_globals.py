@@ -66,10 +66,6 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
     return handle
 
 
-def is_in_drivers_put() -> bool:
-    return _mentioned.get() is not None and _classes.running is None
-
-
 def note(code: CodeType, values: _globals.Namespace) -> _put_members.Members:
     """One of the script's functions is being pickled with these globals."""
     if (found := _mentioned.get()) is None or _classes.running is not None:

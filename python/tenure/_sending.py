@@ -85,14 +85,12 @@ class _TaskPickler(FunctionPickler):
         if home is not None:
             for name in [name for name, it in values.items() if _heap.is_unused_generator(it)]:
                 del values[name]  # The worker has its own.
-            values.update(_globals.in_defaults(obj) | values)
             arguments = (home, _classes.running is not None, *arguments)
             return _globals.make_function, arguments, state, None, None, _globals.set_function_state
         if _globals.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
             _twins.mentioned.update(names)
-            values.update(_twins.addresses(obj.__globals__, names))
             self.script_values += map(obj.__globals__.get, names)
             self.script_modules.update(it for it in names if type(obj.__globals__.get(it)) is ModuleType)
             return make, arguments, state, None, None, _globals.set_state_of_copy

@@ -7,7 +7,6 @@ task's own object takes its place. Otherwise `rate is MISSING` would be false, a
 import contextlib
 import functools
 import gc
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, compress, filterfalse, islice
 from types import FunctionType
@@ -17,8 +16,6 @@ from tenure import _classes, _globals
 
 Path = tuple[Any, ...]
 """The name of a global, and then keys, attributes and positions."""
-Link = tuple[Path, object, int | None]
-"""A place, the object there, and for a `put` that object's address in the driver."""
 Twins = dict[int, object]
 """The task's objects, by the ids of their copies."""
 
@@ -31,9 +28,6 @@ _Slot = tuple[object, Callable[[Any], object]]
 
 mentioned: set[str] = set()
 """The script's globals that the functions of this process's calls have mentioned."""
-_kept_by_puts: dict[str, dict[Path, weakref.WeakSet[type]]] = {}
-"""By global, the places of the objects that the code in `put` values keeps, and the classes that do."""
-_ADDRESS = "__tenure_address__"
 
 
 # The caller's side
@@ -104,35 +98,6 @@ def _links_into(name: str, whole: object, ids: set[int]) -> Iterator[tuple[Path,
                 yield path, value
 
 
-def of_a_put(code: object, links: list[tuple[Path, object]]) -> list[Link]:
-    for path, _ in links:
-        classes = _kept_by_puts.setdefault(path[0], {}).setdefault(path, weakref.WeakSet())
-        if isinstance(code, type):
-            classes.add(code)
-    return [(path, it, id(it)) for path, it in links]
-
-
-def addresses(namespace: _globals.Namespace, names: Iterable[str]) -> dict[str, object]:
-    """Globals that tell a task which objects the driver has in those places now. A task passes them on."""
-    if _classes.running is not None:
-        return {name: it for name, it in namespace.copy().items() if str(name).startswith(_ADDRESS)}
-    found: dict[str, object] = {}
-    kept: dict[type, dict[int, object]] = {}
-    for name in names:
-        for path, classes in _kept_by_puts.get(name, {}).copy().items():
-            for cls in set(classes) - kept.keys():
-                kept[cls] = _objects_in(kept_by_class(vars(cls).copy()))
-            address = id(find(namespace, path))
-            # The script may have given the class the new object too, and then they are one again.
-            if not any(address in kept.get(cls, ()) for cls in list(classes)):
-                found[f"{_ADDRESS}{path!r}"] = address
-    return found
-
-
-def kept_by_class(attributes: _classes.Attributes) -> list[object]:
-    return [it for name, it in attributes.items() if name[:2] != "__"]
-
-
 def kept_by(function: FunctionType) -> list[object]:
     """Apart from its globals."""
     cells = (value for value, _ in _cells_of(function))
@@ -151,12 +116,6 @@ def find(namespace: _globals.Namespace, path: Path) -> object:
         else:
             value = dict.get(table, key) if (table := _table_of(value)) is not None else None
     return value
-
-
-def is_replaced(namespace: _globals.Namespace, link: Link) -> bool:
-    """Whether the driver has put another object in that place since the `put`. It may well be equal."""
-    path, _, address = link
-    return address is not None and namespace.get(f"{_ADDRESS}{path!r}", address) != address
 
 
 def stays_in_place(namespace: _globals.Namespace, path: Path) -> bool:
