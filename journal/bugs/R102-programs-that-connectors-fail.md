@@ -27,3 +27,11 @@ Tried, for the mapped file. A read-only map was sent by its file's name, as loky
 then raised `FileNotFoundError` on a machine that lacks the file. One that has another file of that name would be silently wrong. So it was not kept.
 
 The other two are fixed, as described above.
+
+## Review
+
+Tried: a manager's dict, list, queue, lock and namespace, as arguments and as globals, and bags grouped by a key or a list of keys.
+
+**Open.** A proxy that a manager's dict holds comes from the manager without the key, so using it still raises `AuthenticationError`. The test is `proxy_that_a_managers_dict_holds` in `tests/bugs/test_review_of_globals.py`.
+
+Dask's shuffles part keys that are equal but of other types, such as `1` and `1.0`. They do so for a function too, and in one process.

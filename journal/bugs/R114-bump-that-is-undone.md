@@ -34,3 +34,7 @@ The test is `script_then_deletes` in `tests/bugs/test_small_mends.py`.
 
 Fixed. A call lists a deleted global only if its own code mentions that name, or may look names up as `globals()` does. So a function that a worker has kept goes on with the old value, as in the standard pool.
 The tests are `script_then_deletes`, and `misses_a_deleted_global` in `tests/bugs/test_globals_and_values.py`, which guards the first fix.
+
+## Review of the outcome
+
+Tried: a deleted global that is read through a property, a lambda in a table, a `partial`, `getattr(__main__, name)` and `vars` of the module. Nothing was found.

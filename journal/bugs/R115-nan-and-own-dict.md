@@ -37,3 +37,8 @@ That is its cost, with a Python call for each object in such a function. In an a
 A global that only an argument's method reads comes with that argument, so it still has a copy. So has one under joblib or Dask. Nothing was tried for those, and `argument_finds_numpys_nan` is expected to fail.
 
 The tests are `still_numpys_nan`, and `each_nan` in `tests/bugs/test_globals_and_values.py`.
+
+## Review of the outcome
+
+Tried: a NaN in an enum, a dataclass, a set, a frame and a module's table, beside slices and child tasks, and in a function that fails to load. No regression was found.
+Sending a global list of three million floats with one NaN took 0.9 s of the driver's time in place of 0.5 s.

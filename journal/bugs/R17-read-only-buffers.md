@@ -41,3 +41,7 @@ Also found: an array that was read-only when it was pickled stays so in private 
 
 Fixed. Once a pickler has met such a library's class, it pickles a writable copy of each dense array that is a view of the store. `built_from_its_arguments` passes.
 It costs one copy of those arrays in the sender's memory, while the value is stored.
+
+## Review of the outcome
+
+Tried: repeated, transposed, empty and datetime views beside a sparse matrix, and a rebuild of such a result after its node was killed (`matrix_over_its_tasks_arguments`). Nothing was found.

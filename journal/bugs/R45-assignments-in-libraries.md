@@ -38,3 +38,7 @@ A name had only one meaning in `_assigned_by`, and its result was cached. The te
 
 Fixed. An assignment now counts for the latest binding of its name before it, as well as for the first. The script is read again once the module of a star import has been imported, or has gained names.
 Both cases of `through_an_alias` pass. A call of a script with a star import costs one more look at that module's size.
+
+## Review of the outcome
+
+Tried: aliases that are bound again at the top level and in `main`, a late star import that hides an earlier name, and a starred module that gains names. Nothing was found.

@@ -18,3 +18,8 @@ An Executor's worker keeps the bases that it first had, as a forked one does. Th
 ## Cost
 
 One more comparison for each such class, at a call and as a task starts.
+
+## Review
+
+Tried: generic, slotted, enum, `TypedDict` and `NamedTuple` classes, bases from a factory, and a base and its subclass that change places. Nothing was found in those.
+The bases now follow the rules for attributes. So a `put` value brings those that its class had at the `put`, and what a task assigns does not reach another function's tasks.
