@@ -73,3 +73,5 @@ The flag has no fix: see [the two libraries of W86](W86-effects-that-ran-once.md
 
 No wrong answer was found. A task's write now raises for a private anonymous `mmap` too, where a copy was right. A copied map of 50 MB adds about 7 ms to each call, and one of 2 GB, which is not copied, adds nothing.
 As before the fix, the driver crashes if it pickles another function while a module has a map that is closed, or whose file has been emptied.
+
+Reading a map's numbers at each call crashed a driver that had emptied its file. They are now read only while the file is long enough (`emptied_the_file`).

@@ -413,11 +413,13 @@ def _numbers_of(value: Any) -> object:
 
 
 def _mapped_numbers_of(array: Any) -> object:
-    """`None` once its map is closed, since to read it would then crash."""
+    """`None` once its map is closed or its file has been cut short, since to read it would then crash."""
     memory = array
     while getattr(memory, "base", None) is not None:
         memory = memory.base
     is_closed = getattr(memory, "closed", False)
+    with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):  # It has no file.
+        is_closed = is_closed or memory.size() < len(memory)
     return None if is_closed else _numbers_of(sys.modules["numpy"].ascontiguousarray(array))
 
 

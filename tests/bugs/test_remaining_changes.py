@@ -201,3 +201,14 @@ def test_a_task_does_not_ignore_a_wrapper_that_cannot_be_sent(run):
         show(in_a_task, rates.price)
         """
     assert run(main, rates="def rate(): return 1\ndef price(): return rate()").startswith(("2", "error"))
+
+
+def test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map(run):
+    main = """
+        import data, numpy
+        data.TABLE = numpy.memmap(path := os.environ["FOLDER"] + "/bin", mode="w+", shape=100_000)
+        show(in_a_task, data.rate)
+        open(path, "w").close()
+        show(in_a_task, data.rate)
+        """
+    assert run(main, data="TABLE = None\ndef rate(): return 5").split() == ["5", "5"]
