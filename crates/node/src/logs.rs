@@ -21,6 +21,8 @@ use tenure_store::{Trusted, checksum, reserve_standard_streams};
 const FILE_BYTES: u64 = 4 << 20;
 /// The job that has been quiet for longest makes way for a new one.
 const JOBS: usize = 16;
+/// Of this many that have made way, it is still known how much they lost.
+const DROPPED_JOBS: usize = 1 << 16;
 const QUEUE_BYTES: u64 = 4 << 20;
 /// Of one print that is longer than this, only the start is kept.
 const PRINT_BYTES: usize = 256 << 10;
@@ -41,7 +43,7 @@ enum Order {
 impl LogKeeper {
     pub fn start(folder: Trusted) -> io::Result<Self> {
         let ((orders, taken), queued_bytes) = (mpsc::channel(), Arc::<AtomicU64>::default());
-        let (shelf, queued) = (Shelf { folder, jobs: Vec::new() }, queued_bytes.clone());
+        let (shelf, queued) = (Shelf::new(folder), queued_bytes.clone());
         thread::Builder::new().name("tenure-logs".into()).spawn(move || shelf.serve(taken, &queued))?;
         Ok(Self { orders, queued_bytes, dropped_bytes: 0 })
     }
@@ -76,6 +78,8 @@ struct Shelf {
     folder: Trusted,
     /// The one that printed last is last.
     jobs: Vec<JobLog>,
+    /// The jobs that have made way, oldest first, with all the bytes that each has lost.
+    dropped: VecDeque<(JobId, u64)>,
 }
 
 struct JobLog {
@@ -93,6 +97,10 @@ struct LogFile {
 }
 
 impl Shelf {
+    fn new(folder: Trusted) -> Self {
+        Self { folder, jobs: Vec::new(), dropped: VecDeque::new() }
+    }
+
     fn serve(mut self, orders: Receiver<Order>, queued_bytes: &AtomicU64) {
         for order in orders {
             match order {
@@ -111,19 +119,29 @@ impl Shelf {
     fn append(&mut self, logged: &Logged, dropped_bytes: u64) {
         let mut log = match self.jobs.iter().rposition(|log| log.job == logged.job) {
             Some(index) => self.jobs.remove(index),
-            None => JobLog { job: logged.job, files: VecDeque::new(), lost_bytes: 0 },
+            None => {
+                let earlier = self.dropped.iter().rposition(|&(job, _)| job == logged.job);
+                let lost_bytes = earlier.and_then(|it| self.dropped.remove(it)).map_or(0, |(_, bytes)| bytes);
+                JobLog { job: logged.job, files: VecDeque::new(), lost_bytes }
+            }
         };
         log.lost_bytes += dropped_bytes;
         if log.append(logged, &self.folder.by_descriptor()).is_err() {
             log.lost_bytes += logged.printed.text.len() as u64;
         }
-        self.jobs.drain(..self.jobs.len().saturating_sub(JOBS - 1));
+        if self.jobs.len() == JOBS {
+            let JobLog { job, files, lost_bytes } = self.jobs.remove(0);
+            self.dropped.push_back((job, lost_bytes + files.iter().map(|it| it.text_bytes).sum::<u64>()));
+            self.dropped.drain(..self.dropped.len().saturating_sub(DROPPED_JOBS));
+        }
         self.jobs.push(log);
     }
 
     fn search(&self, query: &LogQuery, window: Window) -> Logs {
-        let (mut found, mut lost_bytes) = (Newest { items: Vec::new(), cut_at: None }, 0);
-        for log in self.jobs.iter().filter(|log| query.job.is_none_or(|job| job == log.job)) {
+        let is_wanted = |job| query.job.is_none_or(|wanted| wanted == job);
+        let mut lost_bytes = self.dropped.iter().filter(|it| is_wanted(it.0)).map(|it| it.1).sum();
+        let mut found = Newest { items: Vec::new(), cut_at: None };
+        for log in self.jobs.iter().filter(|log| is_wanted(log.job)) {
             let records =
                 log.files.iter().flat_map(LogFile::records).filter(|record| record.at >= window.since);
             let records: Vec<_> =
@@ -219,7 +237,7 @@ mod tests {
     #[test]
     fn a_flood_is_bounded_counted_and_costs_another_job_nothing() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf { folder: Trusted::make_folder(folder.path()).unwrap(), jobs: Vec::new() };
+        let mut shelf = Shelf::new(Trusted::make_folder(folder.path()).unwrap());
         print(&mut shelf, 1, "first\nsecond\n".into());
         (0..400).for_each(|number| print(&mut shelf, 2, format!("{number:50000}")));
 
@@ -234,7 +252,7 @@ mod tests {
     #[test]
     fn a_line_that_the_disk_has_damaged_is_not_shown() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf { folder: Trusted::make_folder(folder.path()).unwrap(), jobs: Vec::new() };
+        let mut shelf = Shelf::new(Trusted::make_folder(folder.path()).unwrap());
         (0..2).for_each(|_| print(&mut shelf, 1, "6".repeat(1000)));
         shelf.jobs[0].files[0].file.write_all_at(b"7", 1500).unwrap();
         assert_eq!(search(&shelf, 1).lines.items.len(), 1);
@@ -243,10 +261,13 @@ mod tests {
     #[test]
     fn the_job_that_has_been_quiet_longest_makes_way() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf { folder: Trusted::make_folder(folder.path()).unwrap(), jobs: Vec::new() };
+        let mut shelf = Shelf::new(Trusted::make_folder(folder.path()).unwrap());
         for job in (0..JOBS as u64).chain([0, 99]) {
             print(&mut shelf, job, "line\n".into());
         }
         assert_eq!([0, 1, 99].map(|job| search(&shelf, job).lines.items.len()), [2, 0, 1]);
+        assert_eq!([0, 1, 99].map(|job| search(&shelf, job).lost_bytes), [0, 5, 0]);
+        print(&mut shelf, 1, "again\n".into());
+        assert_eq!(search(&shelf, 1).lost_bytes, 5);
     }
 }
