@@ -44,6 +44,11 @@ def roots_for(name: str, size_bytes: int) -> list[str]:
     return [in_memory(), on_disk()] if is_in_memory else [on_disk(), in_memory()]
 
 
+def has_plain_path(root: str) -> bool:
+    """A colon parts `PYTHONPATH`, and the others spoil a pattern that a task makes from `__file__`."""
+    return not re.search(r"[:*?\[]", root + os.path.realpath(root))
+
+
 def _slot_path(root: str, name: str, size_bytes: int) -> str:
     return os.path.join(root, f"{name}-{max(size_bytes, _LEAST_SLOT_BYTES)}")
 

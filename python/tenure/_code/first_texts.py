@@ -13,7 +13,7 @@ import sys
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import CodeType
 
-from tenure._code import folders, local, outputs, questions, writes
+from tenure._code import cache, folders, local, outputs, questions, writes
 from tenure._native import Client, note_doubt
 
 PREFIX = "text/"
@@ -51,8 +51,8 @@ def watch_writes(client: Client) -> None:
 @functools.cache
 def note_search(client: Client, folder: str) -> None:
     """One beside the node's copy of a module gains and loses nothing."""
-    path, copies = os.path.realpath(folder), os.environ.get("TENURE_CODE_FOLDER")
-    is_fixed = copies and path.startswith(os.path.join(os.path.realpath(copies), ""))
+    path = os.path.realpath(folder)
+    is_fixed = any(path.startswith(os.path.join(os.path.realpath(it), "")) for it in cache.roots())
     if not is_fixed and not questions.ask(client, "is_on_path", path):
         note_doubt("its worker has looked for a module in a folder that the driver has not on its path")
 

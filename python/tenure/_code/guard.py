@@ -76,6 +76,8 @@ class Guard:
         name = f"{parcel.digest}_{kind.__name__}_{self._job_key}"
 
         def unpack(root: str) -> Copy:
+            if not cache.has_plain_path(root):
+                raise OSError(errno.EINVAL, "its path has one of `:*?[`, so give the node another --dir")
             return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))
 
         errors: list[str] = []
