@@ -49,6 +49,16 @@ def has_plain_path(root: str) -> bool:
     return not re.search(r"[:*?\[]", root + os.path.realpath(root))
 
 
+def forbids_execution(folder: str) -> bool:
+    return not os.path.isdir(folder) or bool(os.statvfs(folder).f_flag & os.ST_NOEXEC)
+
+
+def is_best_for_execution(root: str) -> bool:
+    """Whether this is the node's usual root, and its memory would not let programs run either."""
+    usual = on_disk() if has_plain_path(on_disk()) else in_memory()
+    return root == usual and forbids_execution(os.path.dirname(in_memory()))
+
+
 def _slot_path(root: str, name: str, size_bytes: int) -> str:
     return os.path.join(root, f"{name}-{max(size_bytes, _LEAST_SLOT_BYTES)}")
 

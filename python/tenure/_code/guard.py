@@ -92,10 +92,23 @@ class Guard:
                 print(f"tenure: the job's files are in {root}, and not in {errors[0]}", file=sys.stderr)
             if not self._copies:  # They look for modules there, by `PYTHONPATH`.
                 add_audit_hook(_STARTS_OF_PROGRAMS, lambda event, args: self._keep_in_place(self._copies))
+            if copy.unrunnable:
+                self._give_up_on_execution(copy)
             self._copies.append(copy)
             self._write_activity = self._write_activity or writes.write_activity()
             return copy
         raise self._give_up(OSError("; ".join(errors)))
+
+    def _give_up_on_execution(self, copy: Unpacked) -> None:
+        """Most tasks never run these files. One that does might catch the error, and go on in another way."""
+        paths = {os.path.realpath(os.path.join(copy.folder, name)) for name in copy.unrunnable}
+
+        def check(event: str, args: tuple[Any, ...]) -> None:
+            file = args[1] if event == "import" else args[0]
+            if isinstance(file, str | bytes | os.PathLike) and os.path.realpath(os.fsdecode(file)) in paths:
+                raise self._give_up(OSError(f"{copy.slot.root} is mounted with noexec"))
+
+        add_audit_hook(["import", "ctypes.dlopen", *_STARTS_OF_PROGRAMS], check)
 
     def _keep_in_place(self, copies: list[Unpacked]) -> None:
         """Comes before code is loaded by its path, which may be another user's if a cleaner has just been."""

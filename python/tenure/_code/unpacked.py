@@ -61,7 +61,8 @@ class Unpacked:
             self._by_base_name.setdefault(os.path.basename(name), []).append(name)
             while (name := os.path.dirname(name)) not in self.folders:
                 self.folders.add(name)
-        self._require_right_to_execute()
+        self.unrunnable = self._find_unrunnable()
+        """The programs and libraries, if this node has no place where they could run."""
         self.repair()
         self.changed.clear()
 
@@ -95,12 +96,18 @@ class Unpacked:
     def _path(self, name: str) -> str:
         return f"{self.slot.by_descriptor}/files/{name}"
 
-    def _require_right_to_execute(self) -> None:
-        """Containers mount their memory so that a program there seems not to be one, and no library loads."""
-        if self.slot.root != cache.on_disk() and os.statvfs(self.slot.by_descriptor).f_flag & os.ST_NOEXEC:
-            for name, (_, is_executable) in self.manifest.items():
-                if _LIBRARY.search(name) or (is_executable and not name.endswith("/")):
-                    raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", name)
+    def _find_unrunnable(self) -> set[str]:
+        """Under `noexec` a program seems not to be one, and no library loads. Raises if another root may do."""
+        if not cache.forbids_execution(self.slot.by_descriptor):
+            return set()
+        names = {
+            name
+            for name, (_, is_executable) in self.manifest.items()
+            if _LIBRARY.search(name) or (is_executable and not name.endswith("/"))
+        }
+        if names and not cache.is_best_for_execution(self.slot.root):
+            raise PermissionError(errno.EACCES, f"{self.slot.root} is mounted with noexec", min(names))
+        return names
 
     def _archive(self) -> bytes:
         name = f"{self._parcel.digest}_archive"
