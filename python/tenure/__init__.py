@@ -12,7 +12,7 @@ tenure.get([square.remote(x) for x in range(4)])  # [0, 1, 4, 9]
 import importlib
 from typing import TYPE_CHECKING
 
-from tenure import _lacking, _modules, exceptions
+from tenure import _lacking, _modules, _own_modules, exceptions
 from tenure._cluster import RuntimeContext, available_resources, cluster_resources, get_runtime_context, nodes
 from tenure._completion import as_completed, progress
 from tenure._insight import Explanation, dashboard_url, explain, timeline
@@ -36,6 +36,7 @@ else:
         raise AttributeError(f"module 'tenure' has no attribute {name!r}" + (f". {why}" if why else ""))
 
 
+_own_modules.keep()
 _modules.watch()
 
 __all__ = [
