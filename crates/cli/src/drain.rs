@@ -4,13 +4,13 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind::ConnectionRefused;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tenure_core::{NodeId, Remains, Verdict};
-use tenure_insight::{Cluster, NodeStatus};
+use tenure_core::{NodeId, Peer, Remains, Verdict};
+use tenure_insight::{Cluster, NodeStatus, Status};
 
 const POLL: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -20,7 +20,7 @@ const UNLISTED_FOR: Duration = Duration::from_secs(20);
 pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
     let mut staying = choose(names, &cluster.status()?.nodes)?;
     let (mut reported, mut last_report) = (String::new(), None::<Instant>);
-    let mut unlisted = BTreeMap::new();
+    let (mut unlisted, mut crashed) = (BTreeMap::new(), Vec::new());
     while !staying.is_empty() {
         let nodes = cluster.drain(&staying)?.nodes;
         let mut waits = Vec::new();
@@ -35,6 +35,7 @@ pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
                     waits
                         .extend(node.draining.map(|left| format!("Node {id} waits for {}.", describe(left))));
                 }
+                Some(node) if node.draining.is_some() => crashed.push(node.id.clone()),
                 Some(_) => eprintln!("Node {id} has left."),
                 // A head that has lost its folder knows nothing of a node that is paused.
                 None => {
@@ -59,28 +60,43 @@ pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
             thread::sleep(POLL);
         }
     }
-    // Without this, a script would go on to switch off a machine that is about to take tasks again.
-    let nodes = cluster.status()?.nodes;
-    if let Some(node) =
-        nodes.iter().find(|node| names.contains(&node.hostname) && may_come_back(node, &nodes))
-    {
-        bail!(
-            "node {} of {} is silent, and has not drained; if it comes back, drain it again",
-            node.id,
-            node.hostname
+    ensure!(
+        crashed.is_empty(),
+        "these nodes ended before they had drained: {}; if they are restarted, drain them again",
+        crashed.join(", ")
+    );
+    let status = cluster.status()?;
+    names.iter().try_for_each(|name| ensure_host_is_empty(name, &status))
+}
+
+/// Without this, a script would go on to switch off a machine that takes tasks, or is about to.
+fn ensure_host_is_empty(host: &str, Status { nodes, undescribed }: &Status) -> Result<()> {
+    let of_host = || nodes.iter().filter(|node| node.hostname == host);
+    for node in of_host().filter(|node| !node.has_driver) {
+        ensure!(!node.alive, "node {} has started on {host} meanwhile; drain it too", node.id);
+        ensure!(
+            node.verdict != Some(Verdict::Silent) || !may_come_back(node.address, nodes),
+            "node {} of {host} is silent, and has not drained; if it comes back, drain it again",
+            node.id
+        );
+    }
+    for Peer { incarnation, address } in undescribed {
+        ensure!(
+            of_host().all(|node| node.address.ip() != address.ip()) || !may_come_back(*address, nodes),
+            "member {} of {host} is silent, and may be a node; if it comes back, drain the host again",
+            incarnation.node
         );
     }
     Ok(())
 }
 
 /// A process that has ended no longer listens. One that is stalled does.
-fn may_come_back(node: &NodeStatus, all: &[NodeStatus]) -> bool {
-    let is_replaced = all.iter().any(|other| other.alive && other.address == node.address);
+fn may_come_back(address: SocketAddr, all: &[NodeStatus]) -> bool {
+    let is_replaced = all.iter().any(|other| other.alive && other.address == address);
     let has_ended = || {
-        TcpStream::connect_timeout(&node.address, PROBE_PATIENCE)
-            .is_err_and(|it| it.kind() == ConnectionRefused)
+        TcpStream::connect_timeout(&address, PROBE_PATIENCE).is_err_and(|it| it.kind() == ConnectionRefused)
     };
-    node.verdict == Some(Verdict::Silent) && !node.has_driver && !is_replaced && !has_ended()
+    !is_replaced && !has_ended()
 }
 
 fn describe(Remains { tasks, copies, owned, submitted }: Remains) -> String {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use tenure_core::{Exclusion, Member, NodeId, Remains, Resources, Symptom, Usage, Verdict};
+use tenure_core::{Exclusion, Member, NodeId, Peer, Remains, Resources, Symptom, Usage, Verdict};
 use tenure_link::Roster;
 
 use crate::explain;
@@ -19,6 +19,9 @@ const HEADINGS: [&str; 9] =
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
+    /// The members that this head has only heard of from others, and that may be running.
+    #[serde(skip)]
+    pub undescribed: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -81,7 +84,8 @@ impl From<Roster> for Status {
         for status in &mut nodes {
             status.excluded.extend(by_node.remove(&status.node).unwrap_or_default().into_values());
         }
-        Self { nodes }
+        let undescribed = roster.iter().filter(|(it, _)| it.profile.is_none()).map(|(it, _)| it.peer);
+        Self { nodes, undescribed: undescribed.collect() }
     }
 }
 

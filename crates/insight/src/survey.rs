@@ -79,7 +79,8 @@ impl Cluster {
     pub fn survey(&self) -> Result<Survey, Error> {
         let runtime = runtime()?;
         let roster = runtime.block_on(tenure_link::roster(&self.heads, &self.credentials))?;
-        let roster = roster.into_iter().map(|line| (line.0.peer.incarnation.node, line)).collect();
+        let described = roster.into_iter().filter(|line| line.0.profile.is_some());
+        let roster = described.map(|line| (line.0.peer.incarnation.node, line)).collect();
         Ok(Survey { cluster: self.clone(), runtime, roster, silent: BTreeMap::new() })
     }
 }

@@ -18,8 +18,8 @@ use super::feeds::{Feeds, Holding, Turn};
 use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
-    ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, RosterRecord,
-    RosterUpdate, TermId, Time, ToHead, Usage, Verdict, Violation,
+    ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, Remains, RosterRecord,
+    RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict, Violation,
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -98,6 +98,8 @@ pub struct Head {
     allocator: Allocator,
     /// The connection on which each member last spoke.
     routes: Map<NodeId, ConnectionId>,
+    /// The members that this head has told to drain, and that have not said goodbye.
+    drains: Set<NodeId>,
     remembrance: Duration,
     forget_at: Time,
     /// Who was quiet at the last tick, and for how long.
@@ -136,6 +138,7 @@ impl Head {
             term,
             allocator,
             routes: Map::default(),
+            drains: Set::default(),
             attendance,
             stage,
             listeners: BTreeMap::new(),
@@ -253,12 +256,16 @@ impl Head {
             }
             (ToHead::Drain(nodes), _) => {
                 let named = self.listeners.iter().filter(|(_, listener)| nodes.contains(&listener.node));
-                self.effects.extend(named.map(|(&to, _)| HeadEffect::Send(to, FromHead::Drain)));
+                for (&to, listener) in named {
+                    self.effects.push(HeadEffect::Send(to, FromHead::Drain));
+                    self.drains.insert(listener.node);
+                }
                 self.asking.entry(connection).or_insert(now);
             }
             (ToHead::Leave, Some(sender)) => {
                 self.feeds.close(connection);
                 self.listeners.remove(&connection);
+                self.drains.remove(&sender.node);
                 self.condemn(sender, Verdict::Gone);
             }
             (ToHead::Heartbeat { .. } | ToHead::Demand(_), Some(sender))
@@ -475,6 +482,7 @@ impl Head {
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(&horizon);
                 let forgotten = self.roster.forget(|_| false);
+                self.drains.retain(|&node| self.roster.get(node).is_some());
                 self.feeds.on_forgotten(&forgotten, self.bulletin.post_horizon(&forgotten));
             }
         }
@@ -490,12 +498,21 @@ impl Head {
             return;
         }
         for connection in std::mem::take(&mut self.asking).into_keys() {
-            let with_usage =
-                |line: &Member| (line.clone(), self.attendance.usage(line.peer.incarnation.node));
-            let described = self.roster.members().filter(|line| line.profile.is_some());
-            let status: Vec<(Member, Usage)> = described.map(with_usage).collect();
+            let listed =
+                self.roster.members().filter(|it| it.profile.is_some() || it.verdict != Some(Verdict::Gone));
+            let status = listed.map(|line| (line.clone(), self.usage_of(line))).collect();
             self.send(connection, FromHead::Status(status));
         }
+    }
+
+    /// A node that has crashed while it drained still shows as draining, which tells it from one that has left.
+    fn usage_of(&self, line: &Member) -> Usage {
+        let node = line.peer.incarnation.node;
+        let mut usage = self.attendance.usage(node);
+        if line.verdict == Some(Verdict::Gone) && self.drains.contains(&node) {
+            usage.draining = Some(Remains { tasks: 0, copies: 0, owned: 0, submitted: 0 });
+        }
+        usage
     }
 
     fn on_closed(&mut self, connection: ConnectionId, left: Contact) {
