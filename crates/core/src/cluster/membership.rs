@@ -123,6 +123,11 @@ impl Membership {
         now < self.verdicts_expected_until
     }
 
+    pub fn shares_machine_with(&self, node: NodeId, cx: &Context) -> bool {
+        let (ours, theirs) = (self.address.ip(), cx.roster.peer(node).map(|peer| peer.address.ip()));
+        theirs.is_some_and(|theirs| theirs == ours || (theirs.is_loopback() && ours.is_loopback()))
+    }
+
     /// Whether a head is in touch that would lend this node's jobs an idle node.
     pub fn expects_allocations(&self, now: Time) -> bool {
         self.expects_verdicts(now) && now >= self.listening_until

@@ -68,6 +68,14 @@ impl Node {
         if self.services.cx.suspicion.on_refused(peer, self.services.cx.now) {
             self.suspect_at_once(peer);
         }
+        // With no head, no verdict will say that it has ended. A refusal by another machine may be a firewall's.
+        let cx = &self.services.cx;
+        if !self.membership.expects_verdicts(cx.now)
+            && self.is_alive(peer)
+            && self.membership.shares_machine_with(peer.node, cx)
+        {
+            self.runner.excuse_from_farewell(peer.node);
+        }
     }
 
     fn suspect_at_once(&mut self, peer: Incarnation) {

@@ -208,6 +208,11 @@ impl Runner {
         self.templates.keys().copied()
     }
 
+    /// Its process has ended, so it needs no more outcomes.
+    pub fn excuse_from_farewell(&mut self, submitter: NodeId) {
+        self.service.dismiss(submitter);
+    }
+
     /// It answers `Parting`, or the submitter is leaving. Either way it sends no more attempts.
     pub fn on_farewell(&mut self, submitter: NodeId) {
         if !self.service.dismiss(submitter) {
