@@ -1,12 +1,13 @@
 """Keeps a process on one build of tenure, though an upgrade replaces or removes the package's files under it.
 
-Many modules are imported on first use. **Each is run from the text that it had when the package was imported.**
+Many modules are imported on first use. **Each runs the text that it had when the package was imported.**
 """
 
 import contextlib
 import importlib.util
 import os
 import sys
+from importlib import machinery
 from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
 from types import CodeType, ModuleType
 
@@ -39,7 +40,11 @@ class _Finder(FileFinder):
     def __init__(self, path: str) -> None:
         if path not in _texts:
             raise ImportError(f"{path} is not a folder of tenure's")
-        super().__init__(path)
+        super().__init__(
+            path,
+            (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+            (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+        )
 
     def find_spec(self, fullname: str, target: ModuleType | None = None) -> ModuleSpec | None:
         stem = os.path.join(self.path, fullname.rpartition(".")[2])
@@ -48,7 +53,7 @@ class _Finder(FileFinder):
             if (text := _texts.get(folder, {}).get(name)) is not None:
                 loader = _Loader(fullname, path, text)
                 return importlib.util.spec_from_file_location(fullname, path, loader=loader)
-        return None
+        return super().find_spec(fullname, target)
 
 
 class _Loader(SourceFileLoader):

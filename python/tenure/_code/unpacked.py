@@ -97,7 +97,7 @@ class Unpacked:
         return f"{self.slot.by_descriptor}/files/{name}"
 
     def _find_unrunnable(self) -> set[str]:
-        """Under `noexec` a program seems not to be one, and no library loads. Raises if another root may do."""
+        """Under `noexec` no program runs, and no library loads. Raises if another root may do."""
         if not cache.forbids_execution(self.slot.by_descriptor):
             return set()
         names = {
