@@ -1,4 +1,4 @@
-# R182: a colon or a bracket in a node's folder changes answers (open)
+# R182: a colon or a bracket in a node's folder changes answers
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,9 +16,12 @@ Files and lines are those of db4d1e7c.
 
 Tasks see sent files under the node's own path (`Folder::code_path`, crates/node/src/folder.rs:90), whatever its characters. python/tenure/_code/importer.py:226 joins that path into `PYTHONPATH`, where a colon parts it. The pattern is the user's, but is right for every path on the driver.
 
-## Proposed fix
+## Outcome
 
-Have a node refuse a folder, given or default, whose path has `:`, `*`, `?` or `[`, and say why. Or keep the code under a link with a plain name.
+Fixed. A worker keeps no files under a path that has `:`, `*`, `?` or `[`, before or after its links are resolved. It uses the node's folder in memory, as in [R19](R19-an-archive-for-a-folder.md), and says so.
+A link with a plain name would not do, since `Path(__file__).resolve()` and `os.getcwd()` see through it.
+
+The cost: on such a node, jobs' files take memory. If they do not fit there, tasks move to another node, or fail with an error that asks for another `--dir`.
 
 ## Tests
 

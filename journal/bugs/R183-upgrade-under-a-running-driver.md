@@ -1,4 +1,4 @@
-# R183: an upgrade of a driver's environment breaks its running job (open)
+# R183: an upgrade of a driver's environment breaks its running job
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,12 +14,18 @@ Files and lines are those of db4d1e7c.
 
 About twenty modules are imported only on first use, from whatever files are there by then: `_task_errors` (python/tenure/exceptions.py:55, and `get`), `_executor` and `dask` (python/tenure/__init__.py:32 and 34), and `_joblib` (python/tenure/_companions.py:46). The build's checksum is taken once, at import (crates/python/src/versions.rs:17).
 
-## Proposed fix
+## Outcome
 
-Keep the texts that were read for the checksum, and import the package's later modules from those. Or import them all in `init`.
+Fixed. `import tenure` reads the texts of all its modules (`_own_modules.py`). A module that is imported later runs that text if its file has changed or gone.
+
+The cost: about 1 MB in each process, and a millisecond or two at import. Other packages of the environment are not kept in this way, nor are the files from which a node starts interpreters.
 
 ## Tests
 
 In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_a_running_job_outlasts_an_upgrade_of_its_drivers_environment`
+
+In `tests/bugs/test_folders_and_drains.py`:
+
+- `test_a_running_job_outlasts_the_removal_of_its_drivers_package`

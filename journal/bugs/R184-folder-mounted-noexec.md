@@ -1,4 +1,4 @@
-# R184: a node whose folder is mounted `noexec` fails tasks, or changes their answers (open)
+# R184: a node whose folder is mounted `noexec` fails tasks, or changes their answers
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,12 +14,22 @@ Files and lines are those of db4d1e7c.
 
 `_require_right_to_execute` (python/tenure/_code/unpacked.py:82) checks only the folder in memory. The node's own folder is taken to allow execution.
 
-## Proposed fix
+## Outcome
 
-Drop the condition on `slot.root`. The files then go to memory, or the task moves on with no retry used, as in [R19](R19-an-archive-for-a-folder.md).
+Fixed. If a job's files have a program or a library, and the node's folder is mounted `noexec`, they go to memory.
+
+Hardened machines mount `/dev/shm` so too. To refuse the files there would fail every job that merely has an executable script. So they stay on the disk, and a worker gives its task up only when that
+imports such a module, loads such a library or starts such a program, even if it catches the error. The task then moves on with no retry used.
+
+The cost: a package's fallback no longer runs on such a node, so its task fails if no node allows execution. A worker cannot see what a shell or native code starts, nor `os.access`. Those find that the file cannot be run, as before.
 
 ## Tests
 
 In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_a_jobs_program_runs_though_one_nodes_folder_allows_no_execution`
+
+In `tests/bugs/test_folders_and_drains.py`:
+
+- `test_a_task_leaves_a_hardened_node_and_does_not_take_its_fallback`
+- `test_a_hardened_node_runs_a_task_that_starts_none_of_its_jobs_programs`, which guards what was right before

@@ -18,6 +18,10 @@ The exception is a result of the worker's. The driver's failed result only conta
 
 Have an owner whose task inherits such a failure secure a copy of the exception as its own, and let go of the other.
 
+## Outcome
+
+Untried. The proposed fix has an owner fetch another's result and store it under a new name, in a failure that it may have passed on already. Nothing in the core does that yet, and there was no time to build it soundly.
+
 ## Tests
 
 In `tests/bugs/test_operations_fourth_review.py`:

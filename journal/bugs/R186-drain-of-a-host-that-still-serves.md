@@ -1,4 +1,4 @@
-# R186: `tenure drain HOST` succeeds while the host has a node that takes tasks (open)
+# R186: `tenure drain HOST` succeeds while the host has a node that takes tasks
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,9 +16,15 @@ Files and lines are those of db4d1e7c.
 
 The last check (crates/cli/src/drain.rs:63) looks only for silent nodes of the host, and not for live ones. And a status leaves out a member whose profile the head has never had (crates/core/src/cluster/head.rs:495), so that check cannot see it.
 
-## Proposed fix
+## Outcome
 
-Choose the host's nodes again at the end, and drain the new ones or fail. List members that have no profile, and match them by their address.
+Fixed. `tenure drain` fails in three more cases:
+
+- A node ended with no goodbye after the head had told it to drain. Its unit may restart it only after the command has returned, so a last look at the host is not enough. The head's status shows such a node as dead and draining.
+- A named host has a live node at the end.
+- A member that the head has only heard of has the IP address of one of that host's members, and its port does not refuse. The head's status now has such members, though `tenure status` does not show them.
+
+No message has changed. The cost: the command also fails if a goodbye was lost, or if that member is a stalled driver. If the head is replaced between the order and the crash, only the second check is left.
 
 ## Tests
 
@@ -26,3 +32,7 @@ In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_draining_a_host_does_not_succeed_while_its_restarted_node_takes_tasks`
 - `test_draining_a_host_does_not_succeed_beside_a_stalled_node_that_a_new_head_has_only_heard_of`
+
+In `tests/bugs/test_folders_and_drains.py`:
+
+- `test_drain_fails_if_its_node_crashes_before_it_is_restarted`

@@ -1,4 +1,4 @@
-# R187: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again (open)
+# R187: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,12 +14,18 @@ Files and lines are those of db4d1e7c.
 
 python/tenure/_code/unpacked.py:159 takes any new change time for a change, even if the inode, the size, the content and the time of modification are the same.
 
-## Proposed fix
+## Outcome
 
-A repair replaces the inode, so count a file whose content is right as changed only if its inode or its time of modification differs.
+Fixed. A new change time is no change if the file's number of links, mode, owner or group accounts for it, and its inode, size, time of modification and content are the same.
+
+To ignore the change time altogether would miss an edit that `cp -p` has undone, which a task may have read. So `touch`, a `chmod` that changes nothing, and a link that is made and removed between two looks still run a task again.
 
 ## Tests
 
 In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_a_task_runs_once_though_its_nodes_folder_is_backed_up_or_closed_to_others`
+
+In `tests/bugs/test_folders_and_drains.py`:
+
+- `test_an_edit_that_is_undone_with_its_time_still_runs_the_task_again`, which guards what was right before

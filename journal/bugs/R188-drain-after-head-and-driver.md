@@ -14,12 +14,19 @@ Files and lines are those of db4d1e7c.
 
 The node waits for a `Farewell` from each submitter (crates/core/src/runner/mod.rs:281). A driver that a signal has ended says none, and only a head's verdict takes its place. [R162](R162-farewell-of-an-ended-job.md) covers only a driver that ends well. Its page mentions this case, but the known issues do not.
 
-## Proposed fix
+## Outcome
 
-Stop waiting for a submitter, and for the owner of copies, whose connection its kernel has closed and whose port refuses.
+Fixed in part. A draining node that has had no head for 2 s waits for no `Farewell` from a member on its own machine whose port refuses. A head takes that for certain too.
+
+It still waits if the driver was on another machine, or owned a result that the node has. Neither was tried. There a firewall may be what refuses, as in [K21](K21-driver-that-dies-with-no-head.md#review),
+and a wrong guess about an owner would lose its result. Only time and the exit status are at stake.
 
 ## Tests
 
 In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_an_idle_node_drains_after_a_shutdown_has_ended_its_jobs_driver`
+
+In `tests/bugs/test_folders_and_drains.py`:
+
+- `test_a_node_that_has_a_result_drains_after_a_shutdown_has_ended_its_owner`, which is expected to fail

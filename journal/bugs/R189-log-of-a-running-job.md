@@ -1,4 +1,4 @@
-# R189: `tenure logs` drops a running job's lines, and says that none are missing (open)
+# R189: `tenure logs` drops a running job's lines, and says that none are missing
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,9 +14,10 @@ Files and lines are those of db4d1e7c.
 
 crates/node/src/logs.rs:120 drops the whole log of the job that has been quiet for longest, with its count of lost bytes, even if that job is running and the others have ended.
 
-## Proposed fix
+## Outcome
 
-Drop ended jobs' logs first, and keep a count of lost bytes for each job whose log has gone.
+Fixed. When a job's log makes way, the node keeps the count of all its bytes, and `tenure logs` reports them as lost. It does so for the last 65,536 such jobs, which takes at most 1 MiB.
+Which log makes way is as docs/observing.md says, and has not changed.
 
 ## Tests
 
