@@ -61,7 +61,7 @@ class _Loader(SourceFileLoader):
         super().__init__(fullname, path)
         self._text = text
 
-    def get_code(self, fullname: str | None) -> CodeType | None:
+    def get_code(self, fullname: str) -> CodeType | None:
         """Cached bytecode is far quicker. The file is compared afterwards, in case it changes meanwhile."""
         with contextlib.suppress(OSError, SyntaxError):
             code = super().get_code(fullname)
