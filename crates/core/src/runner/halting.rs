@@ -24,6 +24,13 @@ pub(super) enum Halt {
     SubmitterGone,
 }
 
+impl Halt {
+    /// Whether the task that submitted it is lost, so that another try of that task may have done its work.
+    pub fn is_orphan(self) -> bool {
+        matches!(self, Self::OwnerGone | Self::SubmitterGone)
+    }
+}
+
 impl Runner {
     pub fn on_stop(&mut self, id: SlotId, how: Stop, services: &mut Services) {
         let halt = match how {

@@ -8,7 +8,9 @@
 //! since the submitter may be an attempt that has itself been given up, on this side of a cut. That fences a child too,
 //! so a submit waits only until its submitter would be suspected, and a job goes on while its driver is away.
 //!
-//! Invariant: a wait to begin or to write ends only under a lease, or because its task has been interrupted or has ended.
+//! An orphan is refused, also as it cleans up. Its parent's next try may have finished the files that it would remove.
+//!
+//! Invariant: a wait to begin or to write is granted only under a lease, or because its task has been cancelled or has ended.
 
 use std::time::Duration;
 
@@ -42,11 +44,9 @@ impl Runner {
     ) {
         let Some(worker) = self.pool.get_mut(process) else { return };
         let halt = worker.running().and_then(|id| self.slots.get(id)?.halt);
-        // A task that has been interrupted must be able to clean up, though its submitter may be gone.
-        if purpose != LeasePurpose::Begin
-            && matches!(halt, Some(Halt::Cancelled(_) | Halt::OwnerGone | Halt::SubmitterGone))
-        {
-            return answer(process, request, cx);
+        // A task that has been cancelled must be able to clean up, and no other attempt has finished its files.
+        if purpose != LeasePurpose::Begin && matches!(halt, Some(Halt::Cancelled(_))) {
+            return answer(process, request, true, cx);
         }
         let awaits_driver = purpose == LeasePurpose::Write;
         worker.lease_waits.push(LeaseWait { request, purpose, began: cx.now, awaits_driver });
@@ -56,7 +56,7 @@ impl Runner {
     pub fn expire_lease_wait(&mut self, process: ProcessId, request: RequestId, cx: &mut Context) {
         let Some(worker) = self.pool.get_mut(process) else { return };
         for wait in worker.lease_waits.extract_if(.., |wait| wait.request == request) {
-            answer(process, wait.request, cx);
+            answer(process, wait.request, false, cx);
         }
     }
 
@@ -89,6 +89,10 @@ impl Runner {
                         cx.signal(Signal::Kill(process, Doom::Stopped));
                         return true;
                     }
+                    Some(halt) if halt.is_orphan() => {
+                        answer(process, wait.request, false, cx);
+                        return false;
+                    }
                     _ if is_submit && cx.now - wait.began >= SUSPECT_AFTER => {}
                     _ if !self.slots.leases.has_since(id.submitter, since, cx) => {
                         if !is_submit && self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
@@ -101,12 +105,12 @@ impl Runner {
                     _ => {}
                 }
             }
-            answer(process, wait.request, cx);
+            answer(process, wait.request, true, cx);
             false
         });
     }
 }
 
-fn answer(process: ProcessId, request: RequestId, cx: &mut Context) {
-    cx.reply(process, Reply::Waited { request, ready: Vec::new() });
+fn answer(process: ProcessId, request: RequestId, is_granted: bool, cx: &mut Context) {
+    cx.reply(process, Reply::Waited { request, ready: Vec::from_iter(is_granted.then_some(0)) });
 }

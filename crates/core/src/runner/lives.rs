@@ -48,7 +48,7 @@ impl Runner {
         {
             services.cx.signal(Signal::CancelChildren(id, how));
         }
-        let is_orphan = matches!(slot.halt, Some(Halt::OwnerGone | Halt::SubmitterGone));
+        let is_orphan = slot.halt.is_some_and(Halt::is_orphan);
         if slot.leader == Leader::Met && !is_orphan && !is_in_doubt {
             let outcome = outputs::store(process, slot, ending, took_us, services);
             self.slots.end(id, outcome, services);

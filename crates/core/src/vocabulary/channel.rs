@@ -113,8 +113,9 @@ pub enum Request {
     Name(ResultId),
     /// A thread that an earlier task started is about to read.
     StrayRead,
-    /// The running task is about to do what it must not once it has been given up. Answered by an empty `Waited`, once its
-    /// node has a lease for it or after an `Expire`. An `Interrupt` comes first if it has not begun and is no longer wanted.
+    /// The running task is about to do what it must not once it has been given up. Answered by a `Waited`, which has one
+    /// index once its node has a lease for it, and none if it is refused or after an `Expire`.
+    /// An `Interrupt` comes first if it has not begun and is no longer wanted.
     AwaitLease {
         request: RequestId,
         purpose: LeasePurpose,

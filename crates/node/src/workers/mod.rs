@@ -31,7 +31,7 @@ use self::nursery::{News, Nursery};
 use self::pressure::PressureWatch;
 use self::stalls::StallWatch;
 use self::worker::Worker;
-pub use self::writes::has_unfinished_file;
+pub use self::writes::{has_overtaken_file, has_unfinished_file};
 use crate::memory::Memory;
 
 /// Only a worker's fork server can say how it died, and is given this long to do so.

@@ -64,6 +64,11 @@ pub fn has_unfinished_file() -> bool {
     !unfinished_files_of(std::process::id(), &BTreeSet::new()).is_empty()
 }
 
+/// Whether this process has a file open for writing that does not end where it has got to. Another may have written it since.
+pub fn has_overtaken_file() -> bool {
+    files_written_by(std::process::id()).any(|(_, is_at_end)| !is_at_end)
+}
+
 fn await_stop(pid: u32) {
     let is_running =
         |stat: String| stat.rsplit_once(") ").is_some_and(|(_, it)| it.starts_with(['R', 'S', 'D']));
@@ -79,15 +84,20 @@ fn unfinished_files(family: &[u32], before: &BTreeSet<FileId>) -> BTreeSet<FileI
 }
 
 fn unfinished_files_of(pid: u32, before: &BTreeSet<FileId>) -> BTreeSet<FileId> {
+    let unfinished = files_written_by(pid).filter(|(id, is_at_end)| *is_at_end || before.contains(id));
+    unfinished.map(|(id, _)| id).collect()
+}
+
+/// Each with whether it ends where the process has got to.
+fn files_written_by(pid: u32) -> impl Iterator<Item = (FileId, bool)> {
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     let is_the_nodes =
         |entry: &fs::DirEntry| fs::read_link(entry.path()).is_ok_and(|it| it.ends_with(SPILL_FILE));
-    let unfinished = descriptors.filter(|entry| !is_the_nodes(entry)).filter_map(|entry| {
+    descriptors.filter(move |entry| !is_the_nodes(entry)).filter_map(move |entry| {
         let position = write_position(&Path::new(&format!("/proc/{pid}/fdinfo")).join(entry.file_name()))?;
         let file = fs::metadata(entry.path()).ok().filter(|file| file.is_file() && file.nlink() > 0)?;
-        Some((file.dev(), file.ino())).filter(|id| position == file.len() || before.contains(id))
-    });
-    unfinished.collect()
+        Some(((file.dev(), file.ino()), position == file.len()))
+    })
 }
 
 /// `None` if the descriptor only reads, or appends.

@@ -6,13 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
+use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 use tenure_core::timing::TICK;
-use tenure_core::{Caller, LeasePurpose, Printed, Request, TaskId, Template};
+use tenure_core::{Caller, LeasePurpose, Printed, Reply, Request, TaskId, Template};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sigterm;
 use crate::channel::{Channel, Mailbox};
+use crate::disruption::{self, Disruption};
 use crate::output::Lines;
 
 thread_local! {
@@ -90,10 +92,7 @@ impl Activity {
         if self.with_own(|running| running.may_submit.is_fresh()) == Some(false) {
             // The answer may be a kill, which would leave the file short for good.
             if !py.detach(tenure_node::has_unfinished_file) {
-                channel.ask(py, None, |request| Request::AwaitLease {
-                    request,
-                    purpose: LeasePurpose::Submit,
-                })?;
+                self.await_lease(py, channel, LeasePurpose::Submit)?;
             }
             self.with_own(|running| running.may_submit = Leave::now());
         }
@@ -103,10 +102,32 @@ impl Activity {
     /// The same for writes. Each answer takes a round trip to the driver, and a task may remove thousands of files.
     pub fn await_lease_to_write(&self, py: Python<'_>, channel: &Channel) -> PyResult<()> {
         if self.with_own(|running| running.may_write.is_some_and(Leave::is_fresh)) != Some(true) {
-            channel.ask(py, None, |request| Request::AwaitLease { request, purpose: LeasePurpose::Write })?;
+            self.await_lease(py, channel, LeasePurpose::Write)?;
             self.with_own(|running| running.may_write = Some(Leave::now()));
         }
         Ok(())
+    }
+
+    /// Call it before the runtime raises in the running task. As that unwinds it closes its files, and a writer may then
+    /// add an ending in the middle of a file that another attempt has finished.
+    pub fn await_lease_to_unwind(&self, py: Python<'_>, channel: &Channel) -> PyResult<()> {
+        if self.turn().is_some() && py.detach(tenure_node::has_overtaken_file) {
+            self.await_lease_to_write(py, channel)?;
+        }
+        Ok(())
+    }
+
+    /// An orphan is refused, and is interrupted here. The threads of earlier tasks go on.
+    fn await_lease(&self, py: Python<'_>, channel: &Channel, purpose: LeasePurpose) -> PyResult<()> {
+        if is_granted(py, channel, purpose)? || self.caller() != Caller::Task {
+            return Ok(());
+        }
+        // It must not even close that file, so it stays here until its node kills it.
+        while py.detach(tenure_node::has_overtaken_file) {
+            py.detach(|| std::thread::sleep(TICK));
+        }
+        disruption::note(Disruption::Passing);
+        Err(PyKeyboardInterrupt::new_err(()))
     }
 
     /// `None` unless this thread belongs to the running task.
@@ -195,4 +216,9 @@ impl Activity {
         let to_driver = self.is_shown.load(Ordering::Relaxed);
         Printed { pid: std::process::id(), task: task.to_owned(), id, to_stderr, to_driver, text }
     }
+}
+
+fn is_granted(py: Python<'_>, channel: &Channel, purpose: LeasePurpose) -> PyResult<bool> {
+    let reply = channel.ask(py, None, |request| Request::AwaitLease { request, purpose })?;
+    Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
 }

@@ -34,6 +34,7 @@ pub use self::process::{exit_now, signal_interrupt};
 use crate::channel::Topic;
 use crate::client::Client;
 use crate::disruption;
+use crate::session::Session;
 
 /// Handles and views in garbage cycles last until Python's collector runs, which in a quiet worker is
 /// never. So while any are outstanding, it is run this long after a task, at most.
@@ -157,11 +158,15 @@ impl Worker {
     }
 
     /// For the signal handler: whether the node wants the task that is running now interrupted.
-    fn take_interrupt(&self) -> bool {
-        let Client { session, activity, .. } = self.client.get();
-        session.channel.is_open() && {
-            session.channel.catch_up();
-            activity.take_interrupt(session.channel.mailbox())
+    fn take_interrupt(&self, py: Python<'_>) -> PyResult<bool> {
+        let Client { session: Session { channel, .. }, activity, .. } = self.client.get();
+        if !channel.is_open() {
+            return Ok(false);
         }
+        channel.catch_up();
+        if !activity.take_interrupt(channel.mailbox()) {
+            return Ok(false);
+        }
+        activity.await_lease_to_unwind(py, channel).map(|()| true)
     }
 }
