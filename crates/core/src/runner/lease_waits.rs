@@ -70,7 +70,7 @@ impl Runner {
     fn review_waits_of(&mut self, process: ProcessId, cx: &mut Context) {
         let worker = self.pool.worker(process);
         let turn = worker.line.front().map(|turn| (turn.number, turn.slot));
-        let driver = worker.job.id.driver();
+        let (driver, is_void) = (worker.job.id.driver(), !worker.doubts.is_empty());
         worker.lease_waits.retain_mut(|wait| {
             let since = if wait.purpose == LeasePurpose::Write { wait.began } else { Time::default() };
             let (leases, is_submit) = (&mut self.slots.leases, wait.purpose == LeasePurpose::Submit);
@@ -85,7 +85,10 @@ impl Runner {
                     Some(_) if wait.purpose == LeasePurpose::Begin => {
                         cx.reply(process, Reply::Interrupt { turn })
                     }
-                    Some(Halt::Obsolete) => {
+                    // A void attempt is only handed back, so nothing would make up for what it did to the other's file.
+                    Some(halt)
+                        if halt == Halt::Obsolete || (halt == Halt::Superseded && is_void && !is_submit) =>
+                    {
                         cx.signal(Signal::Kill(process, Doom::Stopped));
                         return true;
                     }
