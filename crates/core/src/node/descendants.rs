@@ -3,14 +3,18 @@
 //! An attempt's children belong to the worker that ran it, so only its runner knows them. If any is unfinished when the attempt
 //! ends, the runner says so before the outcome, and the submitter keeps a *branch* to it.
 //!
+//! The descendants of an *orphan*, whose owner or submitter has died, count as repeats: the next try of the lost task submits them again.
+//!
 //! Invariant: from an unfinished task, its attempts and branches lead to every unfinished descendant, unless a node between
 //! them has died. A branch is dropped once nothing is unfinished below it, or nothing above it.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use super::Node;
-use crate::context::Context;
+use crate::context::{Context, Services};
 use crate::owner::Owners;
+use crate::placement::Placement;
 use crate::runner::SlotId;
 use crate::timing::HEARTBEAT;
 use crate::{AttemptId, ChildOrder, Map, Message, NodeId, ProcessId, Set, TaskId, Time};
@@ -73,7 +77,7 @@ impl Descendants {
     }
 
     /// That node has died, or this one has.
-    pub fn part_from(&mut self, node: NodeId) {
+    fn part_from(&mut self, node: NodeId) {
         for (_, family) in self.ended.iter().filter(|(slot, _)| slot.submitter == node) {
             family.forget(&mut self.children);
         }
@@ -84,7 +88,7 @@ impl Descendants {
         });
     }
 
-    pub fn tick(&mut self, owners: &Owners, cx: &mut Context) {
+    pub fn tick(&mut self, owners: &Owners, Services { cx, placement, .. }: &mut Services) {
         for task in self.branches.keys().copied().collect::<Vec<_>>() {
             self.drop_if_unreachable(task, owners, cx);
         }
@@ -93,8 +97,9 @@ impl Descendants {
         }
         self.next_review = cx.now + HEARTBEAT;
         let Self { ended, children, branches, .. } = self;
+        let is_unfinished = unfinished(owners, placement);
         ended.retain(|slot, family| {
-            family.drop_finished(children, |child| has_run(child, owners) || branches.contains_key(&child));
+            family.drop_finished(children, |child| is_unfinished(child) || branches.contains_key(&child));
             if family.children.is_empty() {
                 cx.send(
                     slot.submitter,
@@ -135,12 +140,22 @@ impl Node {
         let Descendants { running, ended, children, branches, .. } = &mut self.descendants;
         let Some((slot, _)) = self.runner.running_attempt(process) else { return };
         let Some(mut family) = running.remove(&slot) else { return };
-        family.drop_finished(children, |child| has_run(child, &self.owners) || branches.contains_key(&child));
+        let is_unfinished = unfinished(&self.owners, &self.services.placement);
+        family.drop_finished(children, |child| is_unfinished(child) || branches.contains_key(&child));
         if family.children.is_empty() || !self.runner.has_submitter(slot) {
             return family.forget(children);
         }
         self.services.cx.send(slot.submitter, Message::HasChildren(slot.attempt));
         ended.insert(slot, family);
+    }
+
+    /// That node has died. The tasks that it had sent here may be submitted again, and their children with them.
+    pub(super) fn part_descendants_from(&mut self, node: NodeId) {
+        let ended = self.descendants.ended.keys().copied().filter(|slot| slot.submitter == node);
+        for slot in ended.collect::<Vec<_>>() {
+            self.order_children(slot, ChildOrder::CountAsRepeats);
+        }
+        self.descendants.part_from(node);
     }
 
     pub(super) fn order_children(&mut self, slot: SlotId, order: ChildOrder) {
@@ -157,6 +172,7 @@ impl Node {
             self.runner.count_as_repeat(slot);
         }
         let family = descendants.running.get(&slot).or(descendants.ended.get(&slot));
+        let mut orphans = Set::default();
         for &child in family.into_iter().flat_map(|family| &family.children) {
             match (self.owners.get_mut(child.owner), order) {
                 // The owner passes this on to the branches itself.
@@ -168,10 +184,26 @@ impl Node {
                     owner.cancel(child.seq.first_output(), how, services)
                 }
                 (Some(owner), _) => owner.count_as_repeat(child.seq, &mut services.cx),
-                (None, _) => {}
+                (None, _) => _ = orphans.insert(child),
             }
             descendants.order(child, order, &mut services.cx);
         }
+        // Their owner has crashed, and cannot pass the order on to the attempts that have yet to stop.
+        if !orphans.is_empty() {
+            for (runner, attempt, _) in services.placement.attempts().filter(|(.., it)| orphans.contains(it))
+            {
+                services.cx.send(runner, Message::ToChildren { attempt, order });
+            }
+        }
+    }
+}
+
+/// A task whose owner has crashed has no run, but its attempt may yet end with a branch.
+fn unfinished<'a>(owners: &'a Owners, placement: &'a Placement) -> impl Fn(TaskId) -> bool + 'a {
+    let outstanding = OnceCell::<Set<_>>::new();
+    move |task| match owners.get(task.owner) {
+        Some(owner) => owner.is_in_first_run(task.seq),
+        None => outstanding.get_or_init(|| placement.attempts().map(|(.., it)| it).collect()).contains(&task),
     }
 }
 

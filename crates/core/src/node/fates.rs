@@ -382,7 +382,8 @@ impl Node {
             self.runner.retain_unsettled(node, &mut services.cx);
         }
         self.runner.on_submitter_gone(node, services);
-        self.descendants.part_from(node);
+        self.part_descendants_from(node);
+        let services = &mut self.services;
         self.owners.strike_holder(node, departure, services.cx.now);
         for ended in services.placement.on_lost(node, services.cx.now) {
             self.owners.prolong_cover(ended.task, services);

@@ -543,7 +543,7 @@ impl Node {
         }
         self.runner.enforce_time_limits(gap, &self.reads, &self.services.store, &mut self.services.cx);
         self.review_group_waits();
-        self.descendants.tick(&self.owners, &mut self.services.cx);
+        self.descendants.tick(&self.owners, &mut self.services);
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {
             let owns_nothing = self.owners.of(process).is_some_and(|owner| owner.is_empty());

@@ -46,6 +46,7 @@ impl Node {
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, doom) => self.kill(process, doom),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
+                Signal::Orphaned(slot) => self.order_children(slot, ChildOrder::CountAsRepeats),
                 Signal::CancelBranches(task, how) => {
                     self.descendants.order(task, ChildOrder::Cancel(how), &mut services.cx)
                 }

@@ -270,7 +270,10 @@ fn order_children(attempts: &[(NodeId, AttemptId)], cx: &mut Context) {
 /// A driver that leaves asks only the nodes that have said this, besides its own.
 pub(super) fn tell_driver(books: &mut Books, cx: &mut Context) {
     let driver = books.results.job.driver();
-    if driver != cx.me.node && !std::mem::replace(&mut books.repeats.is_driver_told, true) {
+    if driver != cx.me.node
+        && !cx.roster.is_dead(driver)
+        && !std::mem::replace(&mut books.repeats.is_driver_told, true)
+    {
         cx.send(driver, Message::HasRepeats);
     }
 }

@@ -62,6 +62,9 @@ impl Runner {
         }
         let slot = self.slots.slot(id);
         slot.halt = slot.halt.max(Some(halt));
+        if halt.is_orphan() {
+            services.cx.signal(Signal::Orphaned(id));
+        }
         match slot.stage {
             Stage::Following
             | Stage::Fetching { .. }
