@@ -52,6 +52,10 @@ impl Descendants {
         self.branches.entry(task).or_default().push((runner, attempt));
     }
 
+    pub fn has_branch(&self, task: TaskId, runner: NodeId, attempt: AttemptId) -> bool {
+        self.branches.get(&task).is_some_and(|branches| branches.contains(&(runner, attempt)))
+    }
+
     pub fn remove_branch(&mut self, task: TaskId, runner: NodeId, attempt: AttemptId) {
         if let Some(branches) = self.branches.get_mut(&task) {
             branches.retain(|&branch| branch != (runner, attempt));

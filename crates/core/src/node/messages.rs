@@ -5,7 +5,7 @@ use crate::context::Services;
 use crate::locator::Asker;
 use crate::runner::SlotId;
 use crate::{
-    Answer, AttemptId, Cause, ChildOrder, CopyId, Failure, Incarnation, JobId, Message, Need, NodeId,
+    Answer, AttemptId, Cause, ChildOrder, CopyId, Exit, Failure, Incarnation, JobId, Message, Need, NodeId,
     Outcome, Peer, ProcessId, Refusal, Reply, ResultId, Round, RunState, Stop, Violation, Wanter,
 };
 
@@ -127,7 +127,12 @@ impl Node {
                     self.descendants.add_branch(task, from, attempt);
                 }
             }
-            Message::ChildrenEnded { task, attempt } => self.descendants.remove_branch(task, from, attempt),
+            Message::ChildrenEnded { task, attempt } => {
+                self.descendants.remove_branch(task, from, attempt);
+                if let Some(owner) = self.owners.get_mut(task.owner) {
+                    owner.on_children_ended(task.seq, attempt);
+                }
+            }
             Message::ToChildren { attempt, order } => self.order_children(slot(attempt), order),
             Message::Promote { attempt, rank } => {
                 self.runner.on_promote(slot(attempt), rank, services.cx.now)
@@ -303,6 +308,17 @@ impl Node {
         if let Outcome::Returned { read, .. } = &outcome {
             self.runner.on_read(ended.task.owner, read);
             self.descendants.on_returned(ended.task, (from, attempt), &mut self.services.cx);
+        }
+        // An exception or a time limit is the program's own doing, and `max_retries` counts its tries exactly.
+        let is_fault = !matches!(
+            outcome,
+            Outcome::Returned { .. } | Outcome::Raised { .. } | Outcome::WorkerDied(Exit::TimedOut { .. })
+        );
+        if is_fault
+            && self.descendants.has_branch(ended.task, from, attempt)
+            && let Some(owner) = self.owners.get_mut(ended.task.owner)
+        {
+            owner.on_children_left(ended.task.seq, attempt, self.services.cx.now);
         }
         self.owners.on_ended(from, ended, outcome, &mut self.services);
         self.descendants.drop_if_unreachable(ended.task, &self.owners, &mut self.services.cx);

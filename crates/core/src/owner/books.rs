@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::earlier_tries::EarlierTries;
 use super::followers::Followers;
 use super::lineage::Lineage;
 use super::mirrors::Mirrors;
@@ -31,6 +32,7 @@ pub(super) struct Books {
     pub replication: Replication,
     pub stand_ins: StandIns,
     pub repeats: Repeats,
+    pub earlier_tries: EarlierTries,
     pub followers: Followers,
     pub precautions: Precautions,
     pub mirrors: Mirrors,
@@ -80,6 +82,7 @@ impl Books {
             replication: Replication::default(),
             stand_ins: StandIns::default(),
             repeats: Repeats::default(),
+            earlier_tries: EarlierTries::default(),
             followers: Followers::default(),
             precautions: Precautions::default(),
             mirrors: Mirrors::default(),

@@ -10,8 +10,8 @@ use super::pacing::{self, FirstRun};
 use super::stand_ins::{self, Prospect};
 use super::tasks::{Phase, Run};
 use super::{
-    copies, doubted, exceptions, failing, followers, hedging, lineage, nested_reads, poison, precautions,
-    repeats, replicas, retries, securing, starting, verifying,
+    copies, doubted, earlier_tries, exceptions, failing, followers, hedging, lineage, nested_reads, poison,
+    precautions, repeats, replicas, retries, securing, starting, verifying,
 };
 use crate::context::{Context, Services};
 use crate::lanes::Ended;
@@ -40,6 +40,9 @@ pub(super) fn on_ended(
     if phase.is_some() {
         books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(books, seq, ended.id, &outcome);
+        if ended.is_lost {
+            books.earlier_tries.await_orphans(seq, services.cx.now);
+        }
     }
     doubted::on_ended(books, &outcome);
     let is_spoiled = repeats::on_ended(books, ended, &outcome, services);
@@ -80,6 +83,14 @@ pub(super) fn on_ended(
         {
             discard(books, runner, ended, &outcome, &mut services.cx);
             repeats::on_raised_in_overlap(books, seq, services);
+        }
+        Outcome::Raised { is_provisional: false, .. }
+            if is_current
+                && !ended.is_void
+                && books.earlier_tries.may_have_overlapped(seq, services.cx.now) =>
+        {
+            discard(books, runner, ended, &outcome, &mut services.cx);
+            earlier_tries::on_raised(books, seq, services);
         }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>
@@ -319,6 +330,7 @@ pub(super) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &m
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
+    books.earlier_tries.forget(seq);
     repeats::on_run_ended(books, seq, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
         // One that is within reach may be in the middle of its files, and must finish them.

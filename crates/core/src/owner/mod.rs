@@ -27,6 +27,7 @@
 //! | `stalling` | tasks that wait for a failure to pass |
 //! | `hangs` | attempts that hang |
 //! | `repeats` | attempts of tasks that have already returned |
+//! | `earlier_tries` | exceptions that an earlier try's children may have caused |
 //! | `poison` | tasks whose nodes fail under them |
 //! | `verifying` | rebuilds that give another value, and the kind of platform that they run on |
 //! | `exceptions` | the exceptions that are kept as values |
@@ -43,6 +44,7 @@ mod creator;
 mod critical;
 mod disowning;
 mod doubted;
+mod earlier_tries;
 mod ending;
 mod entry;
 mod estates;

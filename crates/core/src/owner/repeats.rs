@@ -308,7 +308,7 @@ fn is_rebuild(books: &Books, seq: TaskSeq) -> bool {
     books.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| run.is_rebuild)
 }
 
-fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
+pub(super) fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
     START_ALLOWANCE + books.tasks.get(seq).map_or(Duration::ZERO, |task| policy.far_too_long(&task.template))
 }
 

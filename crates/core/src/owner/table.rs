@@ -17,8 +17,9 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, disowning, doubted, ending, failing, followers, hangs, hedging, lineage, mirrors, pacing, packs,
-    poison, precautions, repeats, replicas, retries, stalling, starting, suspension, unread, verifying,
+    copies, disowning, doubted, earlier_tries, ending, failing, followers, hangs, hedging, lineage, mirrors,
+    pacing, packs, poison, precautions, repeats, replicas, retries, stalling, starting, suspension, unread,
+    verifying,
 };
 use crate::cluster::LateHolds;
 use crate::context::{Context, Services};
@@ -331,6 +332,17 @@ impl Owner {
             }
             RunState::Submitting | RunState::Running { .. } | RunState::Waiting => {}
         }
+    }
+
+    /// A fault has ended this attempt, and its children run on.
+    pub fn on_children_left(&mut self, task: TaskSeq, attempt: AttemptId, now: Time) {
+        if self.books.tasks.phase(task).is_some() {
+            self.books.earlier_tries.on_children_left(task, attempt, now);
+        }
+    }
+
+    pub fn on_children_ended(&mut self, task: TaskSeq, attempt: AttemptId) {
+        self.books.earlier_tries.on_children_ended(task, attempt);
     }
 
     /// The task descends from an attempt whose work another has done.
@@ -649,6 +661,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        earlier_tries::tick(books, services.cx.now);
         precautions::tick(books, services);
         mirrors::tick(books, services);
         books.waiters.review_stalled(&services.cx);
