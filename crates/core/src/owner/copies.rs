@@ -195,6 +195,7 @@ pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Servi
             books.lost.push(seq);
         }
     }
+    mirrors::on_node_lost(books, node);
     firsts.into_iter().for_each(|seq| promote_next(books, seq, &mut services.cx));
 }
 

@@ -117,6 +117,12 @@ pub(super) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, now: Time)
     }
 }
 
+/// Its requests will never be answered. A tick would not notice if its next incarnation has joined already.
+pub(super) fn on_node_lost(books: &mut Books, node: NodeId) {
+    let Mirrors { waiting, asked, .. } = &mut books.mirrors;
+    waiting.extend(asked.extract_if(|_, request| request.node == node).map(|(seq, _)| seq));
+}
+
 /// The value's mirror, if it had one, may have been freed or may no longer be spare.
 pub(super) fn renew(books: &mut Books, seq: Seq) {
     if books.mirrors.holders.remove(&seq).is_some() {
