@@ -306,6 +306,7 @@ impl Node {
         for node in cx.unsent().collect::<Vec<_>>() {
             cx.drop_unsent(node);
             cx.suspicion.forget(node);
+            self.runner.forget_lease(node);
         }
         for member in cx.roster.members().filter(|member| member.verdict.is_none()) {
             if let Some(profile) = &member.profile {

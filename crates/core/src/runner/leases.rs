@@ -101,6 +101,11 @@ impl Runner {
         leases.by_submitter.values_mut().for_each(|lease| (lease.until, lease.was_late) = (now, false));
     }
 
+    /// A request for one may have been dropped. No other would be made while that seemed to await its answer.
+    pub fn forget_lease(&mut self, node: NodeId) {
+        self.slots.leases.forget(node);
+    }
+
     pub fn on_lease(&mut self, submitter: NodeId, services: &mut Services) {
         self.slots.leases.on_granted(submitter, services.cx.now);
         for id in self.slots.find(|id, slot| id.submitter == submitter && slot.stage == Stage::AwaitingLease)
