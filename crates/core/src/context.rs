@@ -70,7 +70,7 @@ pub(crate) enum Signal {
     Kill(ProcessId, Doom),
     /// Those of an attempt on this node.
     CancelChildren(SlotId, Cancellation),
-    /// The owner or the submitter of an attempt on this node is gone, so its children are repeats.
+    /// The owner or the submitter of an attempt on this node is gone or silent, so its children are repeats.
     Orphaned(SlotId),
     /// Those of the ended attempts of a task that is owned here.
     CancelBranches(TaskId, Cancellation),

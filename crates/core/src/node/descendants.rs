@@ -12,7 +12,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use super::Node;
-use crate::context::{Context, Services};
+use crate::context::{Context, Services, Signal};
 use crate::owner::Owners;
 use crate::placement::Placement;
 use crate::runner::SlotId;
@@ -30,17 +30,24 @@ pub(super) struct Descendants {
     /// For the tasks that are owned here.
     branches: BTreeMap<TaskId, Vec<(NodeId, AttemptId)>>,
     next_review: Time,
+    next_check_of_submitters: Time,
 }
 
 #[derive(Clone, Debug)]
 struct Family {
     parent: TaskId,
     children: Vec<TaskId>,
+    /// Its submitter has been silent, so its children have been counted as repeats.
+    may_be_orphaned: bool,
 }
 
 impl Descendants {
     pub fn on_submit(&mut self, slot: SlotId, parent: TaskId, child: TaskId) {
-        self.running.entry(slot).or_insert(Family { parent, children: Vec::new() }).children.push(child);
+        self.running
+            .entry(slot)
+            .or_insert(Family { parent, children: Vec::new(), may_be_orphaned: false })
+            .children
+            .push(child);
         self.children.insert(child);
     }
 
@@ -151,6 +158,26 @@ impl Node {
         }
         self.services.cx.send(slot.submitter, Message::HasChildren(slot.attempt));
         ended.insert(slot, family);
+    }
+
+    /// A silent node's tasks start again long before its verdict, and the job may end meanwhile. If a driver submitted the
+    /// attempt, its silence starts nothing.
+    pub(super) fn check_submitters_of_parents(&mut self) {
+        let (Descendants { running, ended, next_check_of_submitters, .. }, cx) =
+            (&mut self.descendants, &mut self.services.cx);
+        if cx.now < *next_check_of_submitters {
+            return;
+        }
+        *next_check_of_submitters = cx.now + HEARTBEAT;
+        for (&slot, family) in running.iter_mut().chain(ended) {
+            if !family.may_be_orphaned
+                && family.parent.owner.process != ProcessId::DRIVER
+                && self.runner.is_submitter_silent(slot.submitter, cx)
+            {
+                family.may_be_orphaned = true;
+                cx.signal(Signal::Orphaned(slot));
+            }
+        }
     }
 
     /// That node has died. The tasks that it had sent here may be submitted again, and their children with them.

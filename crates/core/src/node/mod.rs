@@ -543,6 +543,7 @@ impl Node {
         }
         self.runner.enforce_time_limits(gap, &self.reads, &self.services.store, &mut self.services.cx);
         self.review_group_waits();
+        self.check_submitters_of_parents();
         self.descendants.tick(&self.owners, &mut self.services);
         self.runner.retire_dismissed(&mut self.services.cx);
         for process in self.runner.tick(&mut self.services) {

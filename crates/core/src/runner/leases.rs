@@ -13,7 +13,7 @@ use super::Runner;
 use super::demand::Activity;
 use super::slot::Stage;
 use crate::context::{Context, Services};
-use crate::timing::{PING_AFTER, SUSPECT_AFTER, TICK};
+use crate::timing::{HEARTBEAT, PING_AFTER, SUSPECT_AFTER, TICK};
 use crate::{Message, NodeId, Time};
 
 /// From when it was asked for. Its end may be noticed a tick late.
@@ -99,6 +99,12 @@ impl Runner {
         let leases = &mut self.slots.leases;
         (leases.resumed, leases.next_review) = (now, now);
         leases.by_submitter.values_mut().for_each(|lease| (lease.until, lease.was_late) = (now, false));
+    }
+
+    /// Asks it for a lease, so that the next call can tell.
+    pub fn is_submitter_silent(&mut self, submitter: NodeId, cx: &mut Context) -> bool {
+        self.slots.leases.renew(submitter, cx);
+        self.slots.leases.is_overdue(submitter, HEARTBEAT, cx.now)
     }
 
     /// A request for one may have been dropped. No other would be made while that seemed to await its answer.
