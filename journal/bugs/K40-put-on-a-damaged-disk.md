@@ -113,3 +113,8 @@ The measurement shares the disk's thread, so a slow one delays spills: 30 result
 
 - The `task` cases mount a disk, but were not marked `privileged`, so they would have failed instead of being skipped where that is not allowed. They are marked now.
 - The faults strike any `pread` of the driver. One whose heartbeat is overdue reads `/proc` that way, which could use up a `-once` fault. That was not seen.
+
+## A request to a node that has restarted
+
+Found by a tester, by reading. A request for a mirror was given up only if a tick found its node silent or dead. An owner that heard of the verdict and of the node's return at once waited for ever, and the value had no mirror.
+The verdict now ends such requests. The test is the simulator's `a_mirror_is_asked_for_again_if_its_node_has_restarted_before_it_answered`.

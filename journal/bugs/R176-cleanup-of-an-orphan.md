@@ -1,4 +1,4 @@
-# R176: The cleanup of an interrupted orphan spoils a finished file (open)
+# R176: The cleanup of an interrupted orphan spoils a finished file
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -12,15 +12,29 @@ It breaks F2, E6 and U1.
 
 ## Cause
 
-Files and lines are those of db4d1e7c. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of db4d1e7c.
 
 An orphan is interrupted and not killed (`runner/halting.rs:102`), and `runner/lease_waits.rs:46` then lets it empty and remove files with no lease. Writes to a file that is already open are never held up.
 An attempt that is `Halt::Obsolete` is killed at the same wait.
 
-## Proposed fix
+## Outcome
 
-Kill an orphan that is waiting for a lease, or whose submitter was silent for long enough to be suspected. The node inherits its table, as after any such kill.
+Fixed, by one rule: an orphan gets no lease.
+
+- If it tries to empty or remove a file, to start a subprocess or to submit a task, it gets `KeyboardInterrupt` again. Its worker lives, and earlier tasks' threads go on.
+- Before the runtime raises in a task, the worker looks for an *overtaken* file: one that is open for writing, and does not end where the worker has got to (`workers/writes.rs`).
+  Another attempt may have written that since. If there is one, the task first waits for a lease. An orphan is held there until its worker is killed, 2 s after the interrupt.
+
+A task that has been cancelled cleans up as before. Cleanup that is native, that renames a file or that flushes one in append mode is not held up, as in [W70](W70-running-attempt-behind-a-cut.md#outcome).
 
 ## Tests
 
-The cases of R176 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "child_of_a_lost_parent"` runs those and their controls.
+`child_of_a_lost_parent` in `tests/bugs/test_core_fourth_review.py`, and `an_orphan_removes_no_file` in `tests/bugs/test_orphans.py`.
+
+## Cost
+
+An orphan leaves its temporary files behind, as a crash would. So it does a lock file that is not empty.
+
+A file that is written at chosen offsets, such as SQLite's, always looks overtaken. An orphan's worker that has one open is killed, with its earlier tasks' threads. Its node inherits its results.
+
+The answer to `AwaitLease` now says whether the lease is granted.

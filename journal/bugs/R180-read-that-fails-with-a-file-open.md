@@ -1,4 +1,4 @@
-# R180: A read that fails behind a cut spoils a finished file (open)
+# R180: A read that fails behind a cut spoils a finished file
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -12,14 +12,22 @@ It breaks F2, E6 and E8.
 
 ## Cause
 
-Files and lines are those of db4d1e7c. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of db4d1e7c.
 
 `runner/doubts.rs:37` voids the attempt's outcome, but the task is shown the error although its lease has long ended. `_fencing.py` holds up only opens, removals and subprocesses.
 
-## Proposed fix
+## Outcome
 
-If a worker is part-way through a file (`workers/writes.rs`) and has no lease, kill it in place of showing it the provisional error. Its attempt is void in either case.
+Fixed, by [R176](R176-cleanup-of-an-orphan.md#outcome)'s rule. If `get`, `put` or a future is about to raise one of the runtime's errors, and the worker has an overtaken file, it first waits for a lease.
+That includes `GetTimeoutError`, which did the same harm. The worker is killed there if the task has succeeded, or if another attempt is out and this one is void.
+
+An exception of the program's own still closes the file. So does the timeout of `as_completed` or of `Future.result`. That is part of [W70](W70-running-attempt-behind-a-cut.md#outcome).
 
 ## Tests
 
-The cases of R180 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "read_fails_behind_a_cut"` runs those and their controls.
+`read_fails_behind_a_cut` in `tests/bugs/test_core_fourth_review.py`, and `read_times_out_behind_a_cut` in `tests/bugs/test_orphans.py`.
+
+## Cost
+
+Each such error in a task costs a look at the worker's descriptors. With an overtaken file, which includes an open SQLite database, the error is late while the driver or the submitter is silent.
+After 25 s of the submitter's silence the worker is killed, as for any write, and no retry is used.

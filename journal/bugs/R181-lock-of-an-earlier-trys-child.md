@@ -11,14 +11,22 @@ It breaks U1, D12 and F3.
 
 ## Cause
 
-Files and lines are those of db4d1e7c. The cause was read in the code, and not confirmed by a patch.
+Files and lines are those of db4d1e7c.
 
 [R112](R112-second-attempt-that-raises.md)'s rule, `has_overlapped` in `owner/repeats.rs:162`, looks only at the task's own attempts. The first has ended, and the branches to its children are not consulted.
 
-## Proposed fix
+## Outcome
 
-Count an exception only if no branch of an earlier try was open during the attempt, and otherwise run the task again once those have ended. After a lost attempt that had submitted tasks, also disregard an exception within the orphans' 2 s.
+Fixed for children that end in time (`owner/earlier_tries.rs`). An exception does not count if a fault had ended an earlier attempt that had unfinished children, or if an attempt was lost with its node in the last 3 s.
+The task rests until those children have ended and the orphans have been killed, and runs again with no retry used. A try that raised or reached its time limit is no fault, so `max_retries` counts those as before.
+
+The rest lasts at most 10 s plus three times the function's longest run. A child that keeps its lock for longer still fails the task, and so does a grandchild below a dead node, which [runs on](R175-orphaned-grandchildren.md#outcome).
+A rest with no limit was not built, since an old child that never ends would then hang a task that really raises, as in [R112](R112-second-attempt-that-raises.md#review).
 
 ## Tests
 
-The cases of R181 in `tests/bugs/open.txt`, from `test_core_fourth_review.py`. `pytest --runxfail tests/bugs -k "first_trys_lock"` runs those and their controls.
+`first_trys_lock` in `tests/bugs/test_core_fourth_review.py`, and `lock_of_an_orphan` in `tests/bugs/test_orphans.py`. `keeps_its_lock` there shows what is left, and is expected to fail.
+
+## Cost
+
+After such a fault, a task that really raises runs once more, and its error is late by the rest.

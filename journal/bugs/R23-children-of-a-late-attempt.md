@@ -60,3 +60,8 @@ What is left: a node keeps about 80 bytes for each child of a running task, even
 **A log that was opened with `"w"` lets a late attempt submit again.** It counts as a file that is part-way written, for as long as the worker has it. The child then empties a finished file while the job runs,
 and a reader finds it short. The end of the job waited for that child, so the file was whole afterwards. With a log that appends, the attempt is stopped. It depends on a race, and the test is `with_a_log` in `tests/bugs/test_small_mends.py`.
 A runner could refuse to start the children of an attempt that it knows to be obsolete, or hold their writes.
+
+## Outcome
+
+Untried, for the late attempt with a log, whose case still fails. An attempt whose owner has died may no longer submit, and [its descendants count as repeats](R175-orphaned-grandchildren.md).
+That page also shows why children are not stopped once they have been submitted: it breaks the promise that a submitted task runs.

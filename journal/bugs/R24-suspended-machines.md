@@ -41,3 +41,8 @@ A time limit stops in each such wait, so one of 2 s ended a loop that rewrites a
 That opens no new gap for a busy writer, which already trusted an answer that was on its way when every clock stopped. Such a loop still outlasts its limit by its round trips.
 
 The tests are `round_trip_for_each_file` and `loop_that_rewrites_a_file` in `tests/bugs/test_held_up_tasks.py`. A step of the date was not tried.
+
+## A request that is dropped unsent
+
+Found by a tester, by reading, and not reproduced. A request for a lease waits in the outbox if the head has yet to name its addressee, such as the job's driver. A node that then heard its own verdict dropped the request,
+and went on awaiting the answer, so it never asked that node again. It now forgets the request too. No test shows it.

@@ -104,3 +104,11 @@ The wait before an append was reviewed later, and kept. A task of 200 appends ga
 after a pause, since it no longer works during one. After a pause of 30 s it ran twice, as a task that empties a file does, where it used to finish meanwhile. Appends from threads, forked children and a signal handler were right.
 
 The stopping of subprocesses was only read, beyond its test. A subprocess that writes a log with `>` now keeps a dead node's attempt alive for up to 30 s, as the worker's own log does.
+
+## Outcome
+
+Tried, for the ways in which the runtime itself set off the harm. With [R176](R176-cleanup-of-an-orphan.md) and [R180](R180-read-that-fails-with-a-file-open.md) fixed, neither an interrupt nor a failed read
+makes an attempt close a file that another has written further. And the end of a job now waits for [the descendants of a lost attempt](R175-orphaned-grandchildren.md).
+
+That mends none of this page's own cases, which are still expected to fail. They open the file in native code, or wait for a driver that cannot be told from a cut.
+Nothing holds up a write to a file that is already open, so an attempt behind a cut that raises by itself may still add an ending to a finished file.

@@ -91,3 +91,8 @@ That regression stays. It takes a lock and an endless loop as well as the fault,
 
 `a_repeat_that_hangs_delays_its_result_only_for_a_while` is as strict as it was. The result now comes after 25 to 26 s, of which the third run takes 3 s.
 So the limit of 28 s leaves the margin that 25 s left, and a second wait for the repeat would still fail it. The count of runs is still exact.
+
+## Outcome
+
+Untried, for the cases that are left. The fixes of [R175](R175-orphaned-grandchildren.md) and [R176](R176-cleanup-of-an-orphan.md) are for attempts whose ancestors are lost, and these are a task's own repeats.
+A repeat that has outlasted the bound is now also killed where [a failed read](R180-read-that-fails-with-a-file-open.md) would have closed an overtaken file. It can still empty one in native code, or poll under a lock.

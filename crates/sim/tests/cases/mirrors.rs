@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Manner, Step};
+use tenure_sim::plan::{Fault, Manner, Place, Step};
 
 use crate::script::*;
 
@@ -54,4 +54,15 @@ fn mirrors_give_way_to_a_nodes_own_values() {
         saw(report, "task: run again", ..1);
         saw(report, "error", ..1);
     });
+}
+
+/// The owner sleeps through the node's death, and hears of that and of its return at once.
+#[test]
+fn a_mirror_is_asked_for_again_if_its_node_has_restarted_before_it_answered() {
+    let span = Duration::from_secs(1);
+    let script = with_spilled_puts(1, [sleep(40.0), get(0), get(1)])
+        .at(0.05, Fault::Pause(Place::Node(1), span))
+        .at(0.7, Fault::Pause(Place::Node(0), 12 * span))
+        .at(0.8, crash(1, Manner::Silent));
+    reads_all_after_damage(script, 35.0);
 }
