@@ -18,10 +18,10 @@ Files and lines are those of db4d1e7c.
 ## Outcome
 
 Fixed for children that end in time (`owner/earlier_tries.rs`). An exception does not count if a fault had ended an earlier attempt that had unfinished children, or if an attempt was lost with its node in the last 3 s.
-The task rests until those children have ended and the orphans have been killed, and runs again with no retry used. A try that raised or reached its time limit is no fault, so `max_retries` counts those as before.
+The task rests for up to 3 s and runs again with no retry used, until a try has begun after those children had ended. A try that raised or reached its time limit is no fault, so `max_retries` counts those as before.
 
-The rest lasts at most 10 s plus three times the function's longest run. A child that keeps its lock for longer still fails the task, and so does a grandchild below a dead node, which [runs on](R175-orphaned-grandchildren.md#outcome).
-A rest with no limit was not built, since an old child that never ends would then hang a task that really raises, as in [R112](R112-second-attempt-that-raises.md#review).
+That lasts at most 10 s plus three times the function's longest run. A child that keeps its lock for longer still fails the task, and so does a grandchild below a dead node, which [runs on](R175-orphaned-grandchildren.md#outcome).
+One long rest was built first, and left CPUs idle in the simulator (seed 3878). No limit at all was not tried, since an old child that never ends would then hang a task that really raises, as in [R112](R112-second-attempt-that-raises.md#review).
 
 ## Tests
 
@@ -29,4 +29,4 @@ A rest with no limit was not built, since an old child that never ends would the
 
 ## Cost
 
-After such a fault, a task that really raises runs once more, and its error is late by the rest.
+After such a fault, a task that really raises runs again every 3 s for as long as that lasts, and its error is that late.

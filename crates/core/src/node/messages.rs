@@ -318,7 +318,7 @@ impl Node {
             && self.descendants.has_branch(ended.task, from, attempt)
             && let Some(owner) = self.owners.get_mut(ended.task.owner)
         {
-            owner.on_children_left(ended.task.seq, attempt, self.services.cx.now);
+            owner.on_children_left(ended.task.seq, (from, attempt), self.services.cx.now);
         }
         self.owners.on_ended(from, ended, outcome, &mut self.services);
         self.descendants.drop_if_unreachable(ended.task, &self.owners, &mut self.services.cx);

@@ -335,9 +335,9 @@ impl Owner {
     }
 
     /// A fault has ended this attempt, and its children run on.
-    pub fn on_children_left(&mut self, task: TaskSeq, attempt: AttemptId, now: Time) {
+    pub fn on_children_left(&mut self, task: TaskSeq, branch: (NodeId, AttemptId), now: Time) {
         if self.books.tasks.phase(task).is_some() {
-            self.books.earlier_tries.on_children_left(task, attempt, now);
+            self.books.earlier_tries.on_children_left(task, branch, now);
         }
     }
 
@@ -539,6 +539,7 @@ impl Owner {
 
     pub(super) fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
         copies::on_node_lost(&mut self.books, node, services);
+        self.books.earlier_tries.on_node_lost(node);
     }
 
     pub fn claim_copies(&mut self, cx: &mut Context) {
