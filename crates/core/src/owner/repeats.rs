@@ -287,7 +287,10 @@ fn order_children(attempts: &[(NodeId, AttemptId)], cx: &mut Context) {
 /// A driver that leaves asks only the nodes that have said this, besides its own.
 pub(super) fn tell_driver(books: &mut Books, cx: &mut Context) {
     let driver = books.results.job.driver();
-    if driver != cx.me.node && !std::mem::replace(&mut books.repeats.is_driver_told, true) {
+    if driver != cx.me.node
+        && !cx.roster.is_dead(driver)
+        && !std::mem::replace(&mut books.repeats.is_driver_told, true)
+    {
         cx.send(driver, Message::HasRepeats);
     }
 }
@@ -322,7 +325,7 @@ fn is_rebuild(books: &Books, seq: TaskSeq) -> bool {
     books.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| run.is_rebuild)
 }
 
-fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
+pub(super) fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
     START_ALLOWANCE + books.tasks.get(seq).map_or(Duration::ZERO, |task| policy.far_too_long(&task.template))
 }
 

@@ -17,8 +17,9 @@ use super::securing::{self, Insecure};
 use super::tasks::{Phase, RunKind};
 use super::waiters::Changed;
 use super::{
-    copies, disowning, doubted, ending, failing, followers, hangs, hedging, lineage, mirrors, pacing, packs,
-    poison, precautions, repeats, replicas, retries, stalling, starting, suspension, unread, verifying,
+    copies, disowning, doubted, earlier_tries, ending, failing, followers, hangs, hedging, lineage, mirrors,
+    pacing, packs, poison, precautions, repeats, replicas, retries, stalling, starting, suspension, unread,
+    verifying,
 };
 use crate::cluster::LateHolds;
 use crate::context::{Context, Services};
@@ -333,6 +334,17 @@ impl Owner {
         }
     }
 
+    /// A fault has ended this attempt, and its children run on.
+    pub fn on_children_left(&mut self, task: TaskSeq, branch: (NodeId, AttemptId), now: Time) {
+        if self.books.tasks.phase(task).is_some() {
+            self.books.earlier_tries.on_children_left(task, branch, now);
+        }
+    }
+
+    pub fn on_children_ended(&mut self, task: TaskSeq, attempt: AttemptId) {
+        self.books.earlier_tries.on_children_ended(task, attempt);
+    }
+
     /// The task descends from an attempt whose work another has done.
     pub fn count_as_repeat(&mut self, task: TaskSeq, cx: &mut Context) {
         repeats::count_as_repeat(&mut self.books, task, cx);
@@ -528,6 +540,7 @@ impl Owner {
 
     pub(super) fn on_copies_lost(&mut self, node: NodeId, services: &mut Services) {
         copies::on_node_lost(&mut self.books, node, services);
+        self.books.earlier_tries.on_node_lost(node);
     }
 
     pub fn claim_copies(&mut self, cx: &mut Context) {
@@ -651,6 +664,7 @@ impl Owner {
         retries::tick(books, services);
         poison::tick(books, services);
         repeats::tick(books, services);
+        earlier_tries::tick(books, services.cx.now);
         precautions::tick(books, services);
         mirrors::tick(books, services);
         books.waiters.review_stalled(&services.cx);
