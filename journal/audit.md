@@ -999,7 +999,7 @@ but its doubted kinds are now read from their second copy. The corpus covers the
 ## Tests that were loosened or deleted between d808c23 and e9aff426
 
 A review of e9aff426 listed these. Somebody who wrote none of the changes then read each against the old test and [the promises](../check/PROMISES.md).
-Nobody else has checked the four that are restored or tightened here.
+The four that are restored or tightened here have [a second reader's verdicts](#the-four-that-were-restored-or-tightened).
 
 These had no record:
 
@@ -1025,6 +1025,17 @@ These were declared in a bug's page:
 | `broken.rs`: the times of two `…is_not_waited_for` | As narrow as before. They moved by the rests of [L13](bugs/L13-tries-spent-in-an-instant.md), and are far below the 300 s of a wait. |
 | `sick.rs`: `a_bug_that_has_failed_on_two_nodes…` | Looser in time, as D6 requires: the last try waits for a node that has not failed. It pins when that wait occurs, and the number of crashes. |
 | `test_code.py`: `takes_its_code_along` | As strict. The limit is now 64 MiB, and the file is just over it, as before. |
+
+### The four that were restored or tightened
+
+Somebody who did not write them compared their text with the earlier versions, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `broken.rs`: the bounds on failed starts | **As strict as at d808c23.** They are 1,010, 125 and 95, which is what its formula gave. Two of the three windows of time are as narrow as then, but 22 s and 11 s later, as the table above says. |
+| `a_driver_that_is_muted_and_then_cut_off_repeats_nothing` | It did not exist at d808c23. **As strict as when it was deleted**: its text and its script's helpers are the same. |
+| L25's `a_rebuilds_passing_error_does_not_count` | It did not exist at d808c23. **Its body is as strict as when it was deleted.** The new line only names the value, where `pytest.raises` would have failed anyway. It then had to pass, and is now expected to fail, with the text `the fallback None stands` alone. |
+| `cut_off.play` | **Not as strict as at d808c23**, which allowed no repeat in the grace period. That still holds for a cut of up to 8 s. A longer one may repeat a step for each attempt that noted that it gave up, and at most 12. Under C30 such an attempt must be told, and its fallback must not count, so those repeats are needed. The checks of the values and of finished steps are unchanged. |
 
 ## Expected failures that could not fail for another reason
 
