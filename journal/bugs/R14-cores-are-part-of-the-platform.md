@@ -34,5 +34,16 @@ After a few seconds the rebuild could be tried on another kind, since a value th
 
 ## With no machine of its kind left
 
-The rebuild of a parallel sum then differs, and the read raises `NondeterministicTaskError`. `parallel_sum_of_numba` in `tests/bugs/test_lineage.py` shows that, and is expected to fail.
-It had been skipped for want of Numba. No fix has been built. Giving workers `NUMBA_NUM_THREADS=1` would make a task's `numba.set_num_threads(2)` raise.
+The rebuild of a parallel sum then differed, and the read raised `NondeterministicTaskError`. `parallel_sum_of_numba` in `tests/bugs/test_lineage.py` showed that.
+It had been skipped for want of Numba.
+
+## Outcome
+
+Fixed, for Numba. Once a worker has started Numba's threads, all its results are doubted, and so get a second copy (`watch_numba` in `_trust.py`). Numba imports its threading layer only then.
+Nothing is doubted if `NUMBA_NUM_THREADS` is set, which must then be the same on all nodes. Giving workers `NUMBA_NUM_THREADS=1` mended the case too, but made a task's `numba.set_num_threads(2)` raise.
+
+It costs the owner the transfer and the room for each such result, even where all machines are alike. That was not measured. `as_many_cores_as_made_it` now reads Numba's results from their copies,
+so only its scikit-learn cases still test where a rebuild goes.
+
+A library that divides its work by the cores in another way, as scikit-learn does with `n_jobs=-1`, still loses its result when no machine of its kind is left (`divided_by_the_cores`).
+By reading, so does Numba's if its owner had no room for the copy. No fix was tried for those, or for the wait beside an idle node.

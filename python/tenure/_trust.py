@@ -8,6 +8,7 @@ exact type is listed here, or if its class has no code that could run on a finis
 import copyreg
 import enum
 import inspect
+import os
 import pickle
 import sys
 from abc import ABC
@@ -18,6 +19,7 @@ from typing import Any, Generic, Protocol
 from cloudpickle import cloudpickle
 
 from tenure import _canonical, _classes
+from tenure._native import add_audit_hook, note_doubt
 
 Parts = Callable[[Any], object]
 """Gives the objects inside one that enter its digest."""
@@ -67,6 +69,9 @@ _FIELDS = {"_tuplegetter", MemberDescriptorType.__name__, GetSetDescriptorType._
 _GENERATED = ("__create_fn__.<locals>.", "namedtuple.<locals>.")
 """How the names start of the methods that `dataclass` and `namedtuple` write."""
 
+_THREADS_OF_NUMBA = {f"numba.np.ufunc.{it}" for it in ("omppool", "tbbpool", "workqueue")}
+"""It imports these only once a function is parallel."""
+
 
 def untrusted_type(value: object) -> str | None:
     """The name of the first type in `value` that is not trusted."""
@@ -77,6 +82,18 @@ def untrusted_type(value: object) -> str | None:
     except Exception:  # A library has changed, or the value is nested too deeply.
         return _canonical.full_name(type(value))
     return None
+
+
+def watch_numba() -> None:
+    """It starts a thread for each core unless it is given a number, and that decides the order of a sum."""
+
+    def note(module: str) -> None:
+        if module in _THREADS_OF_NUMBA and "NUMBA_NUM_THREADS" not in os.environ:
+            note_doubt("its worker has started Numba's threads")
+
+    add_audit_hook(["import"], lambda _, args: note(args[0]))
+    for module in _THREADS_OF_NUMBA & sys.modules.keys():  # A preloaded module has started them.
+        note(module)
 
 
 class _Untrusted(Exception):

@@ -34,6 +34,7 @@ from tenure import (
     _session,
     _signals,
     _surroundings,
+    _trust,
 )
 from tenure._native import LEAVES_COMMANDS, Newborn, Worker, add_audit_hook
 from tenure._preload import LoadedFiles, Preloaded
@@ -126,6 +127,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     _report_terminated_subprocesses(worker)
     _let_children_be_terminated()
     _fencing.install(worker.await_lease)
+    _trust.watch_numba()
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
