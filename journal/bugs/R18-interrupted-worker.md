@@ -20,7 +20,7 @@ or a `put` with no room, left the same half table. That task failed or ran again
 
 One flag for the process (`crates/python/src/disruption.rs`). An interrupt sets it, and so does each error of the runtime's own, also one that has escaped from a child.
 So does any exception of a child whose worker has the flag, since it may be that fault in the child's own words (`in_its_own_words`).
-Otherwise a child's own exception does not, and nor does a time limit that the program has set, since one process would have met those too.
+Otherwise a child's own exception does not, and nor does a time limit that the task has set and catches, since one process would have met those too.
 
 A worker with that flag claims no more assignments, and answers each with `Decline`. The worker decides, because only it knows in time:
 the next tasks may be in its line already. Its node takes that line back, and retires the worker.
@@ -41,7 +41,7 @@ Making new workers wait for them would hang a job whose threads never end.
 `test_a_final_error_leaves_no_half_filled_table_beside_a_thread` shows it. The rest are in `tests/bugs/test_retired_workers.py`:
 
 - A fault can still reach a task as an exception that counts as the program's own: a `get(timeout=)` that a paused node makes expire.
-  Half a table stays (`makes_time_out`). To retire the worker would start a new one for each task that polls with a timeout, and a task that asks for one must expect it.
+  If the task catches it, or raises another in its place, half a table stays (`reads_timeout_ends` in `tests/bugs/test_timeouts_that_escape.py`). To retire the worker would start a new one for each task that polls with a timeout, and a task that asks for one must expect it.
 - A worker that has declined stays until its job ends if it has a thread that never ends, or holds a result that has been pickled. So each cancel in such a job leaves a process
   (`each_leave_a_process`). That is a regression, which is kept because a wrong number is worse. Ending such a worker would end a daemon thread's work, or free a value behind a name.
 
@@ -90,3 +90,8 @@ A worker with a thread that never ends stays until its job ends, and does no wor
 
 A review could not repeat that pass: in about 2,500 rounds on a busy machine, the second task always got the same worker. By reading, it gets another only if the first is
 suspended, as after a pause, or is still being asked for its line. So the race is possible, but nobody has shown that it caused the pass.
+
+## Outcome
+
+Fixed, for a `GetTimeoutError` that ends its task. That now counts as a final error (`pack` in `_task_errors.py`), so the worker is retired, and so is that of a parent which reads the error. Each costs the start of a worker.
+`makes_time_out` and `reads_timeout_ends[as_it_is]` fail without it. One that the task catches or wraps still keeps the worker. No new fix was tried for that, or for the rest of [what is left](#what-is-left).
