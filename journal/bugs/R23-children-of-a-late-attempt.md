@@ -60,3 +60,8 @@ What is left: a node keeps about 80 bytes for each child of a running task, even
 **A log that was opened with `"w"` lets a late attempt submit again.** It counts as a file that is part-way written, for as long as the worker has it. The child then empties a finished file while the job runs,
 and a reader finds it short. The end of the job waited for that child, so the file was whole afterwards. With a log that appends, the attempt is stopped. It depends on a race, and the test is `with_a_log` in `tests/bugs/test_small_mends.py`.
 A runner could refuse to start the children of an attempt that it knows to be obsolete, or hold their writes.
+
+## Outcome
+
+Tried. Each submit in a worker waited for the lease that a write needs, whatever files were open. `late_attempt_with_a_log` passed, in one run of a case that depends on a race, and `with_its_file_open` still did.
+But a task that only submits was again killed and repeated while its driver was away (`killed_for_submitting`), so it was undone. Waiting in that way only while a file is part-way written needs a change in the native module, which was not built.

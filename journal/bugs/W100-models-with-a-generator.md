@@ -39,5 +39,10 @@ Kept as a cost: a task raises if it takes from a deque of the driver's connectio
 
 ## Still open
 
-All workers draw the same numbers from the generator that fitting has left in a model. No fix has been tried.
+All workers draw the same numbers from the generator that fitting has left in a model.
 `generator_of_a_fitted_model` in `tests/bugs/test_leftover_cases.py` is expected to fail.
+
+## Outcome
+
+Tried. A boosted model's generator arrived newly seeded in each worker. `generator_of_a_fitted_model` passed. But a task that goes on fitting a seeded model, with `warm_start=True` and `subsample=0.5`,
+then predicted another value than one process does, with no error. That is right today, and needs the very state that the other program must not have. So it was undone.

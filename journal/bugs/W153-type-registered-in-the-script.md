@@ -28,3 +28,8 @@ An `Executor`'s running workers miss such a registration, as those of the standa
 ## Review
 
 It held for a type that is registered again and again, a `singledispatchmethod`, and a dispatcher that is itself the remote function.
+
+## Outcome
+
+Tried. Each call of a pool carried the registrations that the job's modules had gained since its first. `after_a_pool_has_begun` passed, which compares with a pool of threads.
+The same program then disagreed with `ProcessPoolExecutor`, as it does not today. No answer suits both, and the process pool is an Executor's reference, so it was undone.

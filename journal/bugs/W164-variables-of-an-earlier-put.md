@@ -71,3 +71,6 @@ Left to try: send only those attributes that are numbers or strings, and that th
 
 Tried. [Sending only what has changed](#sending-only-what-has-changed-built-and-undone) was built and undone. In a second attempt, a changed variable was sent whatever handles, sentinels, keys or shared objects it had.
 That mended one of the seven cases, `W164-handles`, and a program that is right today failed ("cannot be sent apart from it" in `tests/test_one_process.py`). So it was not kept.
+
+For `helper_of_a_put`, the `put` also watched the functions that its code mentions, and their `__code__`, and a changed one was sent with the task's function. That case passed.
+But a script that defines the same helper again after the `put`, as a notebook's cell does, then gave a wrong answer with no error: the helper tests `it is MISSING`, and the value has that sentinel. It is right today, so the fix was undone.

@@ -42,5 +42,10 @@ The review of those later changes is in [W106](W106-set-ups-in-other-forms.md#re
 
 ## Still open
 
-A new attribute on one of the script's functions restarts a worker's counter. No fix has been tried.
+A new attribute on one of the script's functions restarts a worker's counter.
 `new_attribute_of_its_function` in `tests/bugs/test_leftover_cases.py` is expected to fail.
+
+## Outcome
+
+Tried. The driver's watch ignored the first attribute of a function whose own code uses none. `new_attribute_of_its_function` passed. But after `step.scale = 5` between two calls,
+a task that reads `getattr(step, "scale", 1)` got the wrong value, with no error. That program is right today, and a lost setting is worse than a count that starts again, so it was undone.

@@ -36,5 +36,10 @@ It held against new programs in an independent review.
 
 ## Still open
 
-A second global that is a part of the module's object stays a copy, so the module misses what a task does to it. No fix has been tried.
+A second global that is a part of the module's object stays a copy, so the module misses what a task does to it.
 `part_of_an_imported_object` in `tests/bugs/test_leftover_cases.py` is expected to fail.
+
+## Outcome
+
+Tried. A global that is a part of a module's object was exchanged for the worker's part at the same keys, as a whole object is. `part_of_an_imported_object` passed.
+But after one task had assigned `CURVE["points"] = [7]`, a program whose next function reads the script's `POINTS` gave a wrong sum, with no error. It is right today, so the fix was undone.

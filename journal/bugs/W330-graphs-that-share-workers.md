@@ -58,5 +58,10 @@ A second run that began before `go_on` used to report again, and that report was
 
 ## Still open
 
-A loop of `compute` repeats the draws of a module's seeded generator, as [above](#cost). No fix has been tried.
+A loop of `compute` repeats the draws of a module's seeded generator, as [above](#cost).
 `graphs_that_draw` in `tests/bugs/test_leftover_cases.py` is expected to fail.
+
+## Outcome
+
+Tried. Graphs with no initializer shared their workers again. `graphs_that_draw` passed, but the first bug was back: the next graph priced with the stressed value, 50 for 100
+(`test_a_graph_does_not_see_what_an_earlier_graph_left_in_a_module`). One program needs a module's state to last from graph to graph, and the other needs it not to. Dask's process scheduler stays the reference, so it was undone.

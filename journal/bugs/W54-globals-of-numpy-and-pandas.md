@@ -31,5 +31,11 @@ not in `_metadata`.
 
 ## Still open
 
-An ordinary task loses every attribute that was added to a global frame, and a pool's call one whose name begins with `_`. No fix has been tried.
+An ordinary task loses every attribute that was added to a global frame, and a pool's call one whose name begins with `_`.
 Each case of `attribute_of_a_frame` in `tests/bugs/test_leftover_cases.py` is expected to fail.
+
+## Outcome
+
+Tried. A global frame brought each added attribute that can be pickled, to tasks and to pools, and the driver's watch read them. Both cases passed. But two programs that are right today broke.
+In each, a function notes its set-up as `FRAME.ready = True`, and the driver calls it first. The flag travelled, so the worker skipped the set-up. One gave a wrong answer with no error, and the other raised for want of
+the lock that it keeps in `FRAME.lock`. A third program, which changes such attributes between calls, still disagreed with one process. So it was undone.

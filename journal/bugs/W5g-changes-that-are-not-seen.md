@@ -74,3 +74,6 @@ A library's flag that the script assigns now reaches tasks. That stays, as [W224
 
 Tried. Watching installed packages is described above, and [comparing what is inside a queue, a thread-local and a `ContextVar`](R41-patches-for-pools.md#tried-and-undone) broke three ordinary programs.
 [A check that only raises](W86-effects-that-ran-once.md#outcome) refused sound programs too. A `WeakValueDictionary` was also compared by its attributes. That gave an error in place of the wrong answer, since its weak references cannot be sent, and was not kept.
+
+For `looks_up_in_main`, a task was sent the script's globals that are named in any function which it reaches and which mentions `"__main__"`, and the worker's `__main__` gave them. That case passed.
+But a module that notes its set-up as `__main__.READY` then skipped it in the worker, and gave a wrong answer with no error. It is right today. A name that is passed as an argument was still missed. So it was undone.

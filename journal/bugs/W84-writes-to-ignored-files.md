@@ -31,5 +31,10 @@ An independent attack tried twelve writers. NumPy, pandas, joblib and `shutil` h
 
 ## Still open
 
-A task that appends to such a file reads back only what tasks have added. No fix has been tried.
+A task that appends to such a file reads back only what tasks have added.
 `reads_the_drivers_rows_too` in `tests/bugs/test_leftover_cases.py` is expected to fail.
+
+## Outcome
+
+Tried. A file that a task had appended to stayed refused for reading, so `reads_the_drivers_rows_too` got an error in place of the wrong answer. But a task that appends to its log and reads back the last line,
+which is right today, then raised too. So it was undone. Fetching the driver's file at the first append was not built: it would send what `.gitignore` withholds.
