@@ -63,5 +63,8 @@ A runner could refuse to start the children of an attempt that it knows to be ob
 
 ## Outcome
 
-Untried, for the late attempt with a log, whose case still fails. An attempt whose owner has died may no longer submit, and [its descendants count as repeats](R175-orphaned-grandchildren.md).
+Tried. Each submit in a worker waited for the lease that a write needs, whatever files were open. `late_attempt_with_a_log` passed, in one run of a case that depends on a race, and `with_its_file_open` still did.
+But a task that only submits was again killed and repeated while its driver was away (`killed_for_submitting`), so it was undone. Waiting in that way only while a file is part-way written needs a change in the native module, which was not built.
+
+An attempt whose owner has died may no longer submit, and [its descendants count as repeats](R175-orphaned-grandchildren.md).
 That page also shows why children are not stopped once they have been submitted: it breaks the promise that a submitted task runs.
