@@ -40,10 +40,15 @@ The tests are `although_its_first_hangs` in `tests/bugs/test_mirrors_and_hangups
 
 ## Outcome
 
-Fixed for a task with `retry_exceptions`, as in the reviewer's case. After the wait for a repeat, the other attempt and its children are interrupted, and the task then runs alone.
-Their outputs were spoiled already. It costs a worker, and such a task must clean up after an exception, as its retries need in any case.
+**Tried for a task with `retry_exceptions`, and undone in review.** After the wait for a repeat, the other attempt and its children were interrupted, and the task then ran alone.
+That assumed that such a task cleans up after any exception. But `retry_exceptions` does not cover a `KeyboardInterrupt`, and says nothing of the task's children. One short pause of a node then broke two programs that were right before:
 
-**With default options it stays open.** In `tests/bugs/test_overlapped_attempts.py`, the cases `polls` and `works` look the same to the runtime until `works` ends, which could take any time.
+- A task that removes its half-written file in `except Exception` left it there. The next run read it, and **returned 3 in place of 10, with no error**.
+- A child with `backup=False` was cut short and left its scratch folder, so every later try raised.
+
+Both are in `tests/bugs/test_review_of_limits_and_rebuilds.py`. A wrong answer is worse than a wait that a `timeout` ends, so `[polls-lasts]` is open again. The test of a child's lock that came with the fix went with it.
+
+**It stays open.** In `tests/bugs/test_overlapped_attempts.py`, the cases `polls` and `works` look the same to the runtime until `works` ends, which could take any time.
 The first needs its attempt to be stopped. The second needs it to go on, since only that attempt removes its scratch folder. Both were run: `works` is right, and `polls` never ends.
 
 **The simulator's seeds still fail** (9513177, 9517984, 9521046 and 9526861). In each, the task waits up to 8 s for an attempt on a silent node, as the guide says, and `NoStarvation` allows 5 s.

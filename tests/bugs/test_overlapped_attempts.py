@@ -1,7 +1,6 @@
 """What becomes of a task's first attempt, once its second has raised (R112)."""
 
 import pytest
-from cluster import MIB
 
 from .test_client_programs import overlapping  # noqa: F401
 
@@ -42,36 +41,3 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
     )
     outcome = program.succeed().strip()
     assert outcome == "paths"
-
-
-def test_a_task_that_retries_exceptions_gets_its_first_childs_lock(cluster, overlapping):  # noqa: F811
-    program, _ = overlapping(
-        """
-        import fcntl
-
-        @tenure.remote(num_cpus=0)
-        def save(attempt):
-            with open(SIGNS / "store", "a") as store:
-                fcntl.flock(store, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                (SIGNS / "locked").touch()
-                if attempt == 1:
-                    until("answer")
-            return "saved"
-
-        @tenure.remote(retry_exceptions=True, max_retries=-1)
-        def night():
-            attempt = begin()
-            until("both_answer" if attempt == 1 else "locked")
-            return tenure.get(save.remote(attempt))
-
-        saved = night.remote()
-        await_both_nodes()
-        print(tenure.get(saved) if tenure.wait([saved], timeout=60)[0] else "timeout")
-        """,
-        "polls",
-    )
-    cluster.add_nodes(
-        2, cpus=1, store_bytes=64 * MIB
-    )  # A retry keeps off the nodes where the task has failed.
-    outcome = program.succeed().strip()
-    assert outcome == "saved"

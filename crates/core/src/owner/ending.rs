@@ -73,13 +73,13 @@ pub(super) fn on_ended(
                 followers::on_leader_returned(books, ended, outputs, services);
             }
         }
-        Outcome::Raised { is_provisional: false, retry, .. }
+        Outcome::Raised { is_provisional: false, .. }
             if is_current
                 && !ended.is_void
                 && repeats::has_overlapped(books, seq, is_spoiled, &services.cx) =>
         {
             discard(books, runner, ended, &outcome, &mut services.cx);
-            repeats::on_raised_in_overlap(books, seq, retry, services);
+            repeats::on_raised_in_overlap(books, seq, services);
         }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>

@@ -12,10 +12,9 @@
 //! no other. Otherwise the task runs once more, after the others have ended or have long been silent.
 //!
 //! Invariant: a repeat is waited for only a few times as long as its function has ever taken, so it cannot hang its job
-//! unless it stays busy, and either holds a lock that the next run needs or has overlapped an attempt whose exception
-//! is not one to retry.
+//! unless it stays busy, and either holds a lock that the next run needs or has overlapped an attempt that raised.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,8 +27,7 @@ use crate::lanes::Ended;
 use crate::policy::Scheduler;
 use crate::timing::{PRESUME_LOST_AFTER, STALL_PATIENCE};
 use crate::{
-    Ancestry, AttemptId, BackupRule, Cancellation, ChildOrder, Message, NodeId, Outcome, Set, Stop, TaskSeq,
-    Time,
+    Ancestry, AttemptId, BackupRule, ChildOrder, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time,
 };
 
 /// Besides its function's time, a repeat may need this long for a new worker and its imports.
@@ -53,8 +51,8 @@ pub(super) struct Repeats {
     spoiled: Set<AttemptId>,
     /// The attempts that were waited for in vain, so that their tasks ran again.
     hung: Set<AttemptId>,
-    /// The tasks that rest until their other attempts have ended, each with when to interrupt those, if ever.
-    to_run_alone: BTreeMap<TaskSeq, Option<Time>>,
+    /// The tasks that rest until their other attempts have ended.
+    to_run_alone: BTreeSet<TaskSeq>,
     is_driver_told: bool,
     is_job_ending: bool,
 }
@@ -153,15 +151,10 @@ pub(super) fn tick(books: &mut Books, services: &mut Services) {
     for seq in books.repeats.held.keys().copied().collect::<Vec<_>>() {
         review(books, seq, services);
     }
-    for (seq, mut interrupt_at) in std::mem::take(&mut books.repeats.to_run_alone) {
-        if books.tasks.phase(seq) != Some(Phase::Resting) {
-            continue;
+    for seq in std::mem::take(&mut books.repeats.to_run_alone) {
+        if books.tasks.phase(seq) == Some(Phase::Resting) {
+            run_alone(books, seq, services);
         }
-        if interrupt_at.take_if(|at| *at <= services.cx.now).is_some() {
-            let how = Stop::Cancel(Cancellation { force: false, recursive: true });
-            stop_attempts(books, seq, how, &mut services.cx);
-        }
-        run_alone(books, seq, interrupt_at, services);
     }
 }
 
@@ -172,33 +165,23 @@ pub(super) fn has_overlapped(books: &Books, seq: TaskSeq, is_spoiled: bool, cx: 
 }
 
 /// The other attempts' outputs are spoiled, so one that hangs is stopped. Otherwise the task would wait for it for ever.
-///
-/// One that stays busy may be polling for ever, or may be a long run that has yet to remove its scratch folder. So it is
-/// interrupted only if `retry_exceptions` says that the task can run again after an exception has cut it short.
-pub(super) fn on_raised_in_overlap(books: &mut Books, seq: TaskSeq, retry: bool, services: &mut Services) {
+pub(super) fn on_raised_in_overlap(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let how = Stop::IfStalled { for_ms: STALL_PATIENCE.as_millis() as u32 };
-    stop_attempts(books, seq, how, &mut services.cx);
-    let may_interrupt = retry && books.tasks.task(seq).template.backup != BackupRule::Never;
-    let interrupt_at =
-        may_interrupt.then(|| services.cx.now + patience(books, seq, &services.placement.policy));
-    run_alone(books, seq, interrupt_at, services);
-}
-
-fn stop_attempts(books: &mut Books, seq: TaskSeq, how: Stop, cx: &mut Context) {
     for &(node, attempt) in &books.tasks.run(seq).attempts {
-        cx.send(node, Message::Stop { attempt, how });
+        services.cx.send(node, Message::Stop { attempt, how });
     }
+    run_alone(books, seq, services);
 }
 
 /// Runs the task again once no other attempt of it is at work. That uses up no retry.
-fn run_alone(books: &mut Books, seq: TaskSeq, interrupt_at: Option<Time>, services: &mut Services) {
+fn run_alone(books: &mut Books, seq: TaskSeq, services: &mut Services) {
     let nodes: Vec<_> = nodes_at_work(books, seq, &services.cx).collect();
     if nodes.is_empty() {
         return starting::restart(books, seq);
     }
     nodes.into_iter().for_each(|node| services.cx.expect(node));
     books.tasks.run(seq).phase = Phase::Resting;
-    books.repeats.to_run_alone.insert(seq, interrupt_at);
+    books.repeats.to_run_alone.insert(seq);
 }
 
 /// The nodes of the task's attempts that may yet end. With no head, a silent one may never have a verdict.
