@@ -995,3 +995,14 @@ Checked by somebody who wrote neither [the rule](trusted-results.md) nor its tes
 
 `tests/test_script_classes.py` did not change, and the simulator's `seeds.rs` only gained cases. `test_deterministic_result_is_readable_after_its_node_dies` did not change either,
 but its doubted kinds are now read from their second copy. The corpus covers their digests, and `test_doubted_result_that_its_owner_has_no_room_for_is_rebuilt` covers a real rebuild.
+
+## The judges of seed 9512500, churn and time limits
+
+Checked by somebody who wrote none of them.
+
+| Judge | Verdict |
+|---|---|
+| The oracle's verdicts (2eb80f12) | Right, and nothing was lost. In the replay, `1.0#38` is named at 1.72 s and released at 1.85 s, and its name is first loaded at 6.49 s. The incarnations of one node share a term, so numbers are enough. Such a verdict now gets the exemptions of any verdict on a live node, and no others, and must now also be fair. |
+| `nor_does_one_that_a_task_submits` | Stricter. It has every run that it had, and the same again with the default `backup`. |
+| `test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm` | [As strict](bugs/R177-time-limit-spent-on-code.md#review). |
+| `although_its_first_hangs[polls-lasts]` | It took 11.8 s at a load of 86, of which 10 s are a timer. It is an open case again, since [its fix was undone](bugs/R112-second-attempt-that-raises.md#outcome). |

@@ -110,3 +110,6 @@ And a task loses its extra nodes only if *every* supervised attempt was struck w
 An import that itself kills the node after over a second, or one inside the function, still makes the task a slow one.
 
 Both scenarios now cost four nodes, on the seeds 61, 62 and 63. The test is `tests/test_slow_imports_of_poison_tasks.py`. The simulator's workers do not ask for that lease, so it does not cover this.
+
+**Review.** A sound task with 2 s of imports, on 12 nodes, had five nodes killed under it in a row: during its imports, 1.6 s after its call, or in turn 0.2 s after its call and during its imports.
+It succeeded each time. The third way is held back for over a minute, as it was before. A task whose nodes all fail within a second of its call is blamed after four, as one with a warm worker always was.

@@ -24,3 +24,7 @@ Not tried: to send a node no more tasks while part of its store waits for second
 ## Tests
 
 `test_dropped_results_do_not_fill_their_node_while_their_owner_fetches_them`, in `tests/bugs/test_core_under_faults.py`.
+
+## Review
+
+It was only read. Any output that waits for a second copy excuses a refusal, however small it is. So a job that keeps making such outputs may take 5 minutes to learn that a node is really full.

@@ -1,4 +1,4 @@
-# R177: The wait for the driver's code uses up a time limit
+# R177: The wait for the driver's code uses up a time limit (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -26,3 +26,11 @@ A limit therefore does not end a task while its driver cannot answer it. The wai
 They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "wait_for_the_drivers_code"` runs those and their controls.
 
 `test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm` used this bug to end its worker. SIGTERM now ends it after the same second, which also leaves its table to its node, and its assertions are unchanged.
+
+## Review
+
+**Open, and a regression:** the node cannot tell which thread has asked. So the clock also stops while a background thread waits for the driver's code and the task itself computes.
+With `timeout=2` and a driver in a native call of 10 s, a task computed for 11 s, where it used to be killed on time. The case is `one_of_its_threads` in `test_review_of_limits_and_rebuilds.py`.
+The fix stays, since a late limit costs less than a sound task that fails. To count the questions of other threads would fail a task that joins such a thread.
+
+The changed test is as strict. Its task was seen to run in the worker that owns the `put`, and to die of SIGTERM, and the `put` is still read. It no longer shows that a limit ends a task whose driver is paused, which this fix gives up.

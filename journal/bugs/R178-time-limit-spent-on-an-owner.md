@@ -22,3 +22,8 @@ The clock stops while the owner of a result that the task waits for has been sil
 ## Tests
 
 They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "finished_values_owner"` runs those and their controls.
+
+## Review
+
+A task with `timeout=4` read a value in a loop that caught every error, while the owner's node was killed or paused for good. With a head, it raised `TaskTimeoutError` after 4 s and 10 s.
+With no head, its worker was killed after 12 s, and the task stayed pending with a provisional `OwnerLostError`. It used to time out at 4 s, but a limit over 8 s already ended in that way. Nothing was mended.

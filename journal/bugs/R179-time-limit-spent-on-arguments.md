@@ -22,3 +22,7 @@ Files and lines are those of db4d1e7c. The cause was read in the code, and not c
 ## Tests
 
 They are in `test_core_fourth_review.py`. `pytest tests/bugs -k "imports_of_a_tasks_arguments"` runs those and their controls.
+
+## Review
+
+An argument whose loading never ends, with `timeout=1`, raised `TaskTimeoutError` after 61 s, as the guide says. Each further try would take as long. Nothing was found.

@@ -21,3 +21,8 @@ A rebuild that has been sent to a node goes on until it ends, since it may have 
 ## Tests
 
 `nobody_wants`, in `tests/bugs/test_owners_under_faults.py`.
+
+## Review
+
+Four random jobs of about 1,000 tasks each ran on real nodes, which were killed or paused over 20 times in each. They had shared histories, two outputs for each task and nested reads.
+Readers timed out or were cancelled, their handles were dropped, and their names or relatives were read at once. Every value was right, no node exited, and the stores emptied. Nothing was found.

@@ -22,3 +22,7 @@ Copies that a damaged disk drops one by one are still not counted. That was only
 ## Tests
 
 `replay_it_once`, in `tests/bugs/test_owners_under_faults.py`.
+
+## Review
+
+[The random jobs of R77's review](R77-unwanted-rebuilds.md#review) paused nodes for 2 s and 4.5 s, so that some came back with no verdict. Their values were right, and the stores emptied. Nothing was found.

@@ -1,4 +1,4 @@
-"""Programs that broke when a long first attempt was interrupted, because its second had raised (R112)."""
+"""Programs that were broken by changes for R112 and R177."""
 
 import pytest
 
@@ -82,3 +82,31 @@ def test_a_pause_does_not_cut_short_a_child_that_has_forbidden_backups(overlappi
     )
     paths = program.succeed().strip()
     assert paths == "paths"
+
+
+@pytest.mark.parametrize("module", [pytest.param("json", id="control"), "imported_late"])
+def test_a_limit_ends_a_busy_task_while_one_of_its_threads_waits_for_the_drivers_code(site, module):
+    site.add_nodes()
+    site.write("home/job/imported_late.py")
+    driver = site.start(f"""
+        import ctypes, threading
+
+        @tenure.remote(timeout=2, max_retries=0)
+        def search(signs):
+            os.mkdir(signs + "/begun")
+            time.sleep(0.5)
+            threading.Thread(target=__import__, args=[{module!r}]).start()
+            end = time.monotonic() + 7
+            while time.monotonic() < end:
+                pass
+            os.mkdir(signs + "/overran")
+
+        found = search.remote(sys.argv[1])
+        while not os.path.exists(sys.argv[1] + "/begun"):
+            time.sleep(0.01)
+        ctypes.PyDLL(None).sleep(9)  # A native call that keeps the interpreter's lock.
+        outcome(lambda: tenure.get(found, timeout=60))
+        report(os.path.exists(sys.argv[1] + "/overran"))
+        """)
+    has_overrun = driver.read()
+    assert not has_overrun
