@@ -1060,3 +1060,14 @@ L25 and `W5-slices` are now strict. On Python 3.12 and 3.13, the 110 cases that 
 
 The cases that only the journal had are in `tests/bugs/test_leftover_cases.py`. Those that no longer show are ordinary tests there. These still have no test: R24, which needs a machine whose clocks all stop,
 K13's last item, two of W9's three, W37's growing dict, W90's crash, W151's subprocess that native code reaps, and the waits and repeats of H1, H30, L2, W4b, T11, T14, K5, S15, W150, P6, L14 and S27.
+
+## The judges of seed 9512500, churn and time limits
+
+Checked by somebody who wrote none of them.
+
+| Judge | Verdict |
+|---|---|
+| The oracle's verdicts (2eb80f12) | Right, and nothing was lost. In the replay, `1.0#38` is named at 1.72 s and released at 1.85 s, and its name is first loaded at 6.49 s. The incarnations of one node share a term, so numbers are enough. Such a verdict now gets the exemptions of any verdict on a live node, and no others, and must now also be fair. |
+| `nor_does_one_that_a_task_submits` | Stricter. It has every run that it had, and the same again with the default `backup`. |
+| `test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm` | [As strict](bugs/R177-time-limit-spent-on-code.md#review). |
+| `although_its_first_hangs[polls-lasts]` | It took 11.8 s at a load of 86, of which 10 s are a timer. It is an open case again, since [its fix was undone](bugs/R112-second-attempt-that-raises.md#outcome). |
