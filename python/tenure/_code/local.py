@@ -116,13 +116,21 @@ def spec_of_replaced(name: str) -> ModuleSpec | None:
     if name not in sys.modules or getattr(spec_of(name), "name", None) == name:
         return None
     spec = PathFinder.find_spec(name)
-    return spec if spec is not None and locations(spec) and may_replace_itself(spec.origin) else None
+    return spec if spec is not None and locations(spec) and has_replaced_itself(name, spec.origin) else None
 
 
-def may_replace_itself(path: str | None) -> bool:
-    """Otherwise it is the program that has changed `sys.modules`, perhaps to keep this very file out."""
-    with contextlib.suppress(OSError), open(path or "", "rb") as file:
-        return re.search(rb"\bmodules\[[^=\n]+\]\s*=(?!=)", file.read()) is not None
+def has_replaced_itself(name: str, path: str | None) -> bool:
+    """Whether the file assigns to its own entry of `sys.modules`, and mentions any module that is there now.
+
+    Otherwise it is the program that has changed the entry, perhaps to keep this very file out.
+    """
+    keys = rf"""__name__|__spec__\.name|["']{re.escape(name)}["']"""
+    patterns = [rf"\bmodules\[\s*({keys})\s*\]\s*=(?!=)"]
+    if (other := spec_of(name)) is not None:
+        patterns.append(rf"\b{re.escape(other.name.rpartition('.')[2])}\b")
+    with contextlib.suppress(OSError), open(path or "", encoding="utf-8", errors="replace") as file:
+        text = file.read()
+        return all(re.search(it, text) for it in patterns)
     return False
 
 

@@ -153,7 +153,7 @@ class Reloads:
             checksum := file_checksum(spec.origin or "")
         ) is None:
             return
-        if spec.name != name and local.may_replace_itself(sent.path):  # It forwards in tasks too.
+        if spec.name != name and local.has_replaced_itself(name, sent.path):  # It forwards in tasks too.
             return
         mentioned = self._mentioned.pop(name, None)
         if checksum == sent.checksum:
