@@ -189,9 +189,12 @@ def _is_value_of(member: enum.Enum, value: object) -> bool:
 
 
 def _is_made_with_slots(cls: type, bases: tuple[object, ...]) -> bool:
-    """Not if they were assigned later, which has no effect. `NamedTuple` adds its own, and refuses others."""
+    """Not if they were assigned later, which has no effect.
+
+    A base that is a function, as `NamedTuple` and its backport are, adds its own and refuses others.
+    """
     own = vars(cls)
-    if "__slots__" not in own or typing.NamedTuple in bases:
+    if "__slots__" not in own or FunctionType in map(type, bases):
         return False
     return type(own.get("__dict__")) is not GetSetDescriptorType or "__dict__" in own["__slots__"]
 
