@@ -9,6 +9,7 @@ nothing that another left in one.
 
 import abc
 import contextlib
+import copyreg
 import enum
 import functools
 import importlib
@@ -340,6 +341,18 @@ def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attr
             cls, "_member_type_", next(it for it in cls.__mro__ if not issubclass(it, enum.Enum))
         )
     return cls
+
+
+def has_own_lookup(kind: Any) -> bool:
+    """Whether it is an enum that goes by value, and whose metaclass may take a value for something else."""
+    if not issubclass(kind, enum.Enum) or type(kind).__call__ is enum.EnumType.__call__:
+        return False
+    is_usual = kind.__reduce_ex__ is enum.Enum.__reduce_ex__ and kind not in copyreg.dispatch_table
+    return is_usual and not cloudpickle._should_pickle_by_reference(kind)
+
+
+def member_with(cls: Any, value: object) -> object:
+    return enum.EnumType.__call__(cls, value)
 
 
 def own_attributes(member: enum.Enum) -> Attributes:

@@ -193,7 +193,7 @@ def _choose_reducer(cls: type) -> Reducer | None:
     is_special = issubclass(cls, BaseException) or _mappings.is_converting(cls) or _circles.is_key(cls)
     is_special = is_special or _subclasses.base_of(cls) is not None or cls.__name__ in MANAGERS
     is_special = is_special or _wrappers.is_derived_descriptor(cls) or name == "numpy.ufunc"
-    is_special = is_special or _main_module.may_be_sentinel(cls)
+    is_special = is_special or _main_module.may_be_sentinel(cls) or _classes.has_own_lookup(cls)
     return _ResultPickler.reduce_as_usual if is_special else None
 
 

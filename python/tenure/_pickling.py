@@ -158,6 +158,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             and (watched := _torch.reduce(obj)) is not NotImplemented
         ):
             return watched
+        if _classes.has_own_lookup(type(obj)):
+            return _classes.member_with, (type(obj), obj._value_)
         if _main_module.may_be_sentinel(type(obj)) and (named := _main_module.reduce_sentinel(obj)):
             return named
         if _wrappers.is_derived_descriptor(type(obj)):
