@@ -34,12 +34,10 @@ def may_be_sentinel(kind: Any) -> bool:
 
 
 def reduce_sentinel(obj: object) -> Any:
-    """A worker cannot look up the name that its `__reduce__` gives. `None` if it has attributes to lose."""
-    if object.__getstate__(obj):
-        return None
+    """A worker cannot look up the name that its `__reduce__` gives. One with attributes would lose them."""
     name = obj.__reduce__()
     is_named = type(name) is str and _sentinels.get((type(obj), name), script_globals().get(name)) is obj
-    return (sentinel, (type(obj), name)) if is_named else name
+    return (sentinel, (type(obj), name)) if is_named and not object.__getstate__(obj) else name
 
 
 def sentinel(kind: type, name: str) -> object:
