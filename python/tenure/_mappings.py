@@ -64,9 +64,9 @@ def _suits_pickle(mapping: Any) -> bool:
     kind = type(mapping)
     if type(kind.__setitem__) is FunctionType or vars(mapping) is mapping:
         return False
-    if isinstance(mapping, OrderedDict | defaultdict) and type(kind.__init__) is FunctionType:
-        return False
-    return not (isinstance(mapping, defaultdict) and object.__getstate__(mapping))
+    if isinstance(mapping, defaultdict) and object.__getstate__(mapping):
+        return True  # Its constructor makes them anew, and a copy of one, such as a sentinel, may not do.
+    return not (isinstance(mapping, OrderedDict | defaultdict) and type(kind.__init__) is FunctionType)
 
 
 def _make(kind: Any, *arguments: object) -> Any:

@@ -1,12 +1,11 @@
 """Instances of the job's own subclasses of built-in types. `_mappings` has those of dicts.
 
 Pickle gives their contents to the class's constructor or `append` again, so one that converts would convert
-twice. And the pickles of decimals, fractions, dates, counters and generators have no attributes.
+twice. And the pickles of decimals, dates and counters have no attributes.
 """
 
 import contextlib
 import copyreg
-import random
 from collections import Counter, deque
 from collections.abc import Callable
 from datetime import tzinfo
@@ -17,8 +16,8 @@ from tenure import _classes, _mappings
 
 _VALUES = bytes, complex, float, int, str, tuple
 _COLLECTIONS = deque, list, set
-_WITHOUT_ATTRIBUTES = {"Counter", "Decimal", "Fraction", "Random", "date", "datetime", "time", "timedelta"}
-_LIBRARIES = {"collections", "datetime", "decimal", "fractions", "random"}
+_WITHOUT_ATTRIBUTES = {"Counter", "Decimal", "date", "datetime", "time", "timedelta"}
+_LIBRARIES = {"collections", "datetime", "decimal"}
 _MIXINS = {"abc", "collections.abc", "typing"}
 _PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
 _HOOKS = {*_PICKLING, "__getinitargs__", "__setstate__"}
@@ -39,8 +38,7 @@ def base_of(kind: type) -> Any:
     written += filter(_is_jobs, bases[bases.index(base) :])
     if any(it not in base.__mro__ and not _is_jobs(it) for it in bases):  # As an enum is.
         return None
-    hooks = _HOOKS | {"getstate", "setstate"} if base is random.Random else _HOOKS
-    if any(hooks & vars(it).keys() for it in written):
+    if any(_HOOKS & vars(it).keys() for it in written):
         return None
     if base.__module__ in _LIBRARIES and base.__name__ in _WITHOUT_ATTRIBUTES:
         return base
@@ -59,8 +57,6 @@ def reduce(value: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:
     items: Any
     if base in _COLLECTIONS:
         items = deque(deque.__iter__(value), value.maxlen) if base is deque else base(base.__iter__(value))
-    elif base is random.Random:
-        items = base.getstate(value)
     else:
         items = dict(dict.items(value)) if base is Counter else None
     if base not in (*_VALUES, frozenset, list, set):
@@ -76,7 +72,7 @@ def _is_no_lock(value: object) -> bool:
 
 
 def _arguments_of(value: Any, base: Any) -> tuple[Any, ...]:
-    if base in (*_COLLECTIONS, *_WITH_ATTRIBUTES, Counter, random.Random):
+    if base in (*_COLLECTIONS, *_WITH_ATTRIBUTES, Counter):
         return ()
     if base is frozenset:
         return (frozenset(frozenset.__iter__(value)),)
@@ -108,9 +104,7 @@ def _set_state(value: Any, state: tuple[dict[str, object], dict[str, object], An
     _mappings.restore_links(value, links)
     if type(items) is deque:
         deque.__init__(value, (), items.maxlen)
-    if isinstance(value, random.Random):
-        random.Random.setstate(value, items)
-    elif items is not None:
+    if items is not None:
         base = type(items)
         base.clear(value)
         (base.extend if base in (deque, list) else base.update)(value, items)

@@ -45,6 +45,7 @@ CASES = {
 
         class Hidden(collections.defaultdict):
             default_factory = "hidden"
+            def __setitem__(self, key, value): super().__setitem__(key, value)
 
         class Limits(types.SimpleNamespace):
             def __init__(self, most):
@@ -54,19 +55,14 @@ CASES = {
             def __init__(self, hours): self.hours = hours
             def utcoffset(self, _): return datetime.timedelta(hours=self.hours)
 
-        class Shocks(random.Random):
-            def __init__(self, seed, size):
-                super().__init__(seed)
-                self.size = size
-
         (hidden := Hidden(int)).unit = "EUR"
         noon = datetime.datetime(2030, 1, 1, 12, tzinfo=Zone(2))
-        VALUE = Constant(5), Lists(), hidden, Limits(3), noon, Shocks(1, 2)
+        VALUE = Constant(5), Lists(), hidden, Limits(3), noon
 
         def show(value):
-            constant, lists, hidden, limits, noon, shocks = value
+            constant, lists, hidden, limits, noon = value
             made = constant.default_factory(), lists.default_factory(), hidden.default_factory, hidden.unit
-            return made, limits.most, noon.isoformat(), shocks.getstate(), shocks.size
+            return made, limits.most, noon.isoformat()
     """,
     "slots": """
         T = typing.TypeVar("T")
