@@ -1,4 +1,4 @@
-# R164: A module that replaces itself in `sys.modules` is sent wrongly, or not at all
+# R164: A module that replaces itself in `sys.modules` is sent wrongly, or not at all (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -31,3 +31,16 @@ A module that the script has made with `types.ModuleType` also lost to a node's 
 ## Cost
 
 The driver looks once on its path for each top-level entry that has no spec of its own.
+
+## Review
+
+Tried: aliases over files with other assignments, forwarders, objects, stubs and later assignments. The cases are in `test_review_of_values.py`.
+
+Mended, a silent regression: the script's own alias lost to a file of that name with any `modules[...] =`, such as a registry of plugins. The file must now assign to its own entry, and mention the module that is there. A file that does both is still taken to have made the alias.
+
+Left open:
+
+- A module that a helper in another file replaces is still copied.
+- A module that the script has made still loses to a node's, if it has only functions or no global holds it.
+- The script assigns to an object that has replaced its module, and an import inside a task's function misses that. On another machine this import used to raise.
+- A regression: a stub of a library that has data makes the tasks' import of that library raise.

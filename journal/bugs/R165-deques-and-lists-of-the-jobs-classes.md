@@ -1,4 +1,4 @@
-# R165: A deque of the job's class loses its generator, and a list's items lose their links
+# R165: A deque of the job's class loses its generator, and a list's items lose their links (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -31,3 +31,9 @@ Deleting the reducer would bring back R148. So `append` is still not called agai
 ## Cost
 
 A deque with another attribute that cannot be pickled raises, as in `pickle`. It used to get its constructor's default.
+
+## Review
+
+Tried: attributes that cannot be pickled, and the rebuild of a set whose items link to it, which is accepted. The cases are in `test_review_of_values.py`.
+
+Left open: an item loses what `append` gave it, such as its position, if its `__getstate__` drops that. And the cost above is a regression: a deque whose constructor makes a queue or a connection used to arrive with a new one.

@@ -1,4 +1,4 @@
-# R166: A script's class with empty `__slots__` gets a `__dict__`
+# R166: A script's class with empty `__slots__` gets a `__dict__` (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -27,3 +27,11 @@ Fixed. The copy is made with `__slots__` whenever the class was. `typing.NamedTu
 ## Cost
 
 An instance of a script's named tuple no longer takes new attributes in a task, as it does not in the script.
+
+## Review
+
+Tried: protocols, named tuples, `attrs`, private and empty slots, and slotted keys and containers. The cases are in `test_review_of_values.py`.
+
+Mended, a regression: each call that used a script's `typing_extensions.NamedTuple` raised, since only `typing`'s was left to add its own slots. Any base that is a function now is.
+
+Left open: the class whose metaclass is a module's.

@@ -1,4 +1,4 @@
-# R167: A script's enum loses its other values, its metaclass and its members' descriptions
+# R167: A script's enum loses its other values, its metaclass and its members' descriptions (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -29,3 +29,11 @@ A global that was a member whose value is a list made an Executor's call raise `
 ## Cost
 
 The metaclass is sent, with the globals that it uses.
+
+## Review
+
+Tried: ten metaclasses, flags, mixed-in types, cached lookups and special attributes. The cases are in `test_review_of_values.py`.
+
+Mended, a silent regression: a member was loaded through its metaclass's `__call__`. If that looks members up by position or by name, a task got another member, or raised. Such a member is now loaded by `EnumType.__call__`.
+
+Left open, a regression: a call raises if the script's metaclass uses a lock or has a `WeakValueDictionary`, since it is now sent. So does a task's, if a member has a lock under a special name.

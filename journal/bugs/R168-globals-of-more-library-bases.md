@@ -1,4 +1,4 @@
-# R168: A global whose class derives from `defaultdict`, `Random` or `Fraction` arrives changed
+# R168: A global whose class derives from `defaultdict`, `Random` or `Fraction` arrives changed (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,7 +16,7 @@ Files and lines are those of db4d1e7c, under `python/tenure`. The cause was read
 
 ## Outcome
 
-Fixed. A `defaultdict` with attributes, and a `defaultdict` or `OrderedDict` with its own `__init__`, go by `_mappings`. The factory is set afterwards, and if the constructor raises, the instance is made without it. `_subclasses` knows `Fraction`, `Random`, `SimpleNamespace` and `tzinfo`.
+Partly undone, as the review says. This was the fix. A `defaultdict` with attributes, and a `defaultdict` or `OrderedDict` with its own `__init__`, go by `_mappings`. The factory is set afterwards, and if the constructor raises, the instance is made without it. `_subclasses` knows `Fraction`, `Random`, `SimpleNamespace` and `tzinfo`.
 
 Where the base's pickle has no attributes, one that has a lock or a random generator is still left to the constructor, as in `pickle`.
 
@@ -27,3 +27,11 @@ Where the base's pickle has no attributes, one that has a lock or a random gener
 ## Cost
 
 Such instances are pickled and loaded by Python code, which is slower and nests less deep.
+
+## Review
+
+The fix made right programs silently wrong, so it was undone for `Random`, `Fraction` and a `defaultdict` that has attributes. Their constructors used to make those attributes anew, and the fix put copies in their place. A module's sentinel was then another object, and a view of the keys no longer followed them. An attribute such as `super().get` raised `RecursionError`. No rule was evident that tells these from an attribute that must be copied.
+
+It stays for `OrderedDict`, `SimpleNamespace` and `tzinfo`, whose pickles have always had their attributes, and for a `defaultdict` with none. Cycles, deep nesting and overridden lookups found nothing there.
+
+Also open: a subclass of `Counter` or `Decimal` loses an attribute that is a random generator. The cases are in `test_review_of_values.py`.

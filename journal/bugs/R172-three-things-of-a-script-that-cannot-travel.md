@@ -25,3 +25,9 @@ Fixed. A subclass of a descriptor goes as its functions and attributes, and a uf
 ## Cost
 
 Two more checks for each object that is pickled through Python code.
+
+## Review
+
+Tried: abstract and class properties, a derived `cached_property`, a `numpy.vectorize` that has been called, singletons and proxies. The cases are in `test_review_of_values.py`.
+
+Mended, a regression: the slots of any script's object with a `__reduce__` were read, so a proxy with an unset slot raised from its `__getattr__`. They are now read only if it goes by a name.
