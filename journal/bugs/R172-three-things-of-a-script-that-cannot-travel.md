@@ -31,3 +31,5 @@ Two more checks for each object that is pickled through Python code.
 Tried: abstract and class properties, a derived `cached_property`, a `numpy.vectorize` that has been called, singletons and proxies. The cases are in `test_review_of_values.py`.
 
 Mended, a regression: the slots of any script's object with a `__reduce__` were read, so a proxy with an unset slot raised from its `__getattr__`. They are now read only if it goes by a name.
+
+Mended, a regression on Python 3.13: a derived `cached_property` that keeps its function under another name raised. From 3.12 such a class is left to `pickle` again.

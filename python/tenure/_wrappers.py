@@ -13,7 +13,9 @@ from tenure._builtin_values import DISPATCH_TABLE
 
 Cached = functools._lru_cache_wrapper
 
-_DESCRIPTORS = classmethod, functools.cached_property, property, staticmethod
+_DESCRIPTORS: tuple[type, ...] = classmethod, property, staticmethod
+if sys.version_info < (3, 12):  # Later ones have no lock, so pickle's way suits them.
+    _DESCRIPTORS += (functools.cached_property,)
 _DISPATCHER: Any = functools.singledispatch(abs)
 _MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs)), "cache_clear"}
 
@@ -83,7 +85,7 @@ def reduce_descriptor(obj: Any) -> Any:
     arguments = [vars(base)[it].__get__(obj) for it in names] or [vars(obj).get("func")]
     state: Any = object.__getstate__(obj)
     attributes, slots = state if type(state) is tuple else (state, {})
-    if base is functools.cached_property and sys.version_info < (3, 12):
+    if base is functools.cached_property:
         attributes = {name: it for name, it in attributes.items() if name != "lock"}
     return _descriptor, (type(obj), base, *arguments), (attributes, slots)
 

@@ -289,3 +289,21 @@ def test_a_proxy_that_pickles_itself_is_not_asked_for_its_slots(outcomes, slots)
         def show(proxy): return type(proxy).__name__
     """)
     assert answers == SAME
+
+
+@pytest.mark.parametrize("name", [pytest.param("func", id="control"), "getter"])
+def test_a_derived_cached_property_may_keep_its_function_under_another_name(outcomes, name):
+    answers = outcomes(f"""
+        import functools
+
+        class lazy(functools.cached_property):
+            def __init__(self, function): self.{name}, self.attrname = function, None
+            def __get__(self, bond, _): return self if bond is None else self.{name}(bond)
+
+        class Bond:
+            rate = lazy(lambda _: 4)
+
+        VALUE = Bond()
+        def show(bond): return bond.rate
+    """)
+    assert answers == SAME
