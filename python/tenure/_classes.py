@@ -9,6 +9,7 @@ nothing that another left in one.
 
 import abc
 import contextlib
+import copyreg
 import enum
 import functools
 import importlib
@@ -190,9 +191,12 @@ def _is_value_of(member: enum.Enum, value: object) -> bool:
 
 
 def _is_made_with_slots(cls: type, bases: tuple[object, ...]) -> bool:
-    """Not if they were assigned later, which has no effect. `NamedTuple` adds its own, and refuses others."""
+    """Not if they were assigned later, which has no effect.
+
+    A base that is a function, as `NamedTuple` and its backport are, adds its own and refuses others.
+    """
     own = vars(cls)
-    if "__slots__" not in own or typing.NamedTuple in bases:
+    if "__slots__" not in own or FunctionType in map(type, bases):
         return False
     return type(own.get("__dict__")) is not GetSetDescriptorType or "__dict__" in own["__slots__"]
 
@@ -338,6 +342,18 @@ def _make_enum_of_attributes(bases: Any, name: str, qualname: str, members: Attr
             cls, "_member_type_", next(it for it in cls.__mro__ if not issubclass(it, enum.Enum))
         )
     return cls
+
+
+def has_own_lookup(kind: Any) -> bool:
+    """Whether it is an enum that goes by value, and whose metaclass may take a value for something else."""
+    if not issubclass(kind, enum.Enum) or type(kind).__call__ is enum.EnumType.__call__:
+        return False
+    is_usual = kind.__reduce_ex__ is enum.Enum.__reduce_ex__ and kind not in copyreg.dispatch_table
+    return is_usual and not cloudpickle._should_pickle_by_reference(kind)
+
+
+def member_with(cls: Any, value: object) -> object:
+    return enum.EnumType.__call__(cls, value)
 
 
 def own_attributes(member: enum.Enum) -> Attributes:
