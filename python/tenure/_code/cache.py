@@ -54,9 +54,8 @@ def forbids_execution(folder: str) -> bool:
 
 
 def is_best_for_execution(root: str) -> bool:
-    """Whether this is the node's usual root, and its memory would not let programs run either."""
-    usual = on_disk() if has_plain_path(on_disk()) else in_memory()
-    return root == usual and forbids_execution(os.path.dirname(in_memory()))
+    """Whether this is the node's own folder, and its memory would not let programs run either."""
+    return root == on_disk() and forbids_execution(os.path.dirname(in_memory()))
 
 
 def _slot_path(root: str, name: str, size_bytes: int) -> str:
