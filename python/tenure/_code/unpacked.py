@@ -10,7 +10,6 @@ import json
 import os
 import re
 import threading
-from typing import NamedTuple
 
 from tenure._code import cache, local, parcels, unsent
 from tenure._code.cache import Slot
@@ -18,23 +17,6 @@ from tenure._code.parcels import Manifest, Parcel
 from tenure._native import Client, checksum, file_checksum
 
 _LIBRARY = re.compile(r"\.so(\.\d+)*$")
-
-
-class _Stamp(NamedTuple):
-    content: tuple[int, int, int]
-    """The inode, the size and the time of modification."""
-    access: tuple[int, int, int, int]
-    """The number of links, the mode, the owner and the group."""
-    changed_ns: int
-
-    @classmethod
-    def of(cls, it: os.stat_result) -> "_Stamp":
-        access = it.st_nlink, it.st_mode, it.st_uid, it.st_gid
-        return cls((it.st_ino, it.st_size, it.st_mtime_ns), access, it.st_ctime_ns)
-
-    def differs_only_in_access(self, other: "_Stamp") -> bool:
-        """A new change time that nothing accounts for may hide an edit, which `cp -p` has undone."""
-        return self.content == other.content and self.access != other.access
 
 
 class Unpacked:
@@ -50,8 +32,8 @@ class Unpacked:
         self._shared: Slot | None = None
         """That of the archive. A slot holds a descriptor for good, so it is made once."""
         self.folder = os.path.join(self.slot.path, "files")
-        self._verified: dict[str, _Stamp] = {}
-        """What each file had when its content was last found right."""
+        self._verified: dict[str, tuple[int, int, int]] = {}
+        """The inode, size and change time that each file had when its content was last found right."""
         self.changed: set[str] = set()
         """The files that have not been right at all times since the caller last cleared this."""
         self.manifest = self._read_manifest() or self._fill()
@@ -178,10 +160,11 @@ class Unpacked:
             return True
         if self.manifest[name][0] == parcels.WITHHELD:
             return os.path.isfile(path)  # A task may have written one of its own, which is an addition.
-        if (before := self._verified.get(name)) == (stamp := _Stamp.of(status)):
+        stamp = status.st_ino, status.st_size, status.st_ctime_ns
+        if (before := self._verified.get(name)) == stamp:
             return True
-        if before is not None and not stamp.differs_only_in_access(before):
-            self.changed.add(name)  # Even if it is right now, since another worker may have repaired it.
+        if before is not None:  # Even if it is right now, since another worker may have repaired it.
+            self.changed.add(name)
         if (file_checksum(path), bool(status.st_mode & 0o100)) != tuple(self.manifest[name]):
             return False
         self._verified[name] = stamp
