@@ -29,3 +29,11 @@ In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_a_tasks_subprocess_has_the_jobs_module_whatever_the_nodes_folder_is_called`
 - `test_a_package_finds_its_data_whatever_the_nodes_folder_is_called`
+
+## Review
+
+The fix made a right program silently wrong. Containers mount `/dev/shm` with `noexec`, and a job's programs went there from a folder that allowed execution. A task that started one through a shell read no output, and gave `[]` for `["5"]`.
+
+Mended: memory that is `noexec` never takes a program or a library, as before [R184](R184-folder-mounted-noexec.md). The cost: such a node runs no task of a job that has an executable file. They move, or fail with the error that asks for another `--dir`.
+
+The test is `test_a_shell_runs_the_jobs_program_though_one_node_has_an_odd_folder_in_a_container`, in `tests/bugs/test_review_of_folders.py`.

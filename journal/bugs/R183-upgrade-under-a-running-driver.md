@@ -29,3 +29,7 @@ In `tests/bugs/test_operations_fourth_review.py`:
 In `tests/bugs/test_folders_and_drains.py`:
 
 - `test_a_running_job_outlasts_the_removal_of_its_drivers_package`
+
+## Review
+
+Nothing was found. On Python 3.11, 3.12 and 3.13, with warnings as errors, these work as before: tasks' errors and their tracebacks, `Executor`, `inspect.getsource`, `pkgutil`, `importlib.resources`, `importlib.reload` and `python -m tenure`. `import tenure` takes 1.2 MB more, and no time that could be measured.

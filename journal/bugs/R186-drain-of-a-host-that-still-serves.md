@@ -36,3 +36,7 @@ In `tests/bugs/test_operations_fourth_review.py`:
 In `tests/bugs/test_folders_and_drains.py`:
 
 - `test_drain_fails_if_its_node_crashes_before_it_is_restarted`
+
+## Review
+
+No sound drain failed by the new checks. Tried: ten busy nodes at once, and a head that was restarted during the drain, or was paused for up to 4 s as the node left. The command does fail if it finds no head at one of its looks, which this fix has not changed.

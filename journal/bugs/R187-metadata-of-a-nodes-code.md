@@ -1,4 +1,4 @@
-# R187: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again
+# R187: a backup by hard links, or a `chmod`, of a node's folder runs its tasks again (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -16,9 +16,7 @@ python/tenure/_code/unpacked.py:159 takes any new change time for a change, even
 
 ## Outcome
 
-Fixed. A new change time is no change if the file's number of links, mode, owner or group accounts for it, and its inode, size, time of modification and content are the same.
-
-To ignore the change time altogether would miss an edit that `cp -p` has undone, which a task may have read. So `touch`, a `chmod` that changes nothing, and a link that is made and removed between two looks still run a task again.
+Open. A fix was tried and reverted. It took a new change time for no change if the file's number of links, mode, owner or group accounted for it.
 
 ## Tests
 
@@ -28,4 +26,11 @@ In `tests/bugs/test_operations_fourth_review.py`:
 
 In `tests/bugs/test_folders_and_drains.py`:
 
-- `test_an_edit_that_is_undone_with_its_time_still_runs_the_task_again`, which guards what was right before
+- `test_an_edit_that_is_undone_with_its_time_still_runs_the_task_again`, which guards what is right
+
+## Review
+
+That fix accepted a wrong answer. A file was edited in place, a task read it, and `cp -p` put it back. If the file also got a hard link or another mode before the task ended, the run counted, and gave 1 for 5.
+A file's status cannot tell that from the link or the `chmod` alone. A fix would have to learn from the kernel's events whether the file was written.
+
+The test is `test_a_task_that_read_an_edit_runs_again_though_that_was_undone_and_the_file_linked_or_closed`, in `tests/bugs/test_review_of_folders.py`.

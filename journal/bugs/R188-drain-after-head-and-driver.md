@@ -30,3 +30,7 @@ In `tests/bugs/test_operations_fourth_review.py`:
 In `tests/bugs/test_folders_and_drains.py`:
 
 - `test_a_node_that_has_a_result_drains_after_a_shutdown_has_ended_its_owner`, which is expected to fail
+
+## Review
+
+Nothing was found. With no head, a node waited for a driver of its machine that was paused for 12 s, and the task ran once. A connection that is reset counts as a refusal here, which was not tried.

@@ -24,3 +24,7 @@ Which log makes way is as docs/observing.md says, and has not changed.
 In `tests/bugs/test_operations_fourth_review.py`:
 
 - `test_logs_has_a_running_jobs_lines_or_says_that_some_are_gone`
+
+## Review
+
+The change was read, and its test was run. Nothing was found.
