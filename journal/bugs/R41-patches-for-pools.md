@@ -116,7 +116,8 @@ If such a patch has one of the script's functions or classes, the inner call rai
 
 The rest stays open:
 
-- **A task that a pool's call submits** still misses those changes (`the_task_of_a_pools_call`). This was found with the fix, and no fix was tried.
+- **A task that a pool's call submits** still misses those changes (`the_task_of_a_pools_call`). This was found with the fix. Passing the same patches on to such tasks was tried, and mended the case.
+  But those of an Executor include generators, so two tasks then drew the same numbers from one that the script had made with no seed. It was not kept.
 - **`set_up_that_runs_on_first_use` and `once_with_no_result`** have no fix: see [the two libraries of W86](W86-effects-that-ran-once.md#outcome).
 - **`plugin_that_came_after_it`** was tried in two ways. To keep a patch's first undoing mended nothing, since the plugin's entry is there by then. To give a late import the registry as its own import had left it mended the case.
   But if one module has imported a plugin and then its reader, and a task imports the two by name, the reader then missed the plugin's entry, with no error. Imports inside another share one record of what they found. That program is right today, so the change was not kept.
