@@ -24,7 +24,7 @@ A neighbour is fixed too. If the script had connected before an import that uses
 
 A late import still sees the worker's changes in these cases:
 - The change is inside a frame, a series, a value of over 64 MiB or one with over 100,000 containers in it, or to a value that is no plain data. Taking the last back would keep dropped files open.
-- The changed module has a list, dict or set with which no import computes, and which has grown by over 10,000 entries, or is too large to be noted and has another length.
+- The changed module has a list, dict or set of over 10,000 entries whose length has changed, and with which no import computes.
 - The program's source removes entries of `sys.modules`, or tests for them. It may be importing a module again so that it sees a change.
 - The worker has other threads, which would see the earlier values meanwhile. Options are then not undone either.
 - A loop over the changed dict or set is making the import, and would lose its place.
@@ -32,7 +32,7 @@ A late import still sees the worker's changes in these cases:
   initializer may be repeating them. An import must see that.
 
 An import also reads the final options of libraries, and a module that was imported before tenure has none of W94.
-The options have a case that is expected to fail: `late_import_after_an_option` in `tests/bugs/test_leftover_cases.py`.
+The long list and the options have cases that are expected to fail: `about and late_import` in `tests/bugs/test_leftover_cases.py`.
 
 Read such a value as `config.RATE` when it is needed, and import tenure first.
 
@@ -73,8 +73,13 @@ A second attack changed a large array, dict and list in the initializer, before 
 Tried. A pool's worker imported all of the caller's modules before the initializer, as a fork has them. `[W96]` passed. But a module that no call needs then emptied the driver's file with a command, with no error
 (`module_that_no_call_needs` in `tests/test_import_guards.py`). That loses results, so it was undone.
 
-One part is fixed. A list of over 10,000 entries that was small enough to be noted was still not taken back. Now it is, unless it has grown by over 10,000 (`late_import_beside_a_long_list`).
-A late import copies it, as it does a shorter one.
-
-Two more were tried. Giving the import the options that the caller had at the pool's first call mended `late_import_after_an_option`. But a module that the caller had imported before it set an option then read the new value,
+Three more were tried. Giving the import the options that the caller had at the pool's first call mended `late_import_after_an_option`. But a module that the caller had imported before it set an option then read the new value,
 with no error, though the initializer had set the old one again. That program is right today. Taking changes back although the program touches `sys.modules` broke "a call imports a module afresh" in `tests/test_changed_modules.py`.
+Taking back a list of over 10,000 entries that is small enough to be noted mended `late_import_beside_a_long_list`, but was reverted after its review.
+
+## Review of the long list
+
+Eighteen programs were compared with the standard pool and with the build before. The fix mended five, and made two silently wrong. In those a call changes both the long list and a frame or a deque beside it, which cannot be taken back.
+The import then had the old list with the new frame, and gave 400 for 300 (`in_step_with_its_frame` in `tests/bugs/test_review_of_leftovers.py`). The frame may be in any module, so no small mend was plainly safe.
+
+A short list beside a deque has the same mismatch, with or without that fix.

@@ -30,7 +30,7 @@ _LARGEST_TABLE_BYTES = 64 << 20
 _MOST_CONTAINERS = 100_000
 """Saving so many takes about as much memory as the largest table."""
 _MOST_ENTRIES = 10_000
-"""A cache to which calls have added more is left as it is, or each import would copy it."""
+"""A cache that calls have filled beyond this is left as it is, or each import would copy it."""
 _IMPORTS_AFRESH = rb"del sys\.modules|sys\.modules\.pop|in sys\.modules"
 """A program that does this may import a module again in order that it sees a change."""
 
@@ -168,9 +168,8 @@ class _LateImports(_modules.Finder):
     def _has_resized_table(self, saved: "_Entries | _Sequence") -> bool:
         """That cannot be taken back, so the rest of its module is not either, or the two would not match."""
         if isinstance(saved, _Variables):
-            return any(len(it) != size for it, size in saved.tables if id(it) not in self._containers)
-        is_large = _is_large(saved.holder) and id(saved.holder) not in self._tables
-        return is_large and len(saved.holder) > saved.count() + _MOST_ENTRIES
+            return any(len(table) != size for table, size in saved.tables if id(table) not in self._tables)
+        return _is_large(saved.holder) and id(saved.holder) not in self._tables
 
     def _used_by(self, importer: str) -> set[str]:
         found, waiting = set(), [importer]
@@ -286,9 +285,6 @@ class _Entries:
         self._ids, self._entries = self.mark(), self._read()
         return self._entries.values()
 
-    def count(self) -> int:
-        return len(self._entries)
-
     def is_changed(self) -> bool:
         return self.mark() != self._ids
 
@@ -373,9 +369,6 @@ class _Sequence:
     def save(self) -> Iterable[object]:
         self._parts = self.holder.copy()
         return self._parts if type(self.holder) is list else ()
-
-    def count(self) -> int:
-        return len(self._parts)
 
     def mark(self) -> object:
         return _mark_of(self.holder)
