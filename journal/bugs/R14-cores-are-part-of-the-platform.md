@@ -42,8 +42,23 @@ It had been skipped for want of Numba.
 Fixed, for Numba. Once a worker has started Numba's threads, all its results are doubted, and so get a second copy (`watch_numba` in `_trust.py`). Numba imports its threading layer only then.
 Nothing is doubted if `NUMBA_NUM_THREADS` is set, which must then be the same on all nodes. Giving workers `NUMBA_NUM_THREADS=1` mended the case too, but made a task's `numba.set_num_threads(2)` raise.
 
-It costs the owner the transfer and the room for each such result, even where all machines are alike. That was not measured. `as_many_cores_as_made_it` now reads Numba's results from their copies,
+It costs the owner the transfer and the room for each such result, even where all machines are alike. [The review](#review-of-the-outcome) measured that. `as_many_cores_as_made_it` now reads Numba's results from their copies,
 so only its scikit-learn cases still test where a rebuild goes.
 
 A library that divides its work by the cores in another way, as scikit-learn does with `n_jobs=-1`, still loses its result when no machine of its kind is left (`divided_by_the_cores`).
 By reading, so does Numba's if its owner had no room for the copy. No fix was tried for those, or for the wait beside an idle node.
+
+## Review of the outcome
+
+It found no bug. Importing Numba, plain `@njit`, `prange` without `parallel=True`, `@vectorize`, and a parallel function that is not yet compiled do not start the threads.
+`--preload numba` is refused, since its import looks for a file in the current directory, and the workers then behave as without it.
+
+Forty results of 10 MB, on one node with two CPUs, three times each, on loopback and a very busy machine (a load of about 100):
+
+| The worker has run | Until all are ready | In the owner's store |
+|---|---|---|
+| Plain `@njit` | 0.1 to 0.7 s | Nothing |
+| `parallel=True` | 3.7 to 5.4 s | All 400 MB |
+| `parallel=True`, with `NUMBA_NUM_THREADS=2` | 0.1 to 0.4 s | Nothing |
+
+So each costs about 0.1 s there, and its whole size. `only_if_it_is_parallel` in `tests/bugs/test_review_of_leftovers.py` checks which results are copied.

@@ -95,3 +95,11 @@ suspended, as after a pause, or is still being asked for its line. So the race i
 
 Fixed, for a `GetTimeoutError` that ends its task. That now counts as a final error (`pack` in `_task_errors.py`), so the worker is retired, and so is that of a parent which reads the error. Each costs the start of a worker.
 `makes_time_out` and `reads_timeout_ends[as_it_is]` fail without it. One that the task catches or wraps still keeps the worker. No new fix was tried for that, or for the rest of [what is left](#what-is-left).
+
+## Review of the outcome
+
+Jobs of 20 tasks that time out, or that catch a child's timeout, were compared with the build before. No result was lost: a retired worker's `put`, its child that had not begun, and a child whose handle it had dropped all came through.
+Pools and workers with a daemon thread kept their process. Each job took 7 to 11 s in place of 1 to 2 s, on a very busy machine, since it started 20 workers in place of one.
+
+One regression is left. A worker that holds a result that was pickled cannot exit, so each such task leaves a process until the job ends: 20, where there had been one
+(`a_timeout_ends_do_not_each` in `tests/bugs/test_review_of_leftovers.py`). It is the leak [above](#what-is-left), with a new trigger. Such a worker could serve on after a final error, as one with a thread does. That was not tried.
