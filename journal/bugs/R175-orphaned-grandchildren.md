@@ -41,3 +41,9 @@ The last one's `within_the_job` shows what is left, and is expected to fail.
 ## Cost
 
 `shutdown` may wait for such descendants as for any repeat, even after a pause of only a second. A job with three levels of tasks costs two small round trips a second between each pair of nodes that have a parent and its child.
+
+## Review
+
+Three levels of tasks ran for 150 s under 49 kills of nodes and workers and pauses of up to 6 s. No value was wrong, no job hung, and every file ended whole.
+
+The cost was measured. After a pause of 1.2 s that restarts nothing, `shutdown` waits 10 s for a grandchild that is still running, where it did not wait before. The mark of a repeat is never taken back. That was left.

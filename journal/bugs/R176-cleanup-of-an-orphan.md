@@ -1,4 +1,4 @@
-# R176: The cleanup of an interrupted orphan spoils a finished file
+# R176: The cleanup of an interrupted orphan spoils a finished file (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -38,3 +38,15 @@ An orphan leaves its temporary files behind, as a crash would. So it does a lock
 A file that is written at chosen offsets, such as SQLite's, always looks overtaken. An orphan's worker that has one open is killed, with its earlier tasks' threads. Its node inherits its results.
 
 The answer to `AwaitLease` now says whether the lease is granted.
+
+## Review
+
+`cancel` was tried during `get`, `put` and submits, with and without a database open, and so were `shutdown` and a driver's exit. None is late, and a cancelled task still cleans up.
+
+Two of the costs are regressions, and take only a crash of the parent's worker. Both are open, in `tests/bugs/test_review_of_orphans.py`.
+
+- `removes_its_partial_output`: a child skips its work if its file is there, and removes that file if it is interrupted. The removal is refused, so the next try returns half a file, with no error.
+  With a lock file that holds a process id, the next try raises `FileExistsError`. A crash of the child itself always did the same, whereas the old bug harmed programs that are safe against any crash. So the fix stays.
+- `outlives_an_orphan`: an earlier task's thread has SQLite open, and the orphan has no file at all. The worker is killed, and the thread's work is lost. That breaks C20.
+
+Counting only the files that the running task has emptied (`_BegunFiles` in `_fencing.py`) would mend the second, but would not see a native writer such as Parquet's. It was not built.

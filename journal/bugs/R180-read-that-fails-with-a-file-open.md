@@ -1,4 +1,4 @@
-# R180: A read that fails behind a cut spoils a finished file
+# R180: A read that fails behind a cut spoils a finished file (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -31,3 +31,10 @@ An exception of the program's own still closes the file. So does the timeout of 
 
 Each such error in a task costs a look at the worker's descriptors. With an overtaken file, which includes an open SQLite database, the error is late while the driver or the submitter is silent.
 After 25 s of the submitter's silence the worker is killed, as for any write, and no retry is used.
+
+## Review
+
+The cost is a regression, which breaks C15, and is open: `times_out_while_its_driver_is_paused` in `tests/bugs/test_review_of_orphans.py`. With SQLite open, a task's `get(timeout=0.5)` took 6 s
+during a pause of 6 s of its driver. No other attempt existed. [R176](R176-cleanup-of-an-orphan.md#review) has a possible mend.
+
+A log that only this worker writes holds nothing up, and the wait did not use up a task's time limit. A `get` that times out costs about 0.1 ms more.

@@ -30,3 +30,9 @@ One long rest was built first, and left CPUs idle in the simulator (seed 3878). 
 ## Cost
 
 After such a fault, a task that really raises runs again every 3 s for as long as that lasts, and its error is that late.
+
+## Review
+
+With no fault, a parent that raises beside its children runs exactly as often as `max_retries` says (`tests/bugs/test_review_of_orphans.py`). A drain adds no run.
+
+The 3 s after a node's loss cover every task that had been sent there, even one that has no children or had not begun. If it raises, it runs twice with `max_retries=0`, and its error is 3 s late. Promise 5 allows that, so it was left.
