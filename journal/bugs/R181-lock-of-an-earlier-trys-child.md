@@ -36,3 +36,6 @@ After such a fault, a task that really raises runs again every 3 s for as long a
 With no fault, a parent that raises beside its children runs exactly as often as `max_retries` says (`tests/bugs/test_review_of_orphans.py`). A drain adds no run.
 
 The 3 s after a node's loss cover every task that had been sent there, even one that has no children or had not begun. If it raises, it runs twice with `max_retries=0`, and its error is 3 s late. Promise 5 allows that, so it was left.
+
+Those 3 s leave one to spare. If the orphan's node is also paused for 1.3 s as the parent's is killed, the orphan keeps its lock past them, and the parent still fails.
+So would `lock_of_an_orphan` on a machine that stalls for that long. It passed on one CPU beside six busy loops.
