@@ -225,3 +225,29 @@ def test_the_method_of_an_argument_finds_numpys_nan_in_a_global(run):
         print(call(lambda it: it.knows_nan(), Cleaner()))
     """)
     assert answers == ["True"]
+
+
+@pytest.mark.parametrize("comment", [pytest.param("", id="control"), pytest.param("# Thread", id="threads")])
+def test_a_module_that_only_a_graph_imports_sees_its_initializer(script, tmp_path, comment):
+    (tmp_path / "config.py").write_text("DESK = None")
+    (tmp_path / "rates.py").write_text("import os\nRATE = os.environ.get('RATE')")
+    program = script(f"""
+        import os, dask, tenure.dask
+        import config  {comment}
+
+        def rate():
+            import rates
+            return rates.RATE
+
+        def initialize():
+            os.environ["RATE"] = "5"
+
+        if __name__ == "__main__":
+            rate()
+            config.DESK = "rates"
+            tenure.init(num_cpus=1, object_store_memory=64 << 20)
+            for scheduler in ("processes", tenure.dask.get):
+                print(dask.delayed(rate)().compute(scheduler=scheduler, initializer=initialize))
+        """)
+    program.succeed()
+    assert program.stdout.split() == ["5", "5"]

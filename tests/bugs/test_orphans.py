@@ -108,6 +108,7 @@ def test_a_grandchild_of_a_crashed_task_finishes_the_file_that_it_has_emptied(st
     assert (driver.folder / "part").read_text() == "whole"
 
 
+@pytest.mark.alone
 def test_an_orphan_removes_no_file_and_an_earlier_tasks_thread_finishes_its_own(site):
     site.add_nodes(1, resources={"root": 1})
     site.add_nodes(1, resources={"work": 1})
@@ -180,6 +181,7 @@ def test_an_attempt_whose_read_times_out_behind_a_cut_leaves_a_finished_file_alo
 
 
 @pytest.mark.parametrize("killed", ["node", "worker"])
+@pytest.mark.alone
 def test_a_task_that_is_killed_does_not_fail_on_the_lock_of_an_orphan_in_native_code(site, killed):
     (node,) = site.add_nodes(1, resources={"root": 1})
     site.add_nodes(1, cpus=2, resources={"work": 10})
