@@ -31,5 +31,4 @@ A function's encoding has one more field, so the protocol's number has changed.
 
 Somebody who did not write it compared 52 graphs with the script's classes, functions and initializers on both builds. Four answers differ, and each new one is that of one process.
 
-That test of Dask used to fail if it was the first in its process. Its file has threads, and a function there had `import rates`, so a worker imported that module before the initializer whenever pytest's own modules had a patch
-(`_imported_by_threads`). That was [a bug](R193-threads-and-a-graphs-initializer.md). The test now names its module by `__import__`, and its assertion is unchanged.
+That test of Dask used to fail if it was the first in its process. The cause was [another bug](R193-threads-and-a-graphs-initializer.md), and the test is unchanged.
