@@ -696,3 +696,37 @@ Only the 16 failing seeds were run before, so seeds that fail there alone were n
 | 9555014 | A driver is declared dead while it is paused. A node's full disk refuses a value of one of that job's killed workers, which is rebuilt when the driver is back. The oracle allows that only if the owner's own node had the verdict. That the value was dropped then is inferred. |
 
 The last three look like gaps in the oracle, and still fail, since to close them would loosen it. The 40,000 seeds above were run again with the fixes to R77, R78, R112 and R124. The same ones fail, but for 9512500.
+
+## The check, the audit, the fault scenarios, the soak and new seeds at a492a830
+
+These are all the runs, by somebody who wrote none of the changes. No judge was changed. They shared 20 cores of a machine with a load of 32 to 109. **No read gave a wrong value, and no result was found lost.** "Before" is db4d1e7c.
+
+| Run | Seed | Result |
+|---|---|---|
+| `check.py --jobs 5`: 18 of the 20 themes | 62741 | Clean. B1 held in 871,682 cases in all 20. |
+| `programs` | 62741 | **B10 and F2, once** (1). |
+| `sick` | 62741 | **D4, twice** (2). |
+| Those two, before | 62741 | Clean. A seed does not fix the timing, so one run does not show a regression, or rule one out. |
+| `audit.py` | 62742 | **Failed, with 11 findings** in 3,906 reads (3). |
+| `audit.py`, before | 62742 | Failed, with 35 findings of the same kind. |
+| `faults/run.py --jobs 3` | 62743 | All 40 passed. |
+| `tests/soak.py --seconds 600` | | Passed. |
+| `tenure-sim run --seeds 10000` | From 9610000 | **2 failed.** Both fail before. |
+| `tenure-sim run --seeds 10000 --doubts` | From 9640000 | **6 failed.** All fail before. |
+
+1. A task wrote its file and returned 0.4 s before its node went deaf for 5 s. The driver read the value when that ended, and a rebuild on a new worker opened the file again 0.6 s later. The file ended whole.
+   That fits [K50](bugs/K50-repeat-after-a-stall.md): a rebuild that has been sent [is not called off](bugs/R77-unwanted-rebuilds.md).
+2. Two tasks waited 7.5 s, while the head was cut off and one of their job's three nodes was sick. The job had run nothing on the idle node for over 10 s. That this is `NodeNotAllocated` is inferred.
+3. **A gap in the audit's judge.** Each is a provisional `OwnerLostError`, for a pending task that needed a value of a driver that had been cut off for over 8 s with no head. The guarantees allow that (`GaveUpWithoutHead`), but
+   `may_give_up` excuses only a read of that driver's own handles. None of the seven tasks was read after the cut, so the record does not show that they recovered.
+
+Only the eight failing seeds were run before. Those above 9640000 need `--doubts`.
+
+| Seeds | Broke | What is known |
+|---|---|---|
+| 9614066 | `Progress` | **The core spins**, for two million steps, while the driver's node is cut off. A profile shows `locate`, `on_located`, `fail` and `stalling::show`, and the trace has no message for them, so it is probably between that node's own tables. The cause was not found. |
+| 9640958 | `ErrorsHaveCause` | A rebuild differed on another platform, and a read had a provisional `UnlikePlatform`. The node that made the value was draining, and the oracle wants it declared dead. |
+| 9642964 | `NoFalseDeath` | A worker was killed as its task first submitted, while another attempt was still fetching. That it was a backup, which `allows_submit` kills, is inferred. |
+| 9649359 | `ErrorsHaveCause` | Four nodes crash under one task, as in [L8](bugs/L8-innocent-tasks.md). |
+| 9610166 | `NoNeedlessRebuild` | A node rebuilds for a killed worker's table as a driver returns from a pause and a verdict, much as in 9415076. Not traced further. |
+| 9641843, 9646936, 9648464 | `NoStarvation` | Waits of 5 to 13 s. Not traced. |

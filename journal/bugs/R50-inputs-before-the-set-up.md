@@ -33,3 +33,11 @@ Somebody who did not write it compared 52 graphs with the script's classes, func
 
 That test of Dask used to fail if it was the first in its process. Its file has threads, and a function there had `import rates`, so a worker imported that module before the initializer whenever pytest's own modules had a patch
 (`_imported_by_threads`). That gives what Dask's processes give. The test now names its module by `__import__`, and its assertion is unchanged.
+
+### Verdict on that change to the test
+
+By somebody who did not write it, at a492a830. **It is as strict about R50.** Run alone, the new form fails at e9aff426 with `None == '5'`, and passes at db4d1e7c and a492a830. The old form fails alone on all three, so it could not tell them apart.
+
+**But the old form showed a real difference, which this test no longer does.** `None` is what Dask's processes give only if they are forked. By default they are spawned, and give `"5"`.
+A plain script gets `None` from tenure, with no warning, if it has the word `Thread`, even in a comment, an indented `import rates`, and a change to another of its modules. Without the word, or without the change, it gets `"5"`.
+That is so at db4d1e7c too. It is open, and has no test or row of its own.
