@@ -75,3 +75,6 @@ No wrong answer was found. A task's write now raises for a private anonymous `mm
 As before the fix, the driver crashes if it pickles another function while a module has a map that is closed, or whose file has been emptied.
 
 Reading a map's numbers at each call crashed a driver that had emptied its file. They are now read only while the file is long enough (`emptied_the_file`).
+
+A later review found that this guard missed a map with an offset and one from `numpy.frombuffer`, so the driver still crashed. It also hid writes to a view of the part that was left.
+Mended: the kernel now reads the array's last byte first, which fails with no signal (`cut_the_file_of_a_map_short` and `part_of_a_map_that_is_left` in `tests/bugs/test_review_of_graph_imports.py`).

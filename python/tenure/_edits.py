@@ -6,9 +6,11 @@ An original that can be changed in place at a sure address gets an *edit*. Any o
 
 import contextlib
 import copyreg
+import errno
 import functools
 import gc
 import operator
+import os
 import sys
 import threading
 import time
@@ -414,13 +416,24 @@ def _numbers_of(value: Any) -> object:
 
 def _mapped_numbers_of(array: Any) -> object:
     """`None` once its map is closed or its file has been cut short, since to read it would then crash."""
-    memory = array
+    memory, numpy = array, sys.modules["numpy"]
     while getattr(memory, "base", None) is not None:
         memory = memory.base
-    is_closed = getattr(memory, "closed", False)
-    with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):  # It has no file.
-        is_closed = is_closed or memory.size() < len(memory)
-    return None if is_closed else _numbers_of(sys.modules["numpy"].ascontiguousarray(array))
+    if getattr(memory, "closed", False) or array.dtype.hasobject or _is_cut_short(numpy.asarray(array)):
+        return None
+    return _numbers_of(numpy.ascontiguousarray(array))
+
+
+def _is_cut_short(array: Any) -> bool:
+    """A map does not tell its offset, so the kernel reads its last byte, which fails with no signal."""
+    corner = array[(*(slice(-1, None) if it > 0 else slice(1) for it in array.strides), ...)]
+    try:
+        reader, writer = os.pipe()
+        with open(reader, "rb", 0), open(writer, "wb", 0) as pipe:
+            pipe.write(corner.reshape(-1).view("u1")[-1:])
+    except OSError as error:
+        return error.errno == errno.EFAULT
+    return False
 
 
 def _plain_holders_in(value: object, state: State) -> list[object] | None:
