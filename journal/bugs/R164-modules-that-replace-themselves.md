@@ -44,3 +44,5 @@ Left open:
 - A module that the script has made still loses to a node's, if it has only functions or no global holds it.
 - The script assigns to an object that has replaced its module, and an import inside a task's function misses that. On another machine this import used to raise.
 - A regression: a stub of a library that has data makes the tasks' import of that library raise.
+
+A later review of the mend found no regression. A forwarder is still copied, as before the fix, if it names its entry by a variable, uses `sys.modules.update`, or does not mention its target's name.

@@ -37,3 +37,5 @@ Tried: ten metaclasses, flags, mixed-in types, cached lookups and special attrib
 Mended, a silent regression: a member was loaded through its metaclass's `__call__`. If that looks members up by position or by name, a task got another member, or raised. Such a member is now loaded by `EnumType.__call__`.
 
 Left open, a regression: a call raises if the script's metaclass uses a lock or has a `WeakValueDictionary`, since it is now sent. So does a task's, if a member has a lock under a special name.
+
+A later review of the mend found no regression with flags, or with `None`, lists and tuples as values. A member whose value is `object()` or NaN raises in a task, as before the fix.

@@ -69,3 +69,5 @@ Two regressions were found and mended. The cases are in `tests/bugs/test_review_
 - A thread that a hook of `threading._register_atexit` stops was waited for before that hook ran, so the drain never ended (`thread_that_the_exit_stops`). Only the executors' hooks now run last.
 
 Nothing was found on Python 3.11, 3.12.1 or 3.13.0 with open pools of threads or processes, loky, Dask or an Executor, nor with threads that join the main one and then fork or `put`.
+
+A later review found nothing with timers, a thread that an executor's call starts, or hooks that join a thread or submit to an executor (`tests/bugs/test_review_of_graph_imports.py`). After a hook that raises, threads are not waited for, as in a script.
