@@ -189,13 +189,13 @@ def test_a_graphs_worker_goes_although_its_task_has_left_threads(local):
 
 def test_an_input_is_loaded_only_after_the_initializer_has_run(project, pair):
     """Loading it imports its module, which must see the worker as the calls do."""
-    project.write({"rates.py": "import os\nRATE = os.environ.get('RATE')\nclass Trade: pass"})
-    import rates
+    source = "import os\nRATE = os.environ.get('RATE')\nclass Trade: pass"
+    project.write({"late_rates.py": source})
+    # This file has threads, so a module that its functions name in a statement may be loaded ahead of time.
+    rates = __import__("late_rates")
 
     def price(trade):
-        import rates
-
-        return rates.RATE
+        return __import__("late_rates").RATE
 
     def initialize():
         os.environ["RATE"] = "5"

@@ -47,8 +47,6 @@ class Inheritance(NamedTuple):
     """The modules that are not imported for the sake of a patch, as one whose import has used a pool."""
     first: list[str]
     """To import at once. A plugin may also have set up a library, which no patch shows."""
-    then: list[str]
-    """To import before any call has threads. A process that is spawned would have run its initializer."""
     parts: list[Packed | None]
     """What the patches refer to, and is packed as a call is. So the script's functions share their globals
     with the calls, and a copy of shared memory is read-only. Those of an outer pool come first, as `None`."""
@@ -84,16 +82,14 @@ def of_this_process(
     if not (final or earlier or contexts or subclasses or plugins):
         return None
     bases = {base.__module__ for kind in subclasses for base in kind.__bases__} & records.keys()
-    threaded = {*earlier, *contexts} & _imported_by_threads(records)
-    at_once = plugins | _modules.with_dependents(bases) | (threaded if is_fork else set())
+    at_once = (
+        plugins | _modules.with_dependents(bases) | ({*earlier, *contexts} & _imported_by_threads(records))
+    )
     spared = [name for name, record in records.items() if record.is_program]
     first = [name for name in records if name in at_once and name not in spared]
-    then = [name for name in records if name in threaded - at_once and name not in spared]
     spared += sorted(_patching.spared)
     packed = [pack(it) for it in subclasses if it.__module__ == "__main__"]
-    return Inheritance(
-        final, earlier, contexts, spared, first, then, [*(None for _ in _parts), *parts], packed
-    )
+    return Inheritance(final, earlier, contexts, spared, first, [*(None for _ in _parts), *parts], packed)
 
 
 @_pickling.despite_threads
@@ -216,9 +212,6 @@ _subclasses_kept: list[object] = []
 """A base refers to its subclasses only weakly."""
 
 
-_before_the_first_call: list[str] = []
-
-
 def enter(inheritance: Inheritance) -> None:
     """From now on, imports are as the caller's were."""
     _parts.extend(it and (it[0], functools.cache(it[1])) for it in inheritance.parts)
@@ -228,20 +221,10 @@ def enter(inheritance: Inheritance) -> None:
 
 
 def make_the_first_imports(inheritance: Inheritance) -> None:
-    _import(inheritance.first)
-    _subclasses_kept.extend(_load(*it) for it in inheritance.subclasses)
-    _before_the_first_call.extend(inheritance.then)
-
-
-def make_the_other_imports() -> None:
-    while _before_the_first_call:
-        _import([_before_the_first_call.pop(0)])
-
-
-def _import(names: list[str]) -> None:
-    for name in names:
+    for name in inheritance.first:
         with contextlib.suppress(Exception, SystemExit):  # Then no call can use it either.
             importlib.import_module(name)
+    _subclasses_kept.extend(_load(*it) for it in inheritance.subclasses)
 
 
 @functools.cache

@@ -295,7 +295,6 @@ def prepare(start: Start, state: State | None, watch: _Watch = contextlib.nullco
         _started = start._replace(load_initializer=None, load_inheritance=None)
     if start.load_initializer is not None and _initializer is None:
         _initialize(watch, *start.load_initializer())
-    _inheritance.make_the_other_imports()
     if state is not None:
         _script_copy.current.update(state)
         _script_copy.current.has_run_code = True
