@@ -1,4 +1,4 @@
-# R182: a colon or a bracket in a node's folder changes answers
+# R182: a colon or a bracket in a node's folder changes answers (open)
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -37,3 +37,11 @@ The fix made a right program silently wrong. Containers mount `/dev/shm` with `n
 Mended: memory that is `noexec` never takes a program or a library, as before [R184](R184-folder-mounted-noexec.md). The cost: such a node runs no task of a job that has an executable file. They move, or fail with the error that asks for another `--dir`.
 
 The test is `test_a_shell_runs_the_jobs_program_though_one_node_has_an_odd_folder_in_a_container`, in `tests/bugs/test_review_of_folders.py`.
+
+## Review of the mend
+
+It looked only at the files that were sent. A task that made a program beside its package, and started it through a shell, still gave `[]` for `["5"]`.
+
+So the fix is reverted for a node whose memory is `noexec` or missing: it keeps files in its own folder, whatever the name. The bug is open there, and the mend's cost is gone. To refuse both places would fail every job on such a node.
+
+The tests are `program_that_its_task_has_made` and `finds_its_data_in_an_odd_folder`, which is open, in `tests/bugs/test_review_of_graph_imports.py`.

@@ -1,6 +1,8 @@
-"""The review of R193, and of the reviews' mends of W42 and R59."""
+"""The review of R193, and of the reviews' mends of W42, R59 and R182."""
 
 import pytest
+
+from .test_review_of_folders import restart_on
 
 EFFECTS = {
     "environment": ("os.environ['RATE'] = {!r}", "os.environ['RATE']"),
@@ -111,3 +113,37 @@ def test_a_drain_waits_for_a_threads_write(site, ending):
     node.process.terminate()
     node.process.wait(60)
     assert (site.root / "written").exists()
+
+
+@pytest.mark.parametrize("name", ["run-20:15", "run-20-15"], ids=["colon", "control"])
+def test_a_shell_runs_a_program_that_its_task_has_made_in_an_odd_folder_in_a_container(site, name):
+    """Containers mount `/dev/shm` with `noexec`. The node's own folder allows execution."""
+    site.write(
+        "home/job/book/__init__.py",
+        """
+        import os, pathlib
+
+        def rates():
+            tool = pathlib.Path(__file__).with_name("tool")
+            tool.write_text("echo 5")
+            tool.chmod(0o755)
+            return os.popen(f"{tool} --all").read().split()
+        """,
+    )
+    [node] = site.add_nodes()
+    restart_on(site, node, {"/dev/shm": "noexec"}, dir=site.cluster.folder / name)
+    outcome = site.start("import book; report(run(book.rates))").read()
+    assert outcome == ["5"]
+
+
+@pytest.mark.parametrize("name", ["pbs.4711[3]", "pbs.4711"], ids=["bracket", "control"])
+def test_a_package_finds_its_data_in_an_odd_folder_in_a_container(site, name):
+    site.write("home/job/book/prices.csv", "42")
+    site.write(
+        "home/job/book/__init__.py",
+        "import glob, os\ndef count(): return len(glob.glob(os.path.dirname(__file__) + '/*.csv'))",
+    )
+    [node] = site.add_nodes()
+    restart_on(site, node, {"/dev/shm": "noexec"}, dir=site.cluster.folder / name)
+    outcome = site.start("import book; report(run(book.count))").read()
+    assert outcome == 1

@@ -76,7 +76,7 @@ class Guard:
         name = f"{parcel.digest}_{kind.__name__}_{self._job_key}"
 
         def unpack(root: str) -> Copy:
-            if not cache.has_plain_path(root):
+            if not (cache.has_plain_path(root) or cache.is_best_for_execution(root)):
                 raise OSError(errno.EINVAL, "its path has one of `:*?[`, so give the node another --dir")
             return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))
 
