@@ -32,3 +32,4 @@ A function's encoding has one more field, so the protocol's number has changed.
 Somebody who did not write it compared 52 graphs with the script's classes, functions and initializers on both builds. Four answers differ, and each new one is that of one process.
 
 That test of Dask used to fail if it was the first in its process. The cause was [another bug](R193-threads-and-a-graphs-initializer.md), which is open and has its own case. The test now names its module by `__import__`, and its assertion is unchanged.
+Somebody else found it as strict: it fails at e9aff426, and passes with the fix.
