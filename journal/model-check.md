@@ -100,3 +100,10 @@ Now it must end a hold or kill a worker, and an early leap counts as a fault.
 - States that differ only in a hash map's order are explored in one of those orders. The counts have been the
   same on every repeat.
 - Property 5 is about states with no way on. A run that circled for ever would not be noticed.
+
+## At db4d1e7c
+
+18 of the 25 runs passed, with 314 million states, on four to six cores of a busy machine. No message has changed since. The states are now about 15 to 110 times as many as in the table above.
+
+The other seven did not finish, and had broken no property by then. `crash,haste arguments` was stopped at 62 GB. Both `four-roles`, `silence third-party` and `silence nested` reached a limit of 22 GB or 7 minutes.
+`crash,haste input` was stopped for lack of time, and `crash,haste value` was not begun. The planted bugs were not run.
