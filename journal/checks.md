@@ -697,7 +697,7 @@ Only the 16 failing seeds were run before, so seeds that fail there alone were n
 
 The last three look like gaps in the oracle, and still fail, since to close them would loosen it. The 40,000 seeds above were run again with the fixes to R77, R78, R112 and R124. The same ones fail, but for 9512500.
 
-## The check, the audit, the fault scenarios, the soak and new seeds at a492a830
+## The check, the audit, the fault scenarios, the soak and new seeds at 5caa5537
 
 These are all the runs, by somebody who wrote none of the changes. No judge was changed. They shared 20 cores of a machine with a load of 32 to 109. **No read gave a wrong value, and no result was found lost.** "Before" is db4d1e7c.
 

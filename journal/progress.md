@@ -55,7 +55,7 @@ Each fix since db4d1e7c was attacked by somebody who had not written it, and eve
 The test for mirrors has not been seen to fail. A last reviewer attacked the mends to R59, R164, R167, R182 and W42. Nobody has attacked that reviewer's own mends to R182 and W42, nor those to R157, R166, R172 and W304.
 Of the earlier work, the reviewers' mends at ecb877d5 have had only the three testers.
 
-[The last check](checks.md) was at a492a830, before the last reviews' mends and undoings, none of which changes the core but for R112's. It gave no wrong value and lost no result. All 40 fault scenarios and the soak passed.
+[The last check](checks.md) was at 5caa5537, before the last reviews' mends and undoings, none of which changes the core but for R112's. It gave no wrong value and lost no result. All 40 fault scenarios and the soak passed.
 But 2 of the check's 20 themes were not clean, the audit failed on errors that the guarantees allow, and 8 of 20,000 new seeds failed, as they do at db4d1e7c.
 Seed 9512500 lost nothing: its oracle was wrong. The other failing seeds are in the checks, and have no case of their own. Nor have 13697, 700183, 702825, 703417, 7701807, 8201978 and 9415076, and with `--doubts` 3945, 4556, 6001, 7330503,
 7331179, 7331492, 8100966, 8102777, 8103824, 8103888, 8105432, 8106497, 8107798 and 9431023.

@@ -1,6 +1,6 @@
 # R194: a stalled task keeps its node's core busy (open)
 
-Found by [the check at a492a830](../checks.md), in the simulator's seed 9614066. It is at db4d1e7c too.
+Found by [the check at 5caa5537](../checks.md), in the simulator's seed 9614066. It is at db4d1e7c too.
 
 ## How it showed
 
