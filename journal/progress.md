@@ -1,9 +1,9 @@
 # Progress on the bugs from R1 on
 
-There are 194. R1 to R74 were found in a review of e9aff426, R75 to R137 by later testers and reviewers, and R138 to R163 at 2abdb65e. At db4d1e7c, three more testers found R164 to R174 in the clients,
-R175 to R181 in the core, and R182 to R189 in the operator's tools. Leads gave R190 to R192, and the last check R193 and R194. What the reviewers of a fix found is under that bug's id.
+There are 195. R1 to R74 were found in a review of e9aff426, R75 to R137 by later testers and reviewers, and R138 to R163 at 2abdb65e. At db4d1e7c, three more testers found R164 to R174 in the clients,
+R175 to R181 in the core, and R182 to R189 in the operator's tools. Leads gave R190 to R192, and the last checks R193 to R195. What the reviewers of a fix found is under that bug's id.
 
-**132 are fixed, and 62 are open**, most of them in part. Each has a page in [bugs](bugs). [The README](../README.md#known-issues) lists the open ones beside 104 older bugs, and says of each case whether a fix was tried.
+**133 are fixed, and 62 are open**, most of them in part. Each has a page in [bugs](bugs). [The README](../README.md#known-issues) lists the open ones beside 104 older bugs, and says of each case whether a fix was tried.
 The older ones were 95, and are more because cases that only the journal had now have rows.
 
 | By its worst case | From R1 on | Older |
@@ -23,7 +23,7 @@ The goal was 10. `python/tenure` has about 26,400 lines, for 19,800 at e9aff426.
 
 | | Bugs |
 |---|---|
-| Fixed | R17, R45, R59, R77, R78, R114, R170 to R172, R174, R178, R179, R183, R186, R189, R192 and W305. The fault scenarios `poison_task` and `task_stalls_its_machine` pass again. |
+| Fixed | R17, R45, R59, R77, R78, R114, R170 to R172, R174, R178, R179, R183, R186, R189, R192, R195 and W305. The fault scenarios `poison_task` and `task_stalls_its_machine` pass again. |
 | The reported case is fixed, and a narrower one or a regression is open | R14, R18, R41, R68, R102, R115, R124, R151, R157, R164 to R167, R169, R175 to R177, R180 to R182, R184, R188, R190, W42, W154, W256 and W304 |
 | Fixed, and undone in whole or in part since a reviewer showed new wrong answers | R112, R142 to R144, R168, R187, R193, W91, W96, W134, W141, W229, W232 and W300 |
 | Shown to have no fix, by a pair of programs | W38, W82, W86, W106, W224, W258, and R41's set-ups |
@@ -52,7 +52,7 @@ These are the new errors and delays: R18 (a process for each timeout), R112, R16
 ## What was checked
 
 Each fix since db4d1e7c was attacked by somebody who had not written it, and every reviewer found regressions. R68's timer, R189 and the two small fixes for mirrors and leases were only read, and the fix for leases has no test.
-The test for mirrors has not been seen to fail. A last reviewer attacked the mends to R59, R164, R167, R182 and W42. Nobody has attacked that reviewer's own mends to R182 and W42, nor those to R157, R166, R172 and W304.
+The test for mirrors has not been seen to fail. A last reviewer attacked the mends to R59, R164, R167, R182 and W42. Nobody has attacked that reviewer's own mends to R182 and W42, nor those to R157, R166, R172 and W304, nor R195's fix.
 Of the earlier work, the reviewers' mends at ecb877d5 have had only the three testers.
 
 [The last check](checks.md) was at 5caa5537, before the last reviews' mends and undoings, none of which changes the core but for R112's. It gave no wrong value and lost no result. All 40 fault scenarios and the soak passed.

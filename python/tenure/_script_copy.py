@@ -182,7 +182,7 @@ class Copy:
         return id(obj) in self._ids_of_holders
 
     def pieces(self) -> dict[int, _Piece]:
-        return dict(self._pieces)
+        return dict(self._pieces.items())  # Not by their keys, since one may be collected meanwhile.
 
     def variables(self) -> Iterator[tuple[int, str, object]]:
         """Holder, name and value. They include those that only this worker has."""
