@@ -154,3 +154,18 @@ This adds the patches for pools, the mirrors, and the other fixes up to R163. Th
 
 **Empty tasks run at 41% of their rate**, by the medians. Which fix costs what was not measured. A call takes 3% longer, and the main job's median is 1% lower, within its range.
 Nothing spills in these benchmarks, so they do not show what [a mirror](bugs/K40-put-on-a-damaged-disk.md) costs.
+
+## At 41db718b, against e9aff426 (seed 10)
+
+This adds the fixes up to R195. The host kept the machine waiting for 2 to 21 CPU seconds in each run.
+
+| | e9aff426 | 41db718b |
+|---|---|---|
+| `nightly`: million tasks an hour | 25.7, 27.4, 27.3 | 26.8, 27.6, 29.6 |
+| the same, as a share of the limit | 0.82, 0.84, 0.82 | 0.82, 0.84, 0.84 |
+| `tasks`: thousand a second | 65, 72, 64 | 27, 35, 33 |
+| `latency` p50, ms | 0.45, 0.39, 0.36 | 0.53, 0.46, 0.42 |
+| `latency` p99, ms | 0.80, 0.75, 0.65 | 1.02, 0.82, 0.76 |
+
+**Empty tasks run at 50% of their rate**, by the medians, and a call takes 17% longer. The main job has the same share of its limit.
+These benchmarks do not show the costs of [Numba's second copies](bugs/R14-cores-are-part-of-the-platform.md) or of [tasks that move](bugs/R169-a-task-that-moves.md).
