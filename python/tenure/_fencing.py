@@ -9,6 +9,7 @@ import stat
 from collections.abc import Callable
 from typing import Any
 
+from tenure._api.drafts import is_draft
 from tenure._native import Worker, add_audit_hook
 
 _STARTS = ("os.fork", "os.posix_spawn", "os.system", "subprocess.Popen")
@@ -19,7 +20,7 @@ def install(await_lease: Callable[[], None]) -> None:
 
     def on_audit_event(event: str, args: tuple[Any, ...]) -> None:
         is_reopened = event == "open" and begun.note_open(args[0], args[2])
-        if is_reopened or event in _STARTS or _destroys_data(event, args):
+        if event in _STARTS or ((is_reopened or _destroys_data(event, args)) and not is_draft(args[0])):
             await_lease()
 
     add_audit_hook([*_STARTS, "open", "os.remove", "os.truncate"], on_audit_event)
