@@ -7,9 +7,6 @@ PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
 LOCK := requirements-dev.txt
 
 OTHER_PYTHONS ?= 3.12 3.13
-# These rely on bytecode, on the collector, or on the insides of the standard library.
-BY_VERSION := changed_modules exception_values files_of_imports module_state one_process patches pool_patches \
-	script_classes script_pickles sent_state watch
 
 SEEDS ?= 4000
 CHAOS_SEED ?= 1
@@ -24,7 +21,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 
 # Fault tests measure promised time limits, so nothing may run beside them.
 .NOTPARALLEL:
-.PHONY: help install demo test lint test-rust test-sim test-python test-versions test-bugs test-acceptance \
+.PHONY: help install demo test lint test-rust test-sim test-python test-versions test-acceptance \
 	test-marks test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
@@ -35,7 +32,7 @@ install: $(VENV)/.tenure ## Build the wheel, and install it in the virtual envir
 demo: install ## Run a value-at-risk job on a local cluster, and kill a node under it
 	$(BIN)/python examples/value_at_risk.py
 
-test: lint test-rust test-sim test-python test-versions test-bugs test-acceptance ## Everything that CI runs
+test: lint test-rust test-sim test-python test-versions test-acceptance ## Everything that CI runs
 
 lint: install $(VENV)/.tools ## Formatters, linters and type checks
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -56,8 +53,8 @@ test-sim: ## The core in the simulator, for SEEDS seeds
 	cargo run --locked --release --package tenure-sim -- run --seeds $(SEEDS)
 
 test-python: install $(VENV)/.tools ## The contract, against real processes
-	$(BIN)/pytest --ignore=tests/bugs -m "not alone and not saturation" --numprocesses=$$(nproc) --maxprocesses=16
-	$(BIN)/pytest --ignore=tests/bugs -m alone
+	$(BIN)/pytest -m "not alone and not saturation" --numprocesses=$$(nproc) --maxprocesses=16
+	$(BIN)/pytest -m alone
 
 test-versions: install ## The tests that depend on Python's version, on each of OTHER_PYTHONS that is installed
 	@for version in $(OTHER_PYTHONS); do \
@@ -66,12 +63,8 @@ test-versions: install ## The tests that depend on Python's version, on each of 
 		$$python -m venv $(VENV)/python$$version && \
 		$$bin/pip --quiet --disable-pip-version-check install --requirement $(LOCK) && \
 		$$bin/pip --quiet --disable-pip-version-check install --force-reinstall --no-deps $(VENV)/wheel/*.whl && \
-		$$bin/pytest $(BY_VERSION:%=tests/test_%.py) -m "not alone" --numprocesses=$$(nproc) --maxprocesses=16 || exit; \
+		$$bin/pytest -m "by_version and not alone" --numprocesses=$$(nproc) --maxprocesses=16 || exit; \
 	done
-
-test-bugs: install $(VENV)/.tools ## The reproduced bugs, fixed and open. They are heavy, so few run at once (needs root)
-	$(BIN)/pytest tests/bugs -m "not alone" --numprocesses=$(JOBS)
-	$(BIN)/pytest tests/bugs -m alone
 
 test-acceptance: install $(VENV)/.tools ## The 34 fault scenarios, and one short chaos run (needs root)
 	$(BIN)/python acceptance/history_selftest.py

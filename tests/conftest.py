@@ -7,11 +7,13 @@ import os
 import secrets
 import signal
 import sys
+import tempfile
 from pathlib import Path
 from unittest import mock
 
 import psutil
 import pytest
+from harness import sandbox
 
 pytest.register_assert_rewrite("support")
 
@@ -39,7 +41,7 @@ def pytest_runtest_setup(item):
 
 
 @pytest.fixture(autouse=True)
-def private_machine(tmp_path):
+def private_machine(tmp_path, request):
     """Keeps the test away from the user's own secret and clusters."""
     (tmp_path / "home").mkdir()
     (tmp_path / "tmp").mkdir()
@@ -49,7 +51,7 @@ def private_machine(tmp_path):
         "HOME": str(tmp_path / "home"),
         "TMPDIR": str(tmp_path / "tmp"),
         "TENURE_TOKEN": secrets.token_hex(32),
-        "PYTHONPATH": os.pathsep.join([str(TESTS), str(TESTS.parent / "acceptance")]),
+        "PYTHONPATH": os.pathsep.join(map(str, [request.path.parent, TESTS, TESTS.parent / "acceptance"])),
         "OPENBLAS_NUM_THREADS": "1",
     }
     with mock.patch.dict(os.environ, inherited | own, clear=True):
@@ -107,6 +109,30 @@ def site_on_localhost(tmp_path):
     """A `site` whose head is on 127.0.0.1, for tests that reach it by a name."""
     with running_site(tmp_path / "site", "127.0.0.1") as site:
         yield site
+
+
+@pytest.fixture
+def short_temporary_folder(private_machine):
+    """`multiprocessing` makes sockets there, whose paths may have 107 bytes. The test's own folder may be too deep."""
+    with tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True) as folder:
+        os.environ["TMPDIR"] = folder
+        yield
+
+
+@pytest.fixture
+def sandboxed():
+    """Calls a module-level function in a process with its own network, process table and /dev/shm.
+
+    The function fails by raising. It may use `Network` and `Cluster`, and be the driver itself.
+    """
+    os.environ["ACCEPTANCE_ISOLATED"] = "1"
+
+    def play(function, *arguments, seconds=170):
+        target = f"{function.__module__}:{function.__name__}"
+        passed, detail = sandbox.run(target, list(arguments), "tenure", seconds)
+        assert passed, detail
+
+    return play
 
 
 @pytest.fixture

@@ -1,10 +1,12 @@
 """Counts a case of an open bug as expected to fail only if it fails for that bug.
 
-A case is marked with `xfail`, or listed in tests/bugs/open.txt. It shows its bug if it comes as far as its
-own comparison, with no error on the way, and that comparison fails. If the bug is itself an error, or the
-case runs in a sandbox, tests/expected_errors.txt has the text that shows it. Any other failure fails the run.
+A case is marked with `xfail`, or listed in its file's `OPEN_CASES`, which gives the bug's id for each case's name.
+It shows its bug if it comes as far as its own comparison, with no error on the way, and that comparison fails.
+If the bug is itself an error, or the case runs in a sandbox, the file's `EXPECTED_ERRORS` has the text that shows
+it, for a case or for a test with all its cases. Any other failure fails the run.
 
-A case that passes fails the run too, unless its mark says `strict=False`, which is for races alone.
+A case that passes fails the run too, unless its mark says `strict=False` or its id ends in `?`.
+Those are for races alone.
 `make test-marks` checks that no case counts as expected when the runtime is broken.
 """
 
@@ -14,8 +16,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
-
-TESTS = Path(__file__).parent.parent
 
 # What `outcome` in `support.sites` prints for an error that it has caught.
 CAUGHT_ERROR = re.compile(r"^(TaskError\(\w+\)|\w+Error|BrokenProcessPool) ", re.MULTILINE)
@@ -36,17 +36,9 @@ class Expectation(NamedTuple):
 EXPECTATION = pytest.StashKey[Expectation]()
 
 
-def lines_of(path: Path) -> list[str]:
-    return [line for line in path.read_text().splitlines() if line and not line.startswith("#")]
-
-
-def read_open_cases() -> dict[str, Expectation]:
-    cases = {}
-    for line in lines_of(TESTS / "bugs/open.txt"):
-        bug, rest = line.split(" ", 1)
-        case, _, text = rest.partition(" | ")
-        cases[f"bugs/{case}"] = Expectation(bug.rstrip("?"), strict=not bug.endswith("?"), text=text)
-    return cases
+def listed_expectation(item) -> Expectation | None:
+    bug = getattr(item.module, "OPEN_CASES", {}).get(item.name)
+    return Expectation(bug.rstrip("?"), strict=not bug.endswith("?")) if bug else None
 
 
 def inline_expectation(item) -> Expectation | None:
@@ -58,12 +50,10 @@ def inline_expectation(item) -> Expectation | None:
 
 @pytest.hookimpl(tryfirst=True)  # so that `-m xfail` selects the listed cases too
 def pytest_collection_modifyitems(items):
-    open_cases = read_open_cases()
-    texts = dict(line.split(" | ", 1) for line in lines_of(TESTS / "expected_errors.txt"))
     for item in items:
-        case = f"{item.path.relative_to(TESTS)}::{item.name}"
-        if expected := open_cases.get(case) or inline_expectation(item):
-            text = expected.text or texts.get(case) or texts.get(case.partition("[")[0], "")
+        if expected := listed_expectation(item) or inline_expectation(item):
+            texts = getattr(item.module, "EXPECTED_ERRORS", {})
+            text = texts.get(item.name) or texts.get(item.name.partition("[")[0], "")
             item.stash[EXPECTATION] = expected._replace(text=text)
             narrow = pytest.mark.xfail(reason=expected.bug, raises=BugShown, strict=expected.strict)
             item.add_marker(narrow, append=False)  # Only a case's first mark counts.
@@ -93,4 +83,5 @@ def is_comparison(error: Exception) -> bool:
     place = traceback.extract_tb(error.__traceback__)[-1]
     if (Path(place.filename).name, place.name) == ("processes.py", "succeed"):
         return bool(SCRIPTS_OWN_ASSERTION.search(str(error)))
-    return Path(place.filename).name.startswith("test_")
+    file = Path(place.filename)
+    return file.name.startswith("test_") or file.parent.name == "scenes"

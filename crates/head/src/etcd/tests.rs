@@ -1,4 +1,4 @@
-//! Terms against a real etcd of one member. Whole clusters are tested in `tests/test_heads.py`.
+//! Terms against a real etcd of one member. Whole clusters are tested in `tests/membership/test_heads.py`.
 
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, TcpListener};

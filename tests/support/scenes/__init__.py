@@ -1,0 +1,1 @@
+"""Programs, faults and comparisons that several test files share."""
