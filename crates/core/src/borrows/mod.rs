@@ -10,11 +10,13 @@ mod loaded_names;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use crate::signal::Gate;
+pub(crate) use gates::Promise;
 use gates::{Claim, Gates};
-pub(crate) use gates::{Gate, Promise};
 use loaded_names::LoadedNames;
 
-use crate::context::{Context, Signal};
+use crate::context::Context;
+use crate::signal::Signal;
 use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
 
 /// So many releases go at once, since a whole tick's worth would hold up the owner's other work.

@@ -1,12 +1,8 @@
 //! What one part of the node has to tell another. Every signal is routed before the next event is taken.
 
 use super::Node;
-use crate::borrows::Gate;
-use crate::context::Signal;
-use crate::locator::Asker;
-use crate::reads::{ReadEnd, ReadId};
 use crate::runner::Runner;
-use crate::store::{Taker, Unavailable};
+use crate::signal::{Asker, Gate, ReadEnd, ReadId, Signal, Taker, Unavailable};
 use crate::{
     Blob, ChildOrder, CopyId, Effect, Extent, Message, ProcessId, Refusal, Reply, RequestId, ResultId,
     StoreFull,

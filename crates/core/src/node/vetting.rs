@@ -5,8 +5,7 @@
 //! that fails a check is killed, which counts as a crash of its task. A driver's node ends with it, and checks nothing.
 
 use super::Node;
-use crate::reads::ReadId;
-use crate::runner::Doom;
+use crate::signal::{Doom, ReadId};
 use crate::vocabulary::require;
 use crate::{
     Effect, Ending, INPUTS_LIMIT, OwnerId, Payload, Printed, ProcessId, Request, ResultId, Sealed, Seq, Set,

@@ -8,9 +8,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::worker::{Doom, State};
+use super::worker::State;
 use super::{Runner, time_limits};
-use crate::context::{Context, Signal};
+use crate::context::Context;
+use crate::signal::{Doom, Signal};
 use crate::timing::{FAR_SLOWER, FROZEN_PATIENCE};
 use crate::{BackupRule, Effect, ProcessId, TaskId};
 

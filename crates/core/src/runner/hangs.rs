@@ -9,10 +9,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::slot::SlotId;
-use super::worker::{Doom, State, Worker};
+use super::worker::{State, Worker};
 use super::{Runner, time_limits};
-use crate::context::{Context, Signal};
+use crate::context::Context;
+use crate::signal::{Doom, Signal, SlotId};
 use crate::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
 use crate::{BackupRule, Caller, Message, OwnerId, ProcessId, RunState, TaskId, TaskSeq, Time, Warning};
 

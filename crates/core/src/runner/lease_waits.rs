@@ -16,9 +16,8 @@ use std::time::Duration;
 
 use super::Runner;
 use super::halting::Halt;
-use super::slot::SlotId;
-use super::worker::Doom;
-use crate::context::{Context, Signal};
+use crate::context::Context;
+use crate::signal::{Doom, Signal, SlotId};
 use crate::timing::{DRIVER_GRACE_PERIOD, SUSPECT_AFTER};
 use crate::{LeasePurpose, Message, ProcessId, Reply, RequestId, Time};
 

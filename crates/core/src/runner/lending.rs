@@ -21,8 +21,8 @@ use super::Runner;
 use super::demand::Activity;
 use super::running::{HURRY_AFTER, HURRY_AGAIN_AFTER};
 use super::worker::Worker;
-use crate::context::{Context, Signal};
-use crate::reads::{ReadEnd, ReadId};
+use crate::context::Context;
+use crate::signal::{ReadEnd, ReadId, Signal};
 use crate::{Map, ProcessId, Resources, ResultId, Time};
 
 /// A task that has had its CPU for this long no longer keeps a blocked one from going on. It takes four times as long

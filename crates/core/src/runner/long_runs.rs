@@ -3,10 +3,9 @@
 //! Only the runner knows when an attempt starts, and when it is blocked on other tasks. A short attempt costs no message.
 
 use super::Runner;
-use super::slot::SlotId;
 use super::slots::Slots;
-use super::worker::Doom;
-use crate::context::{Context, Signal};
+use crate::context::Context;
+use crate::signal::{Doom, Signal, SlotId};
 use crate::timing::HICCUP;
 use crate::{BackupRule, Caller, Message, ProcessId, RunState};
 

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::SlotId;
 use super::queue::{NextWorker, Queue};
 use super::worker::{State, Worker};
 use crate::context::Context;
+use crate::signal::SlotId;
 use crate::{Effect, JobId, Map, ProcessId, Rank, Resources, Template, Time, UNIT};
 
 /// Workers beyond one for each CPU are retired once they have been idle this long.

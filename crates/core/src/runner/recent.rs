@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 
-use super::SlotId;
+use crate::signal::SlotId;
 use crate::{Map, Output, TaskId};
 
 /// A generation ends at each tick, or when it has this many attempts.

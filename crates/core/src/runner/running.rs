@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use super::demand::Activity;
 use super::halting::Halt;
-use super::{Runner, SlotId, long_runs};
+use super::{Runner, long_runs};
 use crate::context::Context;
-use crate::reads::ReadId;
+use crate::signal::{ReadId, SlotId};
 use crate::{
     Ancestry, Attempt, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskId, Time,
 };

@@ -10,7 +10,7 @@ use super::Runner;
 use super::lending::LONG_HOLD;
 use super::worker::Worker;
 use crate::context::Context;
-use crate::reads::{ReadEnd, ReadId};
+use crate::signal::{ReadEnd, ReadId};
 use crate::{Meanwhile, ProcessId, RequestId, Time};
 
 /// Those that began during the running task.

@@ -16,9 +16,9 @@ use super::meters::Meters;
 use super::room::{Applicant, Purpose, Room};
 use super::shelf::{Access, Lookup, Shelf};
 use super::sources::Sources;
-use super::{Taker, Unavailable};
-use crate::context::{Context, Signal};
+use crate::context::Context;
 use crate::policy::WORTH_A_TREE_BYTES;
+use crate::signal::{Signal, Taker, Unavailable};
 use crate::timing::{DISK_REST, HICCUP, PING_AFTER, TICK};
 use crate::{
     CopyId, Crawl, DiskError, Download, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
