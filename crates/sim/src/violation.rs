@@ -30,7 +30,7 @@ pub enum Rule {
     PackedOnce,
     /// Bytes do not change under a view, a writer or a transfer.
     MemorySafety,
-    /// The core keeps to what the vocabulary says of effects and replies.
+    /// The core keeps to what its API says of effects and replies.
     ShellContract,
     /// No ready task waits 5 s while a healthy node that fits it is idle.
     NoStarvation,

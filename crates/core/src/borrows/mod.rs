@@ -10,14 +10,12 @@ mod loaded_names;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::signal::Gate;
+use crate::context::Context;
+use crate::signal::{Gate, Signal};
+use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
 pub(crate) use gates::Promise;
 use gates::{Claim, Gates};
 use loaded_names::LoadedNames;
-
-use crate::context::Context;
-use crate::signal::Signal;
-use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
 
 /// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
 const RELEASE_BATCH: usize = 512;

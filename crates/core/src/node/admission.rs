@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::Node;
-use crate::vocabulary::require;
+use crate::wire::require;
 use crate::{
     Attempt, AttemptId, Effect, Incarnation, JobId, Map, Message, NodeId, Outcome, OwnerId, Peer, ToHead,
     Violation, Wanter,

@@ -6,7 +6,7 @@
 
 use super::Node;
 use crate::signal::{Doom, ReadId};
-use crate::vocabulary::require;
+use crate::wire::require;
 use crate::{
     Effect, Ending, INPUTS_LIMIT, OwnerId, Payload, Printed, ProcessId, Request, ResultId, Sealed, Seq, Set,
     SiteId, Violation,

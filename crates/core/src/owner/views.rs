@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::Owners;
-use super::books::Books;
-use super::entry::{Entry, Value};
+use super::results::entry::{Entry, Value};
+use super::state::Books;
 use super::tasks::{Phase, Task};
-use crate::memoirs::{Calendar, History};
+use crate::diagnostics::{Calendar, History};
 use crate::{
     Condition, Cursor, Dossier, Happening, Holding, JobId, Page, Progress, Recipe, ResultId, Seq, Set, Site,
     Sketch, Step, Stock, TaskSeq, Use, UseKind, Volume,

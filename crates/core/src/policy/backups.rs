@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::fleet::Fleet;
-use super::seat::Seat;
+use super::runner_state::Seat;
 use super::task_times::TaskTimes;
 use crate::timing::{FAR_SLOWER, HICCUP, TICK};
 use crate::{AttemptId, FunctionId, JobId, Map, NodeId, TaskId, Time};
@@ -46,7 +46,7 @@ pub(crate) struct Watched {
     pub since: Time,
     /// See [`RunState::Running`](crate::RunState::Running).
     pub is_cold: bool,
-    /// Its node's [`Seat::slowest_start`](super::seat::Seat::slowest_start) when it was first watched.
+    /// Its node's [`Seat::slowest_start`](super::runner_state::Seat::slowest_start) when it was first watched.
     pub slowest_start: Duration,
     pub backup: Backup,
     /// How many backups it has had.

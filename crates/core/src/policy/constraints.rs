@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use super::health::{Reason, State};
 use super::platforms::PlatformId;
-use super::seat::{Request, Seat};
+use super::runner_state::{Request, Seat};
 use crate::{JobId, NodeId};
 
 /// Nearly every task has none. Tasks with different constraints wait in different queues.

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use super::seat::Totals;
-use crate::lanes::Wants;
+use super::lanes::Wants;
+use super::runner_state::Totals;
 use crate::timing::HEARTBEAT;
-use crate::vocabulary::SHARE_LIMIT;
+use crate::wire::SHARE_LIMIT;
 use crate::{ClaimId, DemandReport, Resources, Time, UNIT};
 
 /// About how long a new worker takes to start.

@@ -17,7 +17,7 @@ use rustc_hash::FxBuildHasher;
 use super::constraints::{Constraints, Drawbacks};
 use super::health::{Health, Reason, State, Trial};
 use super::pools::Pools;
-use super::seat::{Request, Seat, Standing, Totals};
+use super::runner_state::{Request, Seat, Standing, Totals};
 use crate::{Blob, ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
 
 const PASS_OVER_FOR: Duration = Duration::from_secs(5);

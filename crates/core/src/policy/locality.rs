@@ -9,7 +9,7 @@ use super::fleet::Fleet;
 use super::footprint::{Footprint, Located, bytes_moved_in, time_to_move};
 use super::node_queues::{NodeQueue, NodeQueues};
 use super::ready::QueueId;
-use super::seat::{Request, Seat};
+use super::runner_state::{Request, Seat};
 use crate::{NodeId, ResultId, Time, UNIT};
 
 /// A task waits for a node if that saves moving data for this fraction of its own time. Waiting upsets the order of

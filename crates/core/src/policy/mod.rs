@@ -9,7 +9,8 @@
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready`, `mostly_sorted` | which task goes next |
 //! | `chain_lengths` | which chains are so long that they should start early |
-//! | `fleet`, `seat` | which node has room for it |
+//! | `fleet`, `runner_state` | which node has room for it |
+//! | `lanes` | nothing: it is the record of outstanding attempts, which `placement` keeps and the scheduler reads |
 //! | `locality`, `footprint`, `node_queues` | whether it should rather wait for the node that has its data |
 //! | `health` | which nodes are degraded or excluded |
 //! | `failures` | whether a node or the job is at fault when tasks fail |
@@ -42,6 +43,7 @@ mod footprint;
 mod headless;
 mod health;
 mod hubs;
+pub(crate) mod lanes;
 mod locality;
 mod mostly_sorted;
 mod node_queues;
@@ -52,8 +54,8 @@ mod ready;
 mod recalls;
 mod replication;
 mod roll_call;
+mod runner_state;
 mod scheduler;
-mod seat;
 mod stragglers;
 mod strikes;
 mod task_times;

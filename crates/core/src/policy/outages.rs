@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::cluster::Suspicion;
+use crate::membership::Suspicion;
 use crate::timing::PRESUME_LOST_AFTER;
 use crate::{Member, NodeId, Profile, Time, Verdict};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::fleet::Fleet;
-use crate::lanes::Outstanding;
+use super::lanes::Outstanding;
 use crate::{Map, NodeId, Time};
 
 /// A node must have been overloaded for this long before work is recalled. While that does no good, as

@@ -6,8 +6,8 @@
 
 use super::fleet::Fleet;
 use super::health::Reason;
-use crate::cluster::Suspicion;
-use crate::lanes::Outstanding;
+use super::lanes::Outstanding;
+use crate::membership::Suspicion;
 use crate::timing::PING_AFTER;
 use crate::{NodeId, Resources, Set, Time};
 

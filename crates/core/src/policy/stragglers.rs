@@ -11,8 +11,8 @@ use std::time::Duration;
 use super::backups::{BackupPlan, Backups, Watched};
 use super::fleet::Fleet;
 use super::health::Reason;
+use super::lanes::Turn;
 use super::task_times::{TaskTimes, Timing};
-use crate::lanes::Turn;
 use crate::{AttemptId, Exit, NodeId, Outcome, Output, Time};
 
 const LATE_STRIKES: u8 = 2;

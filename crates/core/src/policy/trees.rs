@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::cluster::{Roster, Suspicion};
+use crate::membership::{Roster, Suspicion};
 use crate::{CopyId, Location, Map, NodeId, Sizes, Time};
 
 /// A smaller value is not worth waiting for a node that may be slow to start.

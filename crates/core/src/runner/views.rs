@@ -3,7 +3,7 @@
 use super::Runner;
 use super::slot::{Slot, Stage};
 use super::worker::{State, Worker};
-use crate::memoirs::{Calendar, Stint};
+use crate::diagnostics::{Calendar, Stint};
 use crate::{AttemptStage, Ending, Label, ProcessId, Span, SpanEnd, TaskId};
 
 impl Runner {

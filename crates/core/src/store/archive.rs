@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use super::copies::Kind;
-use super::shelf::{SPILL_WINDOW_BYTES, Shelf};
+use super::object_table::{SPILL_WINDOW_BYTES, Shelf};
 use crate::context::Context;
 use crate::timing::PARK_AFTER;
 use crate::{CopyId, Extent, Time};

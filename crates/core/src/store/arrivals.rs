@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 
 use super::copies::{Copy, Kind};
 use super::meters::Meters;
+use super::object_table::{Access, Lookup, Shelf};
 use super::room::{Applicant, Purpose, Room};
-use super::shelf::{Access, Lookup, Shelf};
 use super::sources::Sources;
 use crate::context::Context;
 use crate::policy::WORTH_A_TREE_BYTES;

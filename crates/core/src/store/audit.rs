@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::copies::Copy;
-use super::shelf::Shelf;
+use super::object_table::Shelf;
 use crate::context::Context;
 use crate::{CopyId, Message, NodeId, Round, Time};
 

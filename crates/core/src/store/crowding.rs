@@ -1,14 +1,14 @@
 //! Getting back the room of second copies, when memory and disk are both full.
 //!
 //! **A store never drops a second copy for lack of room**, since it cannot know whether the first still exists. It tells
-//! the owner, who finds the copy another node and then lets go of it here (`owner/precautions.rs`).
+//! the owner, who finds the copy another node and then lets go of it here (`owner/copies/precautions.rs`).
 //! During a fault that may pass, only local owners are told, since they know of it and will give up no copy.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::copies::Kind;
-use super::shelf::Shelf;
+use super::object_table::Shelf;
 use crate::context::Context;
 use crate::{CopyId, Message, Time};
 

@@ -10,10 +10,10 @@
 use std::time::Duration;
 
 use super::copies::Copies;
-use super::shelf::Shelf;
+use super::object_table::Shelf;
 use crate::context::Context;
 use crate::timing::{FAR_SLOWER, HICCUP};
-use crate::vocabulary::prorate;
+use crate::wire::prorate;
 use crate::{CopyId, Map, Message, Set, Time, TransferId};
 
 /// This many are on offer at a time. Each owner has an equal share, so that one which does not answer holds up no other.

@@ -1,11 +1,11 @@
-//! Spilled values that stay in shared memory a little longer, until another node has fetched their mirrors (`owner/mirrors.rs`).
+//! Spilled values that stay in shared memory a little longer, until another node has fetched their mirrors (`owner/copies/mirrors.rs`).
 //!
 //! Otherwise a value would be only on the disk for a while, and its mirror would be read from there. They take a small part of
 //! the store, so others are spilled in their place and nobody waits for the network.
 
 use std::time::Duration;
 
-use super::shelf::Shelf;
+use super::object_table::Shelf;
 use crate::{CopyId, Extent, Map, Time};
 
 /// They take no more than one part in this many of the store.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::timing::{FAR_SLOWER, HICCUP, STALL_PATIENCE};
-use crate::vocabulary::prorate;
+use crate::wire::prorate;
 use crate::{NodeId, Time, UNREPORTED_BYTES};
 
 /// How many idle sources are remembered, to compare others with.

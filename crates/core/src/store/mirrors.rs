@@ -1,4 +1,4 @@
-//! The mirrors that this node has for other nodes' owners (`owner/mirrors.rs`), and their share of its disk.
+//! The mirrors that this node has for other nodes' owners (`owner/copies/mirrors.rs`), and their share of its disk.
 //!
 //! **Mirrors leave most of the disk's free room to others**, such as tasks that write files, which cannot ask for it back.
 //! The share is of the room that would be free without them. They are taken up to a quarter of that, and dropped beyond
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::arrivals::Arrivals;
 use super::copies::Kind;
-use super::shelf::Shelf;
+use super::object_table::Shelf;
 use crate::context::Context;
 use crate::{CopyId, Time};
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::copies::{Copy, Kind};
-use super::shelf::{SPILL_WINDOW_BYTES, Shelf};
+use super::object_table::{SPILL_WINDOW_BYTES, Shelf};
 use crate::context::Context;
 use crate::timing::{ORPHANS_KEPT_FOR, ORPHANS_LEAVE_MEMORY_WITHIN};
 use crate::{CopyId, Map, Message, NodeId, OwnerId, ProcessId, Time};

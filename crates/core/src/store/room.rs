@@ -19,7 +19,7 @@ use std::time::Duration;
 use super::arrivals::Arrivals;
 use super::copies::Kind;
 use super::crowding::Crowding;
-use super::shelf::Shelf;
+use super::object_table::Shelf;
 use super::space::padded;
 use crate::context::Context;
 use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};

@@ -1,4 +1,4 @@
-//! Fake drivers and workers, which keep to `vocabulary/channel.rs` and tell the oracle all that they do.
+//! Fake drivers and workers, which keep to `api/channel.rs` and tell the oracle all that they do.
 //!
 //! A process is a [`Client`] shared by threads. A worker also has a queue of assignments, and runs each as
 //! one more thread.

@@ -1,4 +1,4 @@
-//! The fake shell: it carries out the cores' effects, as awkwardly as the vocabulary allows.
+//! The fake shell: it carries out the cores' effects, as awkwardly as its API allows.
 
 mod disk;
 mod head;

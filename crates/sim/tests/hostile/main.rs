@@ -83,7 +83,7 @@ fn no_message_panics_a_node_or_a_head() {
     println!("seeds {seeds:?}: {HOSTILE_INPUTS:?} hostile inputs, {} distinct panics", panics.len());
     assert!(
         panics.is_empty(),
-        "bound the field in `vocabulary/limits.rs`, or refuse it in `node/admission.rs` or `node/vetting.rs`"
+        "bound the field in `wire/limits.rs`, or refuse it in `node/admission.rs` or `node/vetting.rs`"
     );
 }
 

@@ -1,10 +1,10 @@
-//! Replicated values that nothing holds, and the counts that say when they are superseded (`owner/replicas.rs`).
+//! Replicated values that nothing holds, and the counts that say when they are superseded (`owner/copies/replicas.rs`).
 //!
 //! Every copy that such a value has is archived, so its store moves it out of shared memory.
 
 use super::Results;
+use super::entry::Stored;
 use crate::context::Context;
-use crate::owner::entry::Stored;
 use crate::{Map, Message, ResultId, Seq};
 
 /// The original is archived too. In a stencil, the death of one node has its neighbours' history read, and it may have

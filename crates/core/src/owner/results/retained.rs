@@ -4,7 +4,7 @@
 //! The total is exact. Each result's share of it is an estimate, which assumes that every handle will be dropped.
 
 use super::Results;
-use crate::owner::packs::is_pack;
+use crate::owner::lineage::spilled_lineage::is_pack;
 use crate::{Map, Seq};
 
 #[derive(Clone, Debug, Default)]

@@ -5,8 +5,8 @@
 use smallvec::SmallVec;
 
 use super::Results;
+use super::entry::{Stored, Value};
 use crate::context::Context;
-use crate::owner::entry::{Stored, Value};
 use crate::owner::seq_map::SeqSet;
 use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, Seq};
 

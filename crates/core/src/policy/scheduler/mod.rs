@@ -23,15 +23,15 @@ use super::demand::wants_of;
 use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
 use super::health::Reason;
+use super::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use super::locality::Locality;
 use super::platforms::Platforms;
 use super::ready::{QueueId, Ready, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::roll_call::RollCall;
-use super::seat::{Request, Seat};
+use super::runner_state::{Request, Seat};
 use super::stragglers::Stragglers;
-use crate::cluster::Suspicion;
-use crate::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
+use crate::membership::Suspicion;
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
     AllocationUpdate, AttemptId, ClaimId, DemandReport, Exclusion, JobId, Load, Map, NodeId, NodePool,

@@ -15,7 +15,7 @@ use crate::policy::footprint::{Footprint, Located};
 use crate::policy::health::Reason;
 use crate::policy::locality::{self, Advice, HasCopy, Kind, WORTH_WAITING_FOR_BYTES};
 use crate::policy::ready::{QueueId, ReadyQueue, ReadyTask, Ticket};
-use crate::policy::seat::Request;
+use crate::policy::runner_state::Request;
 use crate::policy::task_times::TaskTimes;
 use crate::{ClaimId, NodeId, Template, Time, UNIT};
 

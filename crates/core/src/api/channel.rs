@@ -1,0 +1,325 @@
+//! What a process and its node say to each other, in order, over one local channel.
+//!
+//! Every live handle object in a process is one hold. The first holds on a result come with `Submit`
+//! or `Put`, all others with `Hold`, and each ends with one `Release`. A request names only results
+//! that the process holds, and it keeps holding them until the reply, if there is one. A `Get` may also name
+//! the exception of a failed result that the process holds.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Blob, Cancellation, CopyId, Extent, Failure, FilesChanged, Job, NodeId, OwnerId, Printed, ProcessId,
+    Refusal, RequestId, ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template,
+    TemplateId, View, Wanter, Warning, WorkerGroup,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Request {
+    /// Comes before the first `Submit` that names it.
+    Define(Arc<Template>),
+    /// The process will define it again if it needs it again.
+    Undefine(TemplateId),
+    /// The process has no more tasks for these workers.
+    EndGroup(WorkerGroup),
+    /// Gives a site the next [`SiteId`].
+    Site(Arc<Site>),
+    Submit(Call, Caller),
+    /// Asks for room to write a value in. Answered by `Created`.
+    Create {
+        request: RequestId,
+        size: u64,
+    },
+    /// Gives back an extent from `Create` that will not be used after all.
+    Discard(Extent),
+    Put {
+        seq: Seq,
+        site: SiteId,
+        value: Sealed,
+    },
+    /// Handles were unpickled. With a `request`, it is answered by `Held` once the node is listed.
+    Hold {
+        request: Option<RequestId>,
+        results: Vec<ResultId>,
+        cover: Cover,
+    },
+    Release(Vec<ResultId>),
+    /// Ends one pin for each extent.
+    Unpin(Vec<Extent>),
+    /// Answered by `Got`.
+    Get {
+        request: RequestId,
+        results: Vec<ResultId>,
+    },
+    /// Answered by `Waited`.
+    Wait {
+        request: RequestId,
+        results: Vec<ResultId>,
+        enough: u32,
+        fetch: bool,
+    },
+    /// A `Get` or a `Wait` of one result, which no thread is waiting for yet. So the running task is not blocked.
+    Watch {
+        request: RequestId,
+        result: ResultId,
+        mode: ReadMode,
+    },
+    /// The running task is blocked on some of the process's watches. Answered by an empty `Waited`, after an `Unblock`
+    /// or an `Expire`.
+    Block(RequestId),
+    /// The task has what it waited for, and wants to go on.
+    Unblock(RequestId),
+    /// Makes the node answer this read or `Create` now, unless it has already. A blocked task may first have to wait
+    /// for its named resources.
+    Expire(RequestId),
+    Cancel(ResultId, Cancellation),
+    /// The worker has finished the oldest assignment that it claimed. It first releases the handles
+    /// and views that the task no longer uses, except those inside the outputs.
+    Done(Ending),
+    /// What a worker printed.
+    Print(Printed),
+    /// Answers `Retire`: a thread of the user's is still running, or the worker has made results since it
+    /// was last asked, which the node may not have heard of when it asked.
+    Stay,
+    /// A worker wants a blob of its job's driver, such as code. Answered by `Supplied`. Nodes only relay
+    /// it: if either is declared dead meanwhile, the worker is killed, and so never waits in vain.
+    Want {
+        request: RequestId,
+        key: String,
+    },
+    /// The driver's answer to `Wanted`.
+    Supply(Wanter, Blob),
+    /// A [`View::Spilled`] could not be read, or did not match its checksum. The process then repeats its `Get`, or
+    /// abandons its task.
+    Unreadable(CopyId),
+    /// The driver is about to leave, and wants the warnings of failures that its job's workers still hold unread.
+    /// Answered by an empty `Waited` after the last, or never if a node is lost meanwhile.
+    CollectUnread(RequestId),
+    /// The driver is about to leave. Answered by an empty `Waited`, once that would cut short no repeat of a task that
+    /// has succeeded.
+    FinishRepeats(RequestId),
+    /// The worker has loaded the function of a task that has a time limit, and is about to call it.
+    Began,
+    /// The running task has begun, or has finished, importing a module and all that it imports.
+    Importing(bool),
+    /// Ends the group on that node. Answered by an empty `Waited`, once its workers there have exited or the node is dead.
+    AwaitGroup {
+        request: RequestId,
+        runner: NodeId,
+        group: WorkerGroup,
+    },
+    /// A handle of this result has been pickled outside the runtime.
+    Name(ResultId),
+    /// A thread that an earlier task started is about to read.
+    StrayRead,
+    /// The running task is about to do what it must not once it has been given up. Answered by a `Waited`, which has one
+    /// index once its node has a lease for it, and none if it is refused or after an `Expire`.
+    /// An `Interrupt` comes first if it has not begun and is no longer wanted.
+    AwaitLease {
+        request: RequestId,
+        purpose: LeasePurpose,
+    },
+    /// The `Get`, `Wait` or `Block` that follows is not from the thread that runs tasks.
+    SideRead(RequestId),
+    /// What the running task is doing while there are side reads.
+    Meanwhile(Meanwhile),
+    /// A subprocess of the running task has died of a SIGTERM that the task did not send.
+    SubprocessTerminated,
+    /// Answers a `Run`, which the worker leaves unclaimed. It runs no more tasks, because an interrupt or a fault has cut
+    /// its user's code short, and what that code keeps for later tasks may be half made.
+    Decline,
+    /// The state that makes this worker one of its group has these handles, and only its exit ends those holds.
+    GroupHandles(Vec<ResultId>),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Meanwhile {
+    /// It computes, or waits for something such as a subprocess.
+    #[default]
+    Runs,
+    /// It is in a single sleep, which ends whatever other threads do.
+    Sleeps,
+    /// It does nothing but wait, perhaps for the threads that read.
+    Waits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReadMode {
+    Get,
+    Wait { fetch: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    /// Its outputs take `template.returns` unused numbers. The process holds each of those results once.
+    pub seq: TaskSeq,
+    pub template: TemplateId,
+    pub site: SiteId,
+    /// Only Python reads it.
+    pub args: Blob,
+    /// The handles to be replaced by their values. One may appear more than once.
+    pub inputs: Vec<ResultId>,
+    /// The live handles inside `args` and inside the template's code.
+    pub carried: Vec<ResultId>,
+}
+
+/// Who in a process makes a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Caller {
+    /// The running task, or a thread that descends from it. A recursive cancel of that task takes the call.
+    Task,
+    /// Another thread, such as one that has outlived its task. The running task may be using it, as with a thread pool.
+    Other,
+    /// Any thread, while the process is running no task. The node may have assigned one that has yet to begin.
+    Idle,
+}
+
+/// What kept a handle alive on its way into a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Cover {
+    /// The running task: it was in the code, the arguments or the value of an input.
+    Attempt,
+    /// This result, from whose value it came. See [`Cover::must_wait`].
+    Value(ResultId),
+    /// Nothing: it was pickled outside the runtime. Every process waits for `Held`. An owner that pickles a
+    /// handle first has a `Wait` for nothing answered, or the name could overtake the `Submit` or `Put`.
+    Name,
+}
+
+impl Cover {
+    /// Whether a process must have `Held` before it lets the user's code see these handles.
+    ///
+    /// A worker that is too late to be listed is killed. A driver cannot be, so it waits wherever a death could
+    /// uncover a handle: unless it owns the value, or all that is inside.
+    pub fn must_wait(self, process: OwnerId, arrivals: impl IntoIterator<Item = ResultId>) -> bool {
+        let is_borrowed = |result: ResultId| result.owner != process;
+        match self {
+            Self::Attempt => false,
+            Self::Value(outer) => {
+                process.process == ProcessId::DRIVER
+                    && is_borrowed(outer)
+                    && arrivals.into_iter().any(is_borrowed)
+            }
+            Self::Name => true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    /// One output for each of `template.returns`. `ran_us` leaves out the loading of its function.
+    Returned { outputs: Vec<Sealed>, loaded_names: bool, ran_us: u32 },
+    /// `exception` is `None` if the summary says it all. `retry` is whether `retry_exceptions` asks for another try.
+    Raised { summary: Blob, exception: Option<Sealed>, retry: bool },
+    /// `Create` was refused for an output.
+    NoRoom(StoreFull),
+    /// It was interrupted, or it needed an [`Argument::Previous`] that does not exist, or an input was unreadable.
+    Abandoned,
+    /// A file that the driver sent changed on this node meanwhile, so what the task made of it does not count.
+    /// The worker may have kept what it read, so it takes no more orders, and waits to be killed.
+    FilesChanged(FilesChanged),
+}
+
+impl Ending {
+    /// The outputs that the worker's next assignment may read as [`Argument::Previous`].
+    pub fn followable(&self) -> Option<&[Sealed]> {
+        let Self::Returned { outputs, .. } = self else { return None };
+        outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    /// The first thing that a worker hears.
+    Welcome {
+        owner: OwnerId,
+        job: Arc<Job>,
+    },
+    /// Comes before the first `Run` that names it.
+    Define(Arc<Template>),
+    /// Forget every template. It takes effect in order with the `Run`s around it.
+    UndefineAll,
+    Run(Assignment),
+    /// Raise an exception in this assignment's task, if it is still running.
+    Interrupt {
+        turn: u64,
+    },
+    /// Exit, or say `Stay`.
+    Retire,
+    /// `None` if it expired. Until it is sealed or discarded, the extent is the process's to write.
+    Created {
+        request: RequestId,
+        extent: Option<Result<Extent, StoreFull>>,
+    },
+    /// The holds on the refused results are void, and must not be released.
+    Held {
+        request: RequestId,
+        refused: Vec<(ResultId, Refusal)>,
+    },
+    Got {
+        request: RequestId,
+        got: Got,
+    },
+    /// The indexes of the ready results, ascending. There may be more than enough.
+    Waited {
+        request: RequestId,
+        ready: Vec<u32>,
+    },
+    /// For the driver to show.
+    Print {
+        node: NodeId,
+        printed: Printed,
+    },
+    Warn(Warning),
+    /// For the driver to `Supply`.
+    Wanted(Wanter, String),
+    Supplied {
+        request: RequestId,
+        blob: Blob,
+    },
+    /// The node is draining, or the pool has ended. Run the finalizers, wait for the threads that are not daemons, and exit.
+    Finish,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Got {
+    /// One for each result asked for.
+    Values(Vec<View>),
+    Failed(Arc<Failure>),
+    Expired,
+}
+
+/// A task for a worker, which runs them in order.
+///
+/// A worker may be sent more while it is busy, and the node may take those back. So the two share one
+/// atomic counter, the *turnstile*, which starts at 0. The worker claims an assignment by moving the
+/// counter from `turn` to `turn + 1`. If that fails, it ignores the assignment and its views entirely.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Assignment {
+    pub turn: u64,
+    pub task: TaskId,
+    pub template: TemplateId,
+    pub args: Blob,
+    /// One for each of the call's inputs.
+    pub inputs: Vec<Argument>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Argument {
+    View(View),
+    /// This output of turn `turn - 1`, so that a chain advances without waiting for the node. It exists
+    /// if that turn's ending was [`followable`](Ending::followable). The worker reads it from
+    /// the payload that it sent. A written one is pinned for it, once for each such argument.
+    Previous(u32),
+}
+
+/// What a task waits for a lease to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeasePurpose {
+    /// To be called, after a delay.
+    Begin,
+    Submit,
+    /// To empty a file, or to start a subprocess that might.
+    Write,
+}

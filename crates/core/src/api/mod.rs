@@ -1,0 +1,7 @@
+//! The core's boundary on its own machine: a local process's requests and replies, and the shell's events and effects.
+
+mod channel;
+mod effect;
+
+pub use channel::*;
+pub use effect::*;

@@ -1,0 +1,585 @@
+//! Which peers have been silent while something was expected of them.
+//!
+//! A suspect's work is run elsewhere and its copies are passed over, which costs only time if the guess
+//! is wrong. Any message clears it. A node with no business with a peer sends it nothing.
+//!
+//! A message may have been held up for any length of time, so it does not prove that its sender still lives.
+//! The answer to a ping does, as of when the ping was sent. A peer has at most one ping to answer.
+//!
+//! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
+//! work again would add to its load. So it waits longer, and then suspects them one at a time. It waits much
+//! longer if late peers keep turning out to be alive (`overload.rs`). A driver that nobody answers suspects
+//! nobody (`isolation.rs`).
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::inbound_lag::Arrears;
+use super::isolation::Isolation;
+use super::overload::{self, Overload};
+use crate::timing::{
+    HEAD_SILENCE, HEARTBEAT, LONG_ARREARS, LONGEST_CUT, OWN_PAUSE, PING_AFTER, REBUILD_AFTER, SUSPECT_AFTER,
+    TICK,
+};
+use crate::{Incarnation, Map, NodeId, Time};
+
+/// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
+const FRESH: Duration = PING_AFTER.saturating_mul(2);
+
+/// The head is asked about a peer that has been unproven for this long, well before any read gives up on it.
+const ASK_HEAD_AFTER: Duration = Duration::from_secs(3);
+
+/// A peer that has been silent this long is late. One that has been heard within this long is on time.
+const LATE_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
+
+/// A roll call passes over a peer that has been heard within this long. If that peer has died since, a task that is sent to it
+/// may wait three times [`SUSPECT_AFTER`] more, and the sum must be under 5 s.
+const KNOWN_FOR: Duration = SUSPECT_AFTER;
+
+/// Fewer late peers than this say nothing about the node that waits for them.
+const MANY: usize = 4;
+
+/// In an overloaded fleet, a live peer's connection can be silent for many of TCP's retransmissions.
+const SUSPECT_IN_OVERLOAD_AFTER: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Suspicion {
+    watches: BTreeMap<NodeId, Watch>,
+    /// When each peer was last heard.
+    last_heard: Map<NodeId, Time>,
+    arrears: Arrears,
+    overload: Overload<NodeId>,
+    /// `None` on a node with CPUs, which can run work again itself.
+    isolation: Option<Isolation>,
+    /// When the first and the last of the latest run of late answers came.
+    late_answers: Range<Time>,
+    ticked: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+struct Watch {
+    silent_since: Time,
+    unproven_since: Time,
+    /// Until then, more of its messages may be waiting unread, ahead of its answer.
+    talking_until: Time,
+    /// Until then, the head's verdict can be waited for.
+    vouched_until: Time,
+    /// Until then, a short cut of this driver's may be the reason for its silence.
+    excused_until: Time,
+    /// False if it has only been pinged in a roll call. Nothing depends on it, so there is nothing to suspect it for.
+    is_needed: bool,
+    /// Its port has refused a call since it was last heard, which that of a stalled node does not.
+    is_refused: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Waiting,
+    Pinged { at: Time, is_suspect: bool },
+}
+
+/// The peers whose silence has just grown long enough for something to be done.
+#[derive(Debug, Default)]
+pub(crate) struct Overdue {
+    pub to_ping: Vec<NodeId>,
+    pub suspected: Vec<NodeId>,
+}
+
+impl Suspicion {
+    pub fn watch_for_isolation(&mut self) {
+        self.isolation = Some(Isolation::default());
+    }
+
+    pub fn on_head_answered(&mut self, now: Time) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_head_answered(now));
+    }
+
+    /// A member that could run work has answered a ping.
+    pub fn on_runner_answered(&mut self, now: Time) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.on_runner_answered(now));
+    }
+
+    pub fn want_news(&mut self) {
+        self.isolation.iter_mut().for_each(Isolation::want_news);
+    }
+
+    pub fn note_head_down(&mut self, is_down: bool) {
+        self.isolation.iter_mut().for_each(|isolation| isolation.note_head_down(is_down));
+    }
+
+    /// If nobody is answering, returns one more of these members to ping. Its answer would show that there is no cut.
+    pub fn test_isolation(&mut self, members: impl Iterator<Item = NodeId>, now: Time) -> Option<NodeId> {
+        self.isolation.as_mut()?.take_ping(now).then_some(())?;
+        let member =
+            members.filter(|&it| !self.is_pinged(it)).min_by_key(|it| Reverse(self.last_heard.get(it)))?;
+        self.on_called(member, now);
+        Some(member)
+    }
+
+    /// The node has been pinged only to see whether it answers. It had no ping to answer before.
+    pub fn on_called(&mut self, node: NodeId, now: Time) {
+        let watch = self.watches.entry(node).or_insert(Watch { is_needed: false, ..Watch::new(now) });
+        watch.stage = Stage::Pinged { at: now, is_suspect: false };
+    }
+
+    fn is_pinged(&self, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|watch| watch.stage != Stage::Waiting)
+    }
+
+    /// Whether the node has not been heard lately or within `span`, and is no suspect, and has no ping to answer.
+    pub fn is_unknown(&self, node: NodeId, span: Duration, now: Time) -> bool {
+        let span = span.clamp(PING_AFTER, KNOWN_FOR);
+        !self.is_pinged(node) && self.last_heard.get(&node).is_none_or(|&heard| now - heard >= span)
+    }
+
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        self.last_heard.contains_key(&node)
+    }
+
+    pub fn is_late(&self, node: NodeId, now: Time) -> bool {
+        self.is_suspect(node) || self.silence(node, now) >= LATE_AFTER
+    }
+
+    pub fn expect(&mut self, node: NodeId, now: Time) {
+        self.watches.entry(node).or_insert(Watch::new(now)).is_needed = true;
+    }
+
+    /// A message has come from the node. Returns whether it was a suspect.
+    pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
+        self.last_heard.insert(node, now);
+        // Answers may be waiting unread, behind this.
+        if self.arrears.is_behind(now) {
+            self.isolation.iter_mut().for_each(|isolation| isolation.on_runner_answered(now));
+        }
+        self.reassure(node);
+        let Some(Watch {
+            silent_since,
+            talking_until,
+            is_refused,
+            stage: Stage::Pinged { is_suspect, .. },
+            ..
+        }) = self.watches.get_mut(&node)
+        else {
+            return false;
+        };
+        (*silent_since, *talking_until, *is_refused) = (now, now + LONG_ARREARS, false);
+        std::mem::take(is_suspect)
+    }
+
+    /// Returns whether the answer was so late that the node is to be pinged again.
+    pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
+        let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
+        else {
+            return false;
+        };
+        let is_stale = now - *at > FRESH;
+        if is_stale {
+            let asked = std::mem::replace(at, now);
+            *unproven_since = asked.max(*unproven_since);
+            // An answer that this node was not there to hear says nothing about the fleet.
+            let was_away = self.isolation.as_ref().is_some_and(|it| it.explains_delay(asked, now));
+            if !was_away && !self.arrears.is_behind(now) {
+                self.note_late_answer(node, asked, now);
+            }
+        } else {
+            self.watches.remove(&node);
+        }
+        is_stale
+    }
+
+    /// One pause or cut of this node makes every answer late at once. So lateness counts only when it recurs.
+    fn note_late_answer(&mut self, node: NodeId, asked: Time, now: Time) {
+        let is_first = now - self.late_answers.end >= overload::WINDOW;
+        self.late_answers = if is_first { now } else { self.late_answers.start }..now;
+        if asked >= self.late_answers.start {
+            self.overload.on_late_answer(node, now);
+        }
+    }
+
+    /// Stops watching a node that has shown life, unless a ping is already on its way.
+    pub fn reassure(&mut self, node: NodeId) {
+        if self.watches.get(&node).is_some_and(|watch| watch.stage == Stage::Waiting) {
+            self.watches.remove(&node);
+        }
+    }
+
+    /// One of the two nodes has died.
+    pub fn forget(&mut self, node: NodeId) {
+        self.last_heard.remove(&node);
+        self.watches.remove(&node);
+    }
+
+    /// Suspects it without waiting.
+    pub fn suspect(&mut self, node: NodeId, now: Time) -> Overdue {
+        let watch = self.watches.entry(node).or_insert(Watch::new(now));
+        watch.is_refused = true;
+        let mut overdue = Overdue::default();
+        let at = match watch.stage {
+            Stage::Pinged { is_suspect: true, .. } => return overdue,
+            Stage::Pinged { at, .. } => at,
+            Stage::Waiting => {
+                overdue.to_ping.push(node);
+                now
+            }
+        };
+        watch.stage = Stage::Pinged { at, is_suspect: true };
+        overdue.suspected.push(node);
+        overdue
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(Watch::is_suspect)
+    }
+
+    /// Whether a suspect may only have stalled, so that its results are worth waiting for.
+    pub fn may_have_stalled(&self, node: NodeId, now: Time) -> bool {
+        self.watches.get(&node).is_some_and(|watch| !watch.is_refused)
+            && (self.silence(node, now) < REBUILD_AFTER || self.may_be_cut_with_head(node, now))
+    }
+
+    /// Whether this is a driver that may be, or have just been, cut off from the node together with the head.
+    pub fn may_be_cut_with_head(&self, node: NodeId, now: Time) -> bool {
+        let both = self.isolation.as_ref().zip(self.watches.get(&node));
+        both.is_some_and(|(isolation, watch)| isolation.may_be_cut_with_head(watch.silent_since, now))
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.watches.iter().filter(|(_, watch)| watch.is_suspect()).map(|(&node, _)| node)
+    }
+
+    /// How long the node has been silent while something was expected of it.
+    pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        // After this node's own pause, events may come ahead of the tick that excuses it.
+        let now = self.ticked.map_or(now, |ticked| now.min(ticked + OWN_PAUSE));
+        self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.silent_since)
+    }
+
+    /// Those that may have been dead for this long, whatever has been heard from them since. A node that is behind
+    /// first reads on through what a peer has sent.
+    pub fn unproven_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
+        self.watches
+            .iter()
+            .filter(move |(_, watch)| now - watch.unproven_since >= span)
+            .filter(move |(_, watch)| !self.arrears.is_behind(now) || now >= watch.talking_until)
+            .map(|(&node, _)| node)
+    }
+
+    /// How long the node has left a ping unanswered. Unlike its silence, that also grows while only this node is muted.
+    pub fn unproven(&self, node: NodeId, now: Time) -> Duration {
+        self.watches.get(&node).map_or(Duration::ZERO, |watch| now - watch.unproven_since)
+    }
+
+    /// Those to ask the head about.
+    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let unproven = self.watches.iter().filter(move |(_, it)| now - it.unproven_since >= ASK_HEAD_AFTER);
+        unproven.map(|(&node, _)| node)
+    }
+
+    /// The head would give its verdict in time if the node died. That is believed until the head counts as absent. It
+    /// is no use beyond the longest cut, since a node that the head hears may never come to answer this one.
+    pub fn on_vouched(&mut self, node: NodeId, now: Time) {
+        if let Some(watch) = self.watches.get_mut(&node).filter(|it| now - it.unproven_since < LONGEST_CUT) {
+            watch.vouched_until = now + HEAD_SILENCE;
+        }
+    }
+
+    /// Those that are [`unproven_for`](Self::unproven_for) this long, and for which no head vouches either.
+    pub fn missing_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
+        self.unproven_for(span, now).filter(move |node| now >= self.watches[node].vouched_until)
+    }
+
+    pub fn note_arrears(&mut self, waited: Duration, now: Time) {
+        self.arrears.note(waited, now);
+    }
+
+    pub fn on_overload_reported(&mut self, now: Time) {
+        self.overload.on_reported(now);
+    }
+
+    /// If so, a slow peer is no reason to move work, and an idle node is no reason to take on more. To a driver
+    /// that has been paused or cut off, the whole fleet seems slow, so that counts too.
+    pub fn is_fleet_overloaded(&self, now: Time) -> bool {
+        self.are_peers_slow(now) || self.is_isolated(now)
+    }
+
+    /// Whether late peers keep turning out to be alive.
+    pub fn are_peers_slow(&self, now: Time) -> bool {
+        self.overload.is_overloaded(now)
+    }
+
+    /// Whether this is a driver that is, or has just been, paused or cut off.
+    fn is_isolated(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_some_and(|isolation| isolation.is_isolated(now))
+    }
+
+    /// Whether this driver's own pause or cut may be why it cannot reach the node.
+    pub fn excuses(&self, node: NodeId, now: Time) -> bool {
+        let is_in_short_cut = self.watches.get(&node).is_some_and(|watch| now < watch.excused_until);
+        !self.is_suspect(node) && (self.is_isolated(now) || is_in_short_cut)
+    }
+
+    /// False for a driver that is, or has lately been, cut off.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.is_in_touch(now))
+    }
+
+    /// False for a driver that may have missed some news, such as a lost owner's return.
+    pub fn is_up_to_date(&self, now: Time) -> bool {
+        self.isolation.as_ref().is_none_or(|isolation| isolation.is_up_to_date(now))
+    }
+
+    /// Returns whether to suspect the peer at once. If not, [`take_refusals`](Self::take_refusals) may yet give it.
+    pub fn on_refused(&mut self, peer: Incarnation, now: Time) -> bool {
+        self.isolation.as_mut().is_none_or(|isolation| isolation.on_refused(peer, now))
+    }
+
+    pub fn take_refusals(&mut self, now: Time) -> Vec<Incarnation> {
+        self.isolation.as_mut().map(|isolation| isolation.take_refusals(now)).unwrap_or_default()
+    }
+
+    /// `gap` is the time since the last tick.
+    pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
+        self.ticked = Some(now);
+        self.excuse(gap, now);
+        self.review_isolation(gap, now);
+        self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);
+        let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now));
+        for (&node, watch) in &mut self.watches {
+            let silence = now - watch.silent_since;
+            // A node that is behind counts no silence, but must not give up on a peer that it has never asked.
+            let is_ping_due = silence >= PING_AFTER || now - watch.unproven_since >= SUSPECT_AFTER;
+            match &mut watch.stage {
+                Stage::Waiting if is_ping_due => {
+                    // However late the ping is, it gets its full time to be answered.
+                    watch.silent_since = watch.silent_since + silence.saturating_sub(PING_AFTER);
+                    watch.stage = Stage::Pinged { at: now, is_suspect: false };
+                    overdue.to_ping.push(node);
+                }
+                Stage::Pinged { is_suspect: is_suspect @ false, .. }
+                    if silence >= timeout
+                        && watch.is_needed
+                        && now >= watch.excused_until
+                        && overdue.suspected.len() < most_suspected =>
+                {
+                    *is_suspect = true;
+                    overdue.suspected.push(node);
+                }
+                _ => {}
+            }
+        }
+        overdue
+    }
+
+    fn review_isolation(&mut self, gap: Duration, now: Time) {
+        let Some(isolation) = &mut self.isolation else { return };
+        let waited = self.watches.values().map(|watch| now - watch.unproven_since).max();
+        isolation.review(waited.unwrap_or_default(), gap, now);
+        let Some(cut) = isolation.short_cut(now) else { return };
+        // The cut is no excuse for a peer that had fallen silent before.
+        let mut explains_all = true;
+        for watch in self.watches.values_mut().filter(|watch| watch.is_needed && !watch.is_suspect()) {
+            if watch.unproven_since + HEARTBEAT > cut.start {
+                watch.excused_until = watch.excused_until.max(cut.end);
+            } else {
+                explains_all = false;
+            }
+        }
+        if explains_all {
+            isolation.prolong(cut.end);
+        }
+    }
+
+    /// How long a peer may be silent, and how many may become suspects in one tick. The timeout grows with the share of
+    /// peers that are late, to three times as long if all are.
+    fn limits(&self, now: Time) -> (Duration, usize) {
+        if self.is_isolated(now) {
+            return (Duration::MAX, 0);
+        }
+        if self.is_fleet_overloaded(now) {
+            return (SUSPECT_IN_OVERLOAD_AFTER, 1);
+        }
+        let needed = self.watches.values().filter(|watch| watch.is_needed);
+        let late = needed.filter(|watch| now - watch.silent_since >= LATE_AFTER).count();
+        if late < MANY {
+            return (SUSPECT_AFTER, usize::MAX);
+        }
+        let on_time = count_heard_within(&self.last_heard, LATE_AFTER, now);
+        let timeout = SUSPECT_AFTER + 2 * SUSPECT_AFTER * late as u32 / (late + on_time) as u32;
+        (timeout, if late > on_time { 1 } else { usize::MAX })
+    }
+
+    pub fn is_watched(&self, node: NodeId) -> bool {
+        self.watches.contains_key(&node)
+    }
+
+    pub fn is_watching(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    /// Silence counts only while this node listens. Otherwise one that is short of CPU would run its peers' work
+    /// again, and fall further behind.
+    fn excuse(&mut self, gap: Duration, now: Time) {
+        let was_deaf = gap >= OWN_PAUSE || self.arrears.is_behind(now);
+        let missed = if was_deaf { gap } else { gap.saturating_sub(TICK) };
+        for watch in self.watches.values_mut() {
+            watch.silent_since = now.min(watch.silent_since + missed);
+            // This clock has a promise to keep, and arrears may last for ever, so only a pause stops it.
+            if gap >= OWN_PAUSE {
+                watch.unproven_since = now.min(watch.unproven_since + missed);
+                watch.vouched_until = (now + HEAD_SILENCE).min(watch.vouched_until + missed);
+            }
+        }
+    }
+}
+
+fn count_heard_within(last_heard: &Map<NodeId, Time>, span: Duration, now: Time) -> usize {
+    last_heard.values().filter(|&&heard| now - heard < span).count()
+}
+
+impl Watch {
+    fn new(since: Time) -> Self {
+        Self {
+            silent_since: since,
+            unproven_since: since,
+            talking_until: since,
+            vouched_until: since,
+            excused_until: since,
+            is_needed: true,
+            is_refused: false,
+            stage: Stage::Waiting,
+        }
+    }
+
+    fn is_suspect(&self) -> bool {
+        matches!(self.stage, Stage::Pinged { is_suspect: true, .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::PRESUME_LOST_AFTER;
+
+    #[test]
+    fn a_nodes_own_pause_is_not_its_peers_silence_even_before_the_next_tick() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.expect(NodeId(1), start);
+        suspicion.tick(TICK, start);
+        assert!(suspicion.silence(NodeId(1), start + Duration::from_secs(20)) <= OWN_PAUSE);
+    }
+
+    #[test]
+    fn peers_that_are_all_late_once_are_no_overload_but_twice_are() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default() + Duration::from_secs(100));
+        let peers = || (1..=8).map(NodeId);
+        peers().for_each(|node| suspicion.expect(node, start));
+        assert_eq!(suspicion.tick(TICK, start + PING_AFTER).to_ping.len(), 8);
+        let is_overloaded_after_answers = |second| {
+            let now = start + Duration::from_secs(second);
+            peers().for_each(|node| assert!(suspicion.on_pong(node, now)));
+            suspicion.tick(TICK, now);
+            suspicion.is_fleet_overloaded(now)
+        };
+        assert_eq!([2, 3].map(is_overloaded_after_answers), [false, true]);
+    }
+
+    /// How long a silent peer goes unsuspected, by a node that ticks every `gap` and is behind until `caught_up`.
+    fn patience(gap: Duration, caught_up: Duration) -> Duration {
+        let (mut suspicion, mut waited) = (Suspicion::default(), Duration::ZERO);
+        suspicion.expect(NodeId(1), Time::default());
+        while !suspicion.is_suspect(NodeId(1)) {
+            waited += gap;
+            let arrears = if waited < caught_up { LONG_ARREARS } else { Duration::ZERO };
+            suspicion.note_arrears(arrears, Time::default() + waited);
+            suspicion.tick(gap, Time::default() + waited);
+        }
+        waited
+    }
+
+    #[test]
+    fn a_node_that_ticks_late_is_that_much_more_patient() {
+        assert_eq!(patience(TICK, Duration::ZERO), SUSPECT_AFTER);
+        assert_eq!(patience(10 * TICK, Duration::ZERO), 10 * SUSPECT_AFTER);
+    }
+
+    /// When each of the `silent` peers is suspected, by a node that hears from `talking` others.
+    fn suspicions(silent: u64, talking: u64) -> Vec<Duration> {
+        let (mut suspicion, start, mut times) = (Suspicion::default(), Time::default(), Vec::new());
+        (0..silent).for_each(|node| suspicion.expect(NodeId(node), start));
+        for now in (1..1000).map(|count| start + TICK * count) {
+            (silent..silent + talking).for_each(|node| _ = suspicion.on_heard(NodeId(node), now));
+            times.extend(suspicion.tick(TICK, now).suspected.iter().map(|_| now - start));
+        }
+        times
+    }
+
+    #[test]
+    fn a_node_that_hears_nobody_waits_three_times_as_long_and_suspects_one_peer_at_a_time() {
+        let expected: Vec<_> = (0..100).map(|count| 3 * SUSPECT_AFTER + TICK * count).collect();
+        assert_eq!(suspicions(100, 0), expected);
+    }
+
+    #[test]
+    fn a_few_silent_peers_or_a_small_share_are_suspected_at_once() {
+        assert_eq!(suspicions(3, 0), [SUSPECT_AFTER; 3]);
+        assert_eq!(suspicions(50, 950), [SUSPECT_AFTER + 3 * TICK; 50]);
+    }
+
+    /// How long a node that is always behind takes to give up on a peer, whose messages last it this long.
+    fn gives_up_after(messages_last: Duration) -> Duration {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.suspect(NodeId(1), start);
+        let mut ticks = (1..2000).map(|count| start + TICK * count);
+        let given_up = ticks.find(|&now| {
+            if now - start <= messages_last {
+                suspicion.on_heard(NodeId(1), now);
+            }
+            suspicion.note_arrears(LONG_ARREARS, now);
+            suspicion.tick(TICK, now);
+            suspicion.unproven_for(PRESUME_LOST_AFTER, now).next().is_some()
+        });
+        given_up.expect("it gives up") - start
+    }
+
+    #[test]
+    fn arrears_delay_giving_up_on_a_peer_only_while_its_own_messages_are_being_read() {
+        assert_eq!(gives_up_after(Duration::ZERO), PRESUME_LOST_AFTER);
+        assert_eq!(gives_up_after(PRESUME_LOST_AFTER / 2), PRESUME_LOST_AFTER);
+        assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_ARREARS);
+    }
+
+    #[test]
+    fn answers_that_lay_unread_are_no_sign_of_an_overloaded_fleet() {
+        for (arrears, is_overloaded) in [(Duration::ZERO, true), (LONG_ARREARS, false)] {
+            let (mut suspicion, start) = (Suspicion::default(), Time::default());
+            let (peers, later) = ((0..8).map(NodeId), start + 2 * FRESH);
+            peers.clone().for_each(|node| _ = suspicion.suspect(node, start));
+            suspicion.note_arrears(arrears, later);
+            peers.for_each(|node| _ = suspicion.on_pong(node, later));
+            suspicion.tick(TICK, later);
+            assert_eq!(suspicion.is_fleet_overloaded(later), is_overloaded);
+        }
+    }
+
+    #[test]
+    fn a_heads_word_for_a_peer_that_never_answers_is_not_believed_for_ever() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.suspect(NodeId(1), start);
+        let given_up = (1..1000).map(|count| start + HEARTBEAT * count).find(|&now| {
+            suspicion.on_vouched(NodeId(1), now);
+            suspicion.missing_for(PRESUME_LOST_AFTER, now).next().is_some()
+        });
+        assert!(
+            given_up.is_some_and(|at| (LONGEST_CUT..=LONGEST_CUT + HEAD_SILENCE).contains(&(at - start)))
+        );
+    }
+
+    #[test]
+    fn nobody_is_suspected_while_messages_lie_unread() {
+        let caught_up = Duration::from_secs(60);
+        assert!(patience(TICK, caught_up) >= caught_up + SUSPECT_AFTER);
+    }
+}

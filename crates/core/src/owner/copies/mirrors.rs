@@ -1,0 +1,239 @@
+//! A second copy, on another node, of each held value that its owner keeps on disk and could not rebuild.
+//!
+//! Such a *mirror* is asked for as the value starts for the disk. If that disk damages the value, `copies` repairs it from there.
+//!
+//! **Nothing waits for a mirror, or is refused for one.** It is a spare copy, which its node drops when its disk runs low (`store/mirrors.rs`).
+//! Another node is then asked, as it is when the mirror's node dies or drains. A mirror is freed with the value's last hold.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use super::is_listed;
+use crate::context::Context;
+use crate::owner::state::Books;
+use crate::services::Services;
+use crate::timing::DISK_REST;
+use crate::{CopyId, Map, Message, NodeId, Seq, Time};
+
+/// Mirrors share their owner's link with the job. One that is larger than this goes alone.
+const BYTES_IN_FLIGHT: u64 = 32 << 20;
+const COPIES_IN_FLIGHT: usize = 256;
+
+/// A node that has declined a mirror, or has dropped one, is not asked for another for this long.
+const NODE_REST: Duration = Duration::from_secs(10);
+
+/// This many nodes are considered for each mirror, in turn.
+const CANDIDATES: usize = 8;
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::owner) struct Mirrors {
+    /// The values that may need one. Each is looked at again when its turn comes.
+    waiting: BTreeSet<Seq>,
+    /// Turns go on from here, or a value that no node has room for would take them all.
+    last_declined: Option<Seq>,
+    asked: Map<Seq, Request>,
+    holders: Map<Seq, NodeId>,
+    /// The nodes that are not asked, and until when.
+    resting: Map<NodeId, Time>,
+    /// When the mirrors on this machine may next be given up.
+    next_give_way: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    node: NodeId,
+    copy: CopyId,
+    size: u64,
+    /// Whether the node had a copy already, which its tasks may be reading.
+    was_listed: bool,
+}
+
+impl Mirrors {
+    /// Nothing holds the value. A mirror that is still on its way is freed when it arrives, like any other copy.
+    pub fn forget(&mut self, seq: Seq) {
+        self.waiting.remove(&seq);
+        self.holders.remove(&seq);
+    }
+
+    /// The owner has outlived a verdict. Its requests may have been lost, and the copies that it claims are no longer spare.
+    pub fn ask_again(&mut self) {
+        self.waiting.extend(std::mem::take(&mut self.asked).into_keys());
+        self.waiting.extend(std::mem::take(&mut self.holders).into_keys());
+    }
+
+    /// Whether this node's `SecondTaken` answers a request for a mirror.
+    pub fn awaits(&self, node: NodeId, copy: CopyId) -> bool {
+        self.asked.get(&copy.result.seq).is_some_and(|request| (request.node, request.copy) == (node, copy))
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.holders.len()
+    }
+
+    fn next_in_turn(&self) -> Option<Seq> {
+        let later = (self.last_declined.map_or(Unbounded, Excluded), Unbounded);
+        self.waiting.range(later).next().or(self.waiting.first()).copied()
+    }
+}
+
+/// A copy that the owner keeps is on its disk, or on its way there.
+pub(in crate::owner) fn on_spilled(books: &mut Books, seq: Seq, services: &mut Services) {
+    if books.results.is_held(seq) {
+        books.mirrors.waiting.insert(seq);
+        advance(books, services);
+    }
+}
+
+pub(in crate::owner) fn on_answer(books: &mut Books, copy: CopyId, is_taken: bool, services: &mut Services) {
+    let seq = copy.result.seq;
+    let Request { node, was_listed, .. } = books.mirrors.asked.remove(&seq).expect("it is awaited");
+    services.store.stop_lingering(copy);
+    if is_taken {
+        books.results.add_copy(copy, node, &mut services.cx);
+        books.waiters.wake(seq);
+    } else {
+        books.mirrors.resting.insert(node, services.cx.now + NODE_REST);
+        books.mirrors.last_declined = Some(seq);
+    }
+    books.mirrors.waiting.insert(seq);
+    // If the owner's copy has been damaged meanwhile, this one must not be dropped until that is repaired.
+    if is_taken && kept_copy(books, seq, services) == Some(copy) {
+        let Services { cx, .. } = services;
+        books.mirrors.holders.insert(seq, node);
+        books.results.stored_as(copy).expect("it is kept").copies.sort_by_key(|&each| each != cx.me.node);
+        cx.send(node, Message::Spare(copy));
+        if !was_listed {
+            cx.send(node, Message::Park(vec![copy]));
+        }
+    }
+    advance(books, services);
+}
+
+/// The node has dropped its copy of the value, or has been lost.
+pub(in crate::owner) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, now: Time) {
+    if books.mirrors.holders.get(&seq) == Some(&node) {
+        books.mirrors.resting.insert(node, now + NODE_REST);
+        renew(books, seq);
+    }
+}
+
+/// Its requests will never be answered. A tick would not notice if its next incarnation has joined already.
+pub(in crate::owner) fn on_node_lost(books: &mut Books, node: NodeId) {
+    let Mirrors { waiting, asked, .. } = &mut books.mirrors;
+    waiting.extend(asked.extract_if(|_, request| request.node == node).map(|(seq, _)| seq));
+}
+
+/// The value's mirror, if it had one, may have been freed or may no longer be spare.
+pub(in crate::owner) fn renew(books: &mut Books, seq: Seq) {
+    if books.mirrors.holders.remove(&seq).is_some() {
+        books.mirrors.waiting.insert(seq);
+    }
+}
+
+pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
+    let (Mirrors { waiting, asked, resting, .. }, cx) = (&mut books.mirrors, &mut services.cx);
+    resting.retain(|_, until| *until > cx.now);
+    // There is no time limit, since a second download would only share a slow link with the first.
+    asked.retain(|&seq, &mut Request { node, .. }| {
+        cx.expect(node);
+        let is_in_reach = cx.roster.peer(node).is_some() && !cx.suspicion.is_suspect(node);
+        waiting.extend((!is_in_reach).then_some(seq));
+        is_in_reach
+    });
+    if services.store.awaits_disk(&services.cx) && services.cx.now >= books.mirrors.next_give_way {
+        books.mirrors.next_give_way = services.cx.now + DISK_REST;
+        free_those_on_this_machine(books, services);
+    }
+    advance(books, services);
+}
+
+/// They may be what fills the owner's disk, and their nodes cannot know that its room is wanted.
+fn free_those_on_this_machine(books: &mut Books, services: &mut Services) {
+    let nearby = books.mirrors.holders.iter().filter(|&(_, &node)| is_on_this_machine(node, &services.cx));
+    for (seq, node) in nearby.map(|(&seq, &node)| (seq, node)).collect::<Vec<_>>() {
+        if kept_copy(books, seq, services).is_some_and(|copy| !services.store.is_suspect(copy)) {
+            books.results.free_copies(seq, |each| each == node, &mut services.cx);
+            renew(books, seq);
+        }
+    }
+}
+
+/// Asks for mirrors in turn, while there is a node to ask and room on the link.
+fn advance(books: &mut Books, services: &mut Services) {
+    if books.mirrors.waiting.is_empty() || books.is_suspended() {
+        return;
+    }
+    let mut bytes: u64 = books.mirrors.asked.values().map(|request| request.size).sum();
+    while bytes < BYTES_IN_FLIGHT
+        && books.mirrors.asked.len() < COPIES_IN_FLIGHT
+        && let Some(seq) = books.mirrors.next_in_turn()
+    {
+        if let Some(copy) = kept_copy(books, seq, services).filter(|&copy| !has_second(books, copy)) {
+            // A download that waited for a failing disk would count as a reader, for whom the store gives the copy up in the end.
+            if services.store.is_suspect(copy) {
+                return;
+            }
+            let listed = &books.results.stored_as(copy).expect("it is kept").copies.clone();
+            let Some(node) = choose_node(&books.mirrors, listed, services) else { return };
+            let Services { cx, store, .. } = services;
+            let location = books.results.location(seq, cx).expect("it is stored");
+            let request = Request { node, copy, size: location.size, was_listed: listed.contains(&node) };
+            books.mirrors.asked.insert(seq, request);
+            bytes += request.size;
+            store.linger(copy, cx.now);
+            cx.expect(node);
+            cx.send(node, Message::TakeMirror(location));
+        }
+        books.mirrors.waiting.remove(&seq);
+    }
+}
+
+/// The owner's copy, if the value is held and relies on that.
+fn kept_copy(books: &Books, seq: Seq, services: &Services) -> Option<CopyId> {
+    let (entry, me) = (books.results.get(seq).filter(|entry| entry.holds > 0)?, services.cx.me.node);
+    let stored = entry.stored()?;
+    let is_relied_on = stored.copies[0] == me || (entry.output.is_none() && stored.copies.contains(&me));
+    Some(books.results.copy(seq, stored.checksum))
+        .filter(|&copy| is_relied_on && services.store.is_kept(copy))
+}
+
+/// Whether it has a mirror, is getting one, or has a doubted value's second copy on another node.
+fn has_second(books: &Books, copy: CopyId) -> bool {
+    let seq = copy.result.seq;
+    let is_elsewhere = |node| node != copy.result.owner.node && is_listed(books, copy, node);
+    let mut holders = books.mirrors.holders.get(&seq).copied().into_iter().chain(books.results.second(seq));
+    books.mirrors.asked.contains_key(&seq) || holders.any(is_elsewhere)
+}
+
+/// A node on another machine is best, and then one that need fetch nothing.
+fn choose_node(mirrors: &Mirrors, listed: &[NodeId], services: &mut Services) -> Option<NodeId> {
+    let Services { cx, placement, store, .. } = services;
+    let with_copies = listed.iter().copied().take(CANDIDATES);
+    let is_fit = |node, is_draining: bool| {
+        node != cx.me.node
+            && !is_draining
+            && !mirrors.resting.contains_key(&node)
+            && cx.roster.peer(node).is_some()
+            && !cx.suspicion.is_suspect(node)
+    };
+    // A driver that has read the value is no holder. It may leave at any time, and has little room.
+    let mut with_copies =
+        with_copies.filter(|&node| placement.policy.is_well(node)).collect::<Vec<_>>().into_iter();
+    let mut nearby = None;
+    for _ in 0..with_copies.len() + CANDIDATES {
+        let Some(node) = with_copies.next().or_else(|| placement.policy.next_heir()) else { break };
+        if is_fit(node, placement.is_draining(node)) {
+            if !is_on_this_machine(node, cx) {
+                return Some(node);
+            }
+            nearby = nearby.or(Some(node));
+        }
+    }
+    nearby.filter(|_| store.is_disk_accepting(cx))
+}
+
+fn is_on_this_machine(node: NodeId, cx: &Context) -> bool {
+    let machine_of = |node| cx.roster.peer(node).map(|peer| peer.address.ip());
+    machine_of(node) == machine_of(cx.me.node)
+}

@@ -1,0 +1,139 @@
+//! Second copies of values that would take long to rebuild, so that a rebuild need not go back to the start.
+//!
+//! A *replicated* value is one that another node has been asked to fetch. When its last hold goes, its copies are
+//! archived instead of freed. Its recipe stays too, so **no promise depends on a replica**, and a store may drop one.
+//!
+//! A task is *shielded* when no rebuild would run it: each of its outputs has a replica, or is kept, gone or superseded.
+//! A result is *superseded* when nothing holds it, and every task that names it is shielded. Its copies are then freed.
+//! So each new replica frees those behind it, and a chain has one or two at a time.
+
+use crate::context::Context;
+use crate::owner::results::Results;
+use crate::owner::results::entry::{Entry, Stored};
+use crate::owner::state::Books;
+use crate::policy::{Outputs, Replay, replica_node};
+use crate::services::Services;
+use crate::{Message, NodeId, Output, Seq, TaskSeq};
+
+/// A task's outputs have been accepted. Notes their replay time, and has them replicated if that is due.
+pub(in crate::owner) fn on_made(
+    books: &mut Books,
+    seq: TaskSeq,
+    runner: NodeId,
+    (returned, ran_us): (&[Output], u32),
+    services: &mut Services,
+) {
+    let Books { results, tasks, replication, .. } = books;
+    replication.on_ran(ran_us);
+    if returned.iter().all(|output| output.stored_bytes() == 0) {
+        return;
+    }
+    let task = tasks.get(seq).expect("an attempt of it is ending");
+    let inputs = task.needed().iter().filter_map(|&input| results.own(input));
+    let with_recipes = inputs.filter(|input| input.output.is_some() && !input.is_doubted);
+    let replay = Replay::new(with_recipes.map(|input| (input.replay_us, input.retains)), ran_us);
+    let mut outputs = Outputs::default();
+    for result in task.outputs(seq) {
+        let Some(entry) = results.get_mut(result).filter(|entry| !entry.is_replicated()) else { continue };
+        entry.replay_us = replay.total_us();
+        if let Some(stored) = at_risk(entry) {
+            outputs.count += 1;
+            outputs.bytes += stored.size;
+            outputs.are_awaited |= entry.task_holds > 0;
+        }
+    }
+    // A copy on the owner's node lasts as long as the owner does.
+    if runner == services.cx.me.node || !replication.is_due(&replay, outputs) {
+        return;
+    }
+    let machine_of = |node| services.cx.roster.peer(node).map(|peer| peer.address.ip());
+    if let Some(node) = replica_node(runner, &task.template, &services.placement.policy, machine_of) {
+        replication.on_replicating(outputs);
+        task.outputs(seq).for_each(|result| replicate(results, result, node, &mut services.cx));
+    }
+}
+
+/// A rebuild's outputs have been accepted. While more lost results may yet be read, those that other recipes name too are
+/// archived like replicas. Otherwise results that share a history, and are read one by one, would each replay all of it.
+pub(in crate::owner) fn on_rebuilt(books: &mut Books, seq: TaskSeq, cx: &Context) {
+    prune_lost(books, cx);
+    if books.lost.is_empty() {
+        return;
+    }
+    let Books { results, tasks, .. } = books;
+    for result in tasks.task(seq).outputs(seq) {
+        let is_shared = |entry: &&mut Entry| {
+            entry.output.is_some() && entry.holds == entry.task_holds && entry.retains > entry.task_holds
+        };
+        if let Some(stored) = results.get_mut(result).filter(is_shared).and_then(Entry::stored_mut) {
+            stored.is_replicated = true;
+        }
+    }
+}
+
+/// A result is rebuilt while its copies are out of reach. There may never be a verdict, so the other results on those
+/// nodes count as lost from now on.
+pub(in crate::owner) fn on_stranded(Books { results, lost, presumed_lost, .. }: &mut Books, seq: Seq) {
+    for &node in results.get(seq).and_then(Entry::stored).into_iter().flat_map(|stored| &stored.copies) {
+        if !presumed_lost.contains(&node) {
+            presumed_lost.push(node);
+            lost.extend(
+                results.stored_on(node).filter(|&it| results.get(it).is_some_and(|it| it.task_holds == 0)),
+            );
+            // A node that falls silent again and again must not make the list grow.
+            lost.sort();
+            lost.dedup();
+        }
+    }
+}
+
+/// Shortens [`Books::lost`] until it ends with a result that is still held and lost, and that nobody has asked for.
+pub(in crate::owner) fn prune_lost(Books { results, tasks, lost, .. }: &mut Books, cx: &Context) {
+    let may_yet_be_read = |seq| {
+        results.get(seq).is_some_and(|entry| entry.holds > 0 && !entry.is_available(cx))
+            && results.task_of(seq).is_some_and(|task| tasks.phase(task).is_none())
+    };
+    while lost.pop_if(|seq| !may_yet_be_read(*seq)).is_some() {}
+}
+
+/// The value, if it is wanted and its loss would run its task again.
+fn at_risk(entry: &Entry) -> Option<&Stored> {
+    let is_wanted = entry.holds > 0 && entry.output.is_some() && entry.is_finished() && !entry.is_doubted;
+    entry.stored().filter(|stored| is_wanted && !stored.is_replicated)
+}
+
+fn replicate(results: &mut Results, seq: Seq, node: NodeId, cx: &mut Context) {
+    if results.get(seq).and_then(at_risk).is_none() {
+        return;
+    }
+    let location = results.location(seq, cx).expect("it is stored");
+    // Its descendants are timed as if this had already worked. If it fails, a later one is replicated instead.
+    results.entry(seq).replay_us = 0;
+    results.stored_as(location.copy).expect("it is stored").is_replicated = true;
+    // A node outside the job's scope would otherwise be chosen until its verdict.
+    cx.expect(node);
+    cx.send(node, Message::Replicate(location));
+}
+
+/// The result has one more copy, which may be its replica.
+pub(in crate::owner) fn on_copied(books: &mut Books, seq: Seq) {
+    if books.results.get(seq).is_some_and(Entry::has_replica) {
+        shield_maker(books, seq);
+    }
+}
+
+/// Frees a superseded result's copies, and goes on to its ancestors. Returns whether there was one to look at.
+pub(in crate::owner) fn step(books: &mut Books, services: &mut Services) -> bool {
+    let Some(seq) = books.results.next_superseded() else { return false };
+    if books.results.get(seq).is_some_and(|entry| entry.output.is_some() && entry.is_superseded()) {
+        books.results.free_copies(seq, |_| true, &mut services.cx);
+        shield_maker(books, seq);
+    }
+    true
+}
+
+fn shield_maker(books: &mut Books, seq: Seq) {
+    if let Some(task) = books.results.task_of(seq) {
+        books.tasks.shield_if_safe(task, &mut books.results);
+    }
+}

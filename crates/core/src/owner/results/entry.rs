@@ -1,0 +1,216 @@
+//! All that an owner knows of one result.
+
+use std::sync::Arc;
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::context::Context;
+use crate::{Blob, Checksum, Digest, Failure, NodeId, ResultId, SiteId};
+
+#[derive(Clone, Debug)]
+pub(in crate::owner) struct Entry {
+    pub value: Value,
+    pub stage: Stage,
+    /// The owner's handles, pending tasks and held containers, and one for each listed node.
+    pub holds: u32,
+    /// How many of those holds are pending tasks'.
+    pub task_holds: u32,
+    /// The recipes, containers and silent drivers that may want the value again one day.
+    pub retains: u32,
+    /// How many of those are tasks that are not shielded, and so may yet run.
+    pub unshielded_readers: u32,
+    /// How many of its retainers are doubted tasks.
+    pub doubted_readers: u32,
+    /// Which of its task's results it is, for as long as it depends on that task.
+    pub output: Option<u32>,
+    /// Whether anybody may have seen the value, after which it must never change.
+    pub is_seen: bool,
+    /// Whether it was put inside another value before it was finished.
+    pub was_contained_early: bool,
+    /// Whether it must not rely on its recipe alone (`doubted.rs`).
+    pub is_doubted: bool,
+    /// Whether its task has `verify=False`.
+    pub is_unverified: bool,
+    pub inner: Option<Box<Inner>>,
+    /// About how many bytes of recipe would go if it were kept.
+    pub lineage_bytes: u32,
+    /// About how many bytes of kept values, such as arguments, its recipe and its inner handles lead to.
+    pub kept_bytes: u32,
+    /// About how long it would take to make again from the nearest replicas.
+    pub replay_us: u32,
+    pub site: SiteId,
+}
+
+/// Where a result's bytes are. A rebuild is an ordinary run, so it has no state of its own.
+#[derive(Clone, Debug)]
+pub(in crate::owner) enum Value {
+    /// Not made yet, lost, or freed.
+    Absent,
+    Inline(Blob),
+    Stored(Stored),
+    Failed(Arc<Failure>),
+}
+
+#[derive(Clone, Debug)]
+pub(in crate::owner) struct Stored {
+    pub checksum: Checksum,
+    pub size: u64,
+    /// Never empty.
+    pub copies: SmallVec<[NodeId; 2]>,
+    /// Those of them that are on disks that hang. It is boxed because there is hardly ever one.
+    stuck: Option<Box<SmallVec<[NodeId; 2]>>>,
+    /// A rebuild has not matched, or has lately failed. So if these copies are on suspects, wait to see what becomes of them.
+    pub is_irreplaceable: bool,
+    /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
+    pub is_hedged: bool,
+    /// Another node has been asked for a second copy, or it has been rebuilt and other rebuilds may want it. Its copies
+    /// outlast its holds, until it is superseded.
+    pub is_replicated: bool,
+    /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
+    pub is_spared: bool,
+    /// It is doubted and has been dropped, and the owner's node has undertaken to keep it while recipes need it.
+    pub is_kept_for_recipes: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::owner) enum Stage {
+    /// Its task has not ended yet.
+    Pending,
+    /// It has a value, which nobody may see until the owner's node has all that it needs to keep it.
+    Securing(Digest),
+    /// It has been ready, with a value of this digest unless it failed.
+    Finished(Option<Digest>),
+}
+
+/// The handles inside a value.
+#[derive(Clone, Debug)]
+pub(in crate::owner) struct Inner {
+    /// The same owner's. They are retained, and also held while `is_holding`.
+    pub own: Vec<crate::Seq>,
+    /// Other owners'. They are held while `is_holding`.
+    pub borrowed: Vec<ResultId>,
+    pub is_holding: bool,
+    pub search: Search,
+}
+
+/// What the last search from a value for other owners' results found, so that the next need not repeat it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::owner) enum Search {
+    NotMade,
+    /// None can be reached from here, and that is final.
+    SelfContained {
+        /// Whether a result that [may change](Entry::may_change) can.
+        may_change: bool,
+    },
+    /// This result can be reached from here. It was unfinished, or had another owner's handle inside.
+    StoppedAt(crate::Seq),
+}
+
+impl Stored {
+    pub fn on(node: NodeId, checksum: Checksum, size: u64) -> Self {
+        Self {
+            checksum,
+            size,
+            copies: smallvec![node],
+            stuck: None,
+            is_irreplaceable: false,
+            is_hedged: false,
+            is_replicated: false,
+            is_spared: false,
+            is_kept_for_recipes: false,
+        }
+    }
+
+    /// Whether a reader can be sent to the copy on this node.
+    pub fn is_readable_on(&self, node: NodeId, cx: &Context) -> bool {
+        !cx.suspicion.is_suspect(node) && self.stuck.as_ref().is_none_or(|stuck| !stuck.contains(&node))
+    }
+
+    pub fn set_stuck(&mut self, node: NodeId, is_stuck: bool) {
+        let others = self.stuck.iter().flat_map(|stuck| stuck.iter()).copied().filter(|&each| each != node);
+        let stuck: SmallVec<_> = others.chain(is_stuck.then_some(node)).collect();
+        self.stuck = (!stuck.is_empty()).then(|| Box::new(stuck));
+    }
+
+    /// A value that no task makes.
+    pub fn kept_on(node: NodeId, checksum: Checksum, size: u64) -> Self {
+        Self { is_irreplaceable: true, ..Self::on(node, checksum, size) }
+    }
+}
+
+impl Entry {
+    /// It starts with the hold of the handle that was made with it.
+    pub fn new(output: Option<u32>, site: SiteId) -> Self {
+        Self {
+            value: Value::Absent,
+            stage: Stage::Pending,
+            holds: 1,
+            task_holds: 0,
+            retains: 0,
+            unshielded_readers: 0,
+            doubted_readers: 0,
+            output,
+            is_seen: false,
+            was_contained_early: false,
+            is_doubted: false,
+            is_unverified: false,
+            inner: None,
+            lineage_bytes: 0,
+            kept_bytes: 0,
+            replay_us: 0,
+            site,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.stage, Stage::Finished(_))
+    }
+
+    /// Whether a rebuild might give it another value, which would be accepted.
+    pub fn may_change(&self) -> bool {
+        self.is_unverified && self.output.is_some()
+    }
+
+    /// Whether it is doubted, and is held or may be wanted by something that has no precaution of its own.
+    pub fn needs_precaution(&self) -> bool {
+        self.is_doubted
+            && self.output.is_some()
+            && self.stored().is_some()
+            && (self.holds > 0 || self.retains > self.doubted_readers)
+    }
+
+    pub fn is_replicated(&self) -> bool {
+        self.stored().is_some_and(|stored| stored.is_replicated)
+    }
+
+    /// Whether it is replicated, and the second copy has arrived.
+    pub fn has_replica(&self) -> bool {
+        self.stored().is_some_and(|stored| stored.is_replicated && stored.copies.len() > 1)
+    }
+
+    /// Whether neither a reader nor a rebuild would want it, unless a replica were lost.
+    pub fn is_superseded(&self) -> bool {
+        self.holds == 0
+            && self.unshielded_readers == 0
+            && !self.stored().is_some_and(|stored| stored.is_spared)
+            && (self.is_replicated() || !self.needs_precaution())
+    }
+
+    /// Whether it can be read now, even if as an error.
+    pub fn is_available(&self, cx: &Context) -> bool {
+        self.is_finished()
+            && match &self.value {
+                Value::Absent => false,
+                Value::Inline(_) | Value::Failed(_) => true,
+                Value::Stored(stored) => stored.copies.iter().any(|&node| stored.is_readable_on(node, cx)),
+            }
+    }
+
+    pub fn stored(&self) -> Option<&Stored> {
+        if let Value::Stored(stored) = &self.value { Some(stored) } else { None }
+    }
+
+    pub fn stored_mut(&mut self) -> Option<&mut Stored> {
+        if let Value::Stored(stored) = &mut self.value { Some(stored) } else { None }
+    }
+}

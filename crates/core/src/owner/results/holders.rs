@@ -1,0 +1,160 @@
+//! The nodes that are listed as holding an owner's results.
+//!
+//! Each listing is one hold. A node is listed only for a result that is still held, so nothing that has
+//! been freed comes back. A dead node's holds outlast it by the slack, for the sake of those it covered.
+
+use std::time::Duration;
+
+use super::Results;
+use crate::context::Context;
+use crate::owner::seq_map::SeqSet;
+use crate::owner::timers::Timers;
+use crate::timing::{DORMANCY, SLACK, SLACK_AFTER_GRACE_PERIOD};
+use crate::{Holding, Map, Member, Message, NodeId, Seq, Sizes, Time, Verdict};
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::owner) struct Holders {
+    listed: Map<NodeId, SeqSet>,
+    /// The holds of dead nodes, and when each batch ends.
+    lingering: Timers<SeqSet>,
+    /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
+    /// Under this node's own name is what had been lent when it was itself declared dead, and what suspended tables need.
+    dormant: Map<NodeId, Dormant>,
+}
+
+/// Whether a dead node may yet want what it had borrowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Departure {
+    Final,
+    /// It has a driver, and was only silent.
+    MayReturn {
+        slack: Duration,
+    },
+}
+
+impl Departure {
+    /// A node of unknown kind is taken for a driver.
+    pub fn of(dead: &Member) -> Self {
+        match &dead.profile {
+            _ if dead.verdict != Some(Verdict::Silent) => Self::Final,
+            Some(profile) if !profile.has_driver => Self::Final,
+            Some(profile) if profile.is_only_driver() => Self::MayReturn { slack: SLACK_AFTER_GRACE_PERIOD },
+            _ => Self::MayReturn { slack: SLACK },
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Dormant {
+    until: Time,
+    results: SeqSet,
+}
+
+impl Holders {
+    pub fn can_list(&self, seq: Seq, results: &Results) -> bool {
+        results.is_held(seq) || self.is_dormant(seq) || results.awaits_late_hold(seq)
+    }
+
+    fn is_dormant(&self, seq: Seq) -> bool {
+        self.dormant.values().any(|dormant| dormant.results.contains(seq))
+    }
+
+    /// Returns whether the node is now listed.
+    pub fn list(&mut self, node: NodeId, seq: Seq, results: &mut Results) -> bool {
+        if !self.can_list(seq, results) {
+            return false;
+        }
+        if self.listed.entry(node).or_default().insert(seq) {
+            results.hold(seq);
+        }
+        let dormant = self.dormant.get_mut(&node).filter(|_| node != results.owner.node);
+        if dormant.is_some_and(|dormant| dormant.results.remove(seq)) {
+            results.unretain(seq);
+        }
+        true
+    }
+
+    pub fn unlist(&mut self, node: NodeId, seq: Seq, results: &mut Results) {
+        let Some(listed) = self.listed.get_mut(&node) else { return };
+        if listed.remove(seq) {
+            results.release(seq);
+        }
+        if listed.is_empty() {
+            self.listed.remove(&node);
+        }
+    }
+
+    /// Strikes a dead node from every list that it is on.
+    pub fn strike(&mut self, node: NodeId, departure: Departure, results: &mut Results, now: Time) {
+        let Some(held) = self.listed.remove(&node) else { return };
+        let slack = match departure {
+            Departure::Final => SLACK,
+            Departure::MayReturn { slack } => {
+                held.iter().for_each(|seq| self.retain_for(node, seq, results, now));
+                slack
+            }
+        };
+        self.lingering.push(now + slack, held);
+    }
+
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = Seq> {
+        self.listed.get(&node).into_iter().flat_map(SeqSet::iter)
+    }
+
+    pub fn listed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.listed.keys().copied()
+    }
+
+    /// What is held only for the slack.
+    pub fn lingering(&self) -> impl Iterator<Item = Seq> {
+        self.lingering.iter().flat_map(SeqSet::iter)
+    }
+
+    pub fn retain_for(&mut self, driver: NodeId, seq: Seq, results: &mut Results, now: Time) {
+        let dormant = self.dormant.entry(driver).or_default();
+        dormant.until = now + DORMANCY;
+        if dormant.results.insert(seq) {
+            results.retain(seq);
+        }
+    }
+
+    /// A value is no longer held. If a silent driver had borrowed it, the handles inside must last as it does.
+    pub fn pass_on_dormancy(&self, seq: Seq, results: &Results, cx: &mut Context) {
+        for (&driver, _) in self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(seq)) {
+            for result in results.borrowed_within(seq) {
+                cx.send(result.owner.node, Message::Retain { result, driver });
+            }
+        }
+    }
+
+    pub fn tick(&mut self, results: &mut Results, now: Time) {
+        while let Some(held) = self.lingering.pop_due(now) {
+            for seq in held.iter() {
+                results.release(seq);
+                if !results.is_held(seq) && self.is_dormant(seq) {
+                    results.on_only_a_loan(seq);
+                }
+            }
+        }
+        for (_, dormant) in
+            self.dormant.extract_if(|_, dormant| dormant.until <= now || dormant.results.is_empty())
+        {
+            dormant.results.iter().for_each(|seq| results.unretain(seq));
+        }
+    }
+
+    pub fn of(&self, seq: Seq) -> Holding {
+        let listed = self.listed.iter().filter(|(_, held)| held.contains(seq));
+        let dormant = self.dormant.iter().filter(|(_, dormant)| dormant.results.contains(seq));
+        Holding {
+            listed: listed.map(|(&node, _)| node).collect(),
+            lingering: self.lingering.iter().filter(|held| held.contains(seq)).count() as u32,
+            dormant: dormant.map(|(&node, _)| node).collect(),
+            ..Holding::default()
+        }
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        vec![("holders", self.listed.len() + self.lingering.len() + self.dormant.len())]
+    }
+}

@@ -1,0 +1,40 @@
+//! Whether an attempt that does nothing at all is taken to hang, and is stopped to run on another node.
+//!
+//! A task that waits on purpose looks the same as one on a sick machine. So the stall must be far longer than any whole
+//! run of its function, and there must be a sound node to go to. If it stalls there too, it is probably meant to.
+
+use std::time::Duration;
+
+use crate::owner::state::Books;
+use crate::owner::tasks::Phase;
+use crate::services::Services;
+use crate::timing::STALL_PATIENCE;
+use crate::{AttemptId, Message, NodeId, Stop, TaskSeq};
+
+/// A task's limit grows by this factor with each node on which it has stalled: 20 s, 10 minutes, 5 hours.
+const LIMIT_GROWTH: u32 = 30;
+
+pub(in crate::owner) fn on_stalled(
+    books: &mut Books,
+    seq: TaskSeq,
+    runner: NodeId,
+    attempt: AttemptId,
+    for_ms: u32,
+    Services { cx, placement, .. }: &mut Services,
+) {
+    if books.tasks.phase(seq) != Some(Phase::Placed(runner, attempt))
+        || cx.suspicion.is_fleet_overloaded(cx.now)
+    {
+        return;
+    }
+    let (template, run) = (books.tasks.task(seq).template.clone(), books.tasks.run(seq));
+    let mut stalled_on = run.constraints.as_ref().map(|it| it.stalled_on.clone()).unwrap_or_default();
+    let growth = LIMIT_GROWTH.saturating_pow(stalled_on.len() as u32);
+    let limit = STALL_PATIENCE.saturating_mul(growth).max(placement.policy.far_too_long(&template));
+    stalled_on.insert(runner);
+    if Duration::from_millis(for_ms.into()) >= limit && placement.policy.can_replace(&template, &stalled_on) {
+        run.constrain().stalled_on = stalled_on;
+        placement.policy.on_stalled(runner, cx.now);
+        cx.send(runner, Message::Stop { attempt, how: Stop::IfStalled { for_ms } });
+    }
+}

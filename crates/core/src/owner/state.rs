@@ -1,0 +1,125 @@
+//! The tables that starting a task and ending one both work on.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::copies::mirrors::Mirrors;
+use super::copies::precautions::Precautions;
+use super::lineage::Lineage;
+use super::lineage::input_snapshots::StandIns;
+use super::lineage::pacing::Pacing;
+use super::lineage::spilled_lineage::Packs;
+use super::results::Results;
+use super::results::unread::Unread;
+use super::results::waiters::Waiters;
+use super::retries::earlier_tries::EarlierTries;
+use super::tasks::followers::Followers;
+use super::tasks::repeats::Repeats;
+use super::tasks::{Phase, Tasks};
+use super::timers::Timers;
+use crate::diagnostics::Sites;
+use crate::policy::{ChainLengths, Replication};
+use crate::{JobId, NodeId, OwnerId, ResultId, Seq, TaskSeq, Time};
+
+#[derive(Clone, Debug)]
+pub(super) struct Books {
+    pub results: Results,
+    pub tasks: Tasks,
+    pub waiters: Waiters,
+    pub chain_lengths: ChainLengths,
+    pub lineage: Lineage,
+    pub pacing: Pacing,
+    pub packs: Packs,
+    pub replication: Replication,
+    pub stand_ins: StandIns,
+    pub repeats: Repeats,
+    pub earlier_tries: EarlierTries,
+    pub followers: Followers,
+    pub precautions: Precautions,
+    pub mirrors: Mirrors,
+    /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
+    pub stirred: VecDeque<TaskSeq>,
+    /// Results that were lost or stranded with a node while no task held them. Some may have been rebuilt or dropped since.
+    pub lost: Vec<Seq>,
+    /// The nodes with no verdict whose results have been added to those.
+    pub presumed_lost: Vec<NodeId>,
+    /// Results whose rebuild has failed, and when each may be tried again.
+    pub failed_rebuilds: Timers<Seq>,
+    /// Tasks that are resting, and until when.
+    pub resting: Timers<TaskSeq>,
+    /// Stalled tasks that no result of this owner's will wake, and when each looks again.
+    pub stalled: Timers<TaskSeq>,
+    /// Tasks that have failed, and when to look at them again.
+    pub retries: Timers<TaskSeq>,
+    /// Tasks that are keeping away from their ancestors' nodes, and until when.
+    pub apart: Timers<TaskSeq>,
+    /// Those of them that have only inherited a strike, and when each may stop sooner.
+    pub apart_on_hearsay: Timers<TaskSeq>,
+    /// While its job's driver is away: when to stop waiting for it.
+    pub suspended_until: Option<Time>,
+    /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
+    pub shelved_for_driver: BTreeMap<TaskSeq, (Phase, ResultId)>,
+    pub has_used_other_platforms: bool,
+    /// Why all that this owner's worker makes is doubted, if its children are the cause.
+    pub inherited_doubt: Option<Box<str>>,
+    pub unread: Unread,
+    pub attempts_outstanding: usize,
+    pub tally: Tally,
+    pub sites: Sites,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    pub finished: u64,
+    pub rebuilt: u64,
+    pub failed: u64,
+}
+
+impl Books {
+    pub fn new(owner: OwnerId, job: JobId, recipe_budget_bytes: u64) -> Self {
+        Self {
+            results: Results::new(owner, job),
+            lineage: Lineage::new(recipe_budget_bytes),
+            pacing: Pacing::default(),
+            packs: Packs::default(),
+            replication: Replication::default(),
+            stand_ins: StandIns::default(),
+            repeats: Repeats::default(),
+            earlier_tries: EarlierTries::default(),
+            followers: Followers::default(),
+            precautions: Precautions::default(),
+            mirrors: Mirrors::default(),
+            tasks: Tasks::default(),
+            waiters: Waiters::default(),
+            chain_lengths: ChainLengths::default(),
+            stirred: VecDeque::new(),
+            lost: Vec::new(),
+            presumed_lost: Vec::new(),
+            failed_rebuilds: Timers::default(),
+            resting: Timers::default(),
+            stalled: Timers::default(),
+            retries: Timers::default(),
+            apart: Timers::default(),
+            apart_on_hearsay: Timers::default(),
+            suspended_until: None,
+            shelved_for_driver: BTreeMap::new(),
+            has_used_other_platforms: false,
+            inherited_doubt: None,
+            unread: Unread::default(),
+            attempts_outstanding: 0,
+            tally: Tally::default(),
+            sites: Sites::default(),
+        }
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_until.is_some()
+    }
+}
+
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.finished += other.finished;
+        self.rebuilt += other.rebuilt;
+        self.failed += other.failed;
+    }
+}

@@ -1,0 +1,254 @@
+//! Tasks that cannot run because of a failure that may pass, such as a silent driver or a rebuild that lacks its platform.
+//!
+//! Readers must be told in time, but the task need not end for that. It *stalls*: it stays pending and holds its handles,
+//! while its results show the provisional failure. Its dependents then stall too, whoever owns them. The failure is
+//! withdrawn whenever the task looks at its inputs again, and shown anew if nothing has changed.
+//!
+//! If the driver that it waits for has had its verdict, that may really be dead. So unless something holds the task's results,
+//! it [sleeps](crate::owner::suspension) until the driver is back, and keeps nothing in shared memory.
+//!
+//! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`], or its attempt is shelved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Phase;
+use crate::context::Context;
+use crate::owner::results::entry::{Stage, Value};
+use crate::owner::results::holders::Departure;
+use crate::owner::results::unread;
+use crate::owner::retries::failing;
+use crate::owner::state::Books;
+use crate::owner::suspension;
+use crate::services::Services;
+use crate::timing::{
+    DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, SUSPECT_AFTER, UNWANTED_STALL_LASTS,
+};
+use crate::{Cause, Failure, NodeId, OwnerId, ProcessId, Seq, TaskSeq, Time};
+
+/// A borrowed input is asked for again after this share of the stall so far, but no sooner than [`LEAST_PAUSE`].
+const PAUSE_DIVISOR: u32 = 16;
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub(in crate::owner) struct Stall {
+    since: Time,
+    /// `None` while it waits for one of its owner's results to change.
+    next_look: Option<Time>,
+    failure: Arc<Failure>,
+}
+
+/// Whether an owner that seems lost may come back. A worker is made dead, but a driver that was only silent is not.
+pub(crate) fn may_return(owner: OwnerId, cx: &Context) -> bool {
+    let verdict = cx.roster.get(owner.node).filter(|member| member.verdict.is_some());
+    owner.process == ProcessId::DRIVER && verdict.is_none_or(|dead| Departure::of(dead) != Departure::Final)
+}
+
+/// Stalls a task on a provisional failure. Returns false if the task should fail for good instead.
+pub(in crate::owner) fn stall(
+    books: &mut Books,
+    seq: TaskSeq,
+    failure: &Arc<Failure>,
+    services: &mut Services,
+) -> bool {
+    let (now, run) = (services.cx.now, books.tasks.run(seq));
+    // A rebuild holds nothing that its recipe does not keep, so it can end, and begin again for the next reader.
+    if !failure.is_provisional || run.is_rebuild {
+        return false;
+    }
+    let since = run.stall.as_ref().map_or(now, |stall| stall.since);
+    let is_over =
+        books.tasks.task(seq).is_asleep() || now - since >= patience(books, seq, failure, &services.cx);
+    if is_over {
+        return false;
+    }
+    let next_look = match failed_own_input(books, seq, failure) {
+        Some(input) => {
+            books.waiters.add_task(input, seq);
+            None
+        }
+        None => {
+            let is_own = failure.result == books.results.owner.task(seq).first_output();
+            Some(now + pause(now - since, failure, is_own, &services.cx))
+        }
+    };
+    if let Some(due) = next_look {
+        books.stalled.push(due, seq);
+    }
+    let run = books.tasks.run(seq);
+    run.phase = Phase::Stalled;
+    run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
+    show(books, seq, &Value::Failed(failure.clone()));
+    sleep_if_unheld(books, seq, failure, services);
+    true
+}
+
+fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services: &mut Services) {
+    // A node forgets its verdict on a driver that has lent it nothing, though its tasks may wait for that one through others.
+    // With no head, a driver may instead never have been known. Its handles would then be retained for nothing.
+    let Context { roster, is_roster_current, .. } = &services.cx;
+    let is_forgotten =
+        roster.get(failure.node).is_none() && (*is_roster_current || roster.was_silent(failure.node));
+    let has_had_verdict =
+        failure.cause == Cause::OwnerLost && (is_forgotten || is_away(failure.node, &services.cx));
+    // A shelved attempt may yet make the input though the driver never returns, and nothing would then wake the task.
+    if has_had_verdict && !failure.is_shelved && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
+        suspension::put_to_sleep(books, seq, services);
+        // Its own inputs may be let go now, and would then not wake it.
+        look_later(books, seq, services.cx.now);
+    }
+}
+
+fn look_later(books: &mut Books, seq: TaskSeq, now: Time) {
+    let due = now + REBUILD_FAILURE_LASTS;
+    books.tasks.run(seq).stall.as_mut().expect("it has stalled").next_look = Some(due);
+    books.stalled.push(due, seq);
+}
+
+/// Has a stalled task look at its inputs again, unless it sleeps and its driver is still away.
+pub(in crate::owner) fn look(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let Some(Stall { since, next_look, failure }) = current(books, seq).cloned() else { return };
+    let now = services.cx.now;
+    let is_back_or_gone =
+        services.cx.roster.get(failure.node).is_some() && !is_away(failure.node, &services.cx);
+    if !books.tasks.task(seq).is_asleep() || is_back_or_gone {
+        books.tasks.wake(seq, &mut books.results, services);
+        resume(books, seq);
+    } else if now - since >= patience(books, seq, &failure, &services.cx).min(DORMANCY) {
+        failing::fail(books, seq, failure, services);
+    } else if next_look.is_none_or(|due| due <= now) {
+        look_later(books, seq, now);
+    }
+}
+
+/// Withdraws a stalled task's failure, and has it wait for its inputs afresh.
+pub(in crate::owner) fn resume(books: &mut Books, seq: TaskSeq) {
+    if books.tasks.phase(seq) == Some(Phase::Stalled) {
+        let run = books.tasks.run(seq);
+        run.phase = Phase::Waiting { input: 0 };
+        run.borrowed.retain(|_, answer| answer.is_none());
+        show(books, seq, &Value::Absent);
+    }
+}
+
+/// The task's attempt has met a provisional loss, which its readers are shown until the task starts again.
+pub(in crate::owner) fn on_shelved(books: &mut Books, seq: TaskSeq, loss: Arc<Failure>) {
+    books.tasks.run(seq).is_shelved = true;
+    show(books, seq, &Value::Failed(loss));
+}
+
+pub(in crate::owner) fn on_restart(books: &mut Books, seq: TaskSeq) {
+    resume(books, seq);
+    if std::mem::take(&mut books.tasks.run(seq).is_shelved) {
+        show(books, seq, &Value::Absent);
+    }
+}
+
+/// The task's inputs can all be read. If it stalled on one, that is over, and any failure to come is news.
+pub(in crate::owner) fn on_ready(books: &mut Books, seq: TaskSeq) {
+    let (task, run) = (books.results.owner.task(seq), books.tasks.run(seq));
+    if run.stall.take_if(|stall| stall.failure.result != task.first_output()).is_some() {
+        run.is_acknowledged = false;
+    }
+}
+
+/// Nothing holds this result of the task's any more, so the task may have waited long enough.
+pub(in crate::owner) fn on_released(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+    let Some(Stall { since, failure, .. }) = current(books, seq).cloned() else { return };
+    if books.tasks.task(seq).is_asleep() {
+        return;
+    }
+    if services.cx.now - since >= patience(books, seq, &failure, &services.cx) {
+        failing::fail(books, seq, failure, services);
+    } else {
+        sleep_if_unheld(books, seq, &failure, services);
+    }
+}
+
+/// A node has joined or has spoken again, so the stalled tasks need not wait for their pauses to end.
+pub(in crate::owner) fn look_again(books: &mut Books) {
+    let is_stalled = |seq: &&TaskSeq| books.tasks.phase(**seq) == Some(Phase::Stalled);
+    books.stirred.extend(books.stalled.iter().filter(is_stalled));
+}
+
+pub(in crate::owner) fn tick(books: &mut Books, now: Time) {
+    while let Some(seq) = books.stalled.pop_due(now) {
+        if current(books, seq).and_then(|stall| stall.next_look).is_some_and(|due| due <= now) {
+            books.stirred.push_back(seq);
+        }
+    }
+}
+
+/// The job or the owner is ending, so the stalled tasks will never run. Their failures count as unread ones.
+pub(in crate::owner) fn on_ending(books: &mut Books, services: &mut Services) {
+    let stalled = books.tasks.iter().filter_map(|(seq, _)| Some((seq, current(books, seq)?.failure.clone())));
+    for (seq, failure) in stalled.collect::<Vec<_>>() {
+        unread::on_failed(books, seq, &failure, services);
+        books.tasks.run(seq).is_acknowledged = true;
+    }
+}
+
+fn current(books: &Books, seq: TaskSeq) -> Option<&Stall> {
+    books.tasks.get(seq)?.run.as_ref().filter(|run| run.phase == Phase::Stalled)?.stall.as_deref()
+}
+
+fn show(books: &mut Books, seq: TaskSeq, value: &Value) {
+    for result in books.tasks.task(seq).outputs(seq) {
+        if let Some(entry) = books.results.get_mut(result).filter(|entry| entry.stage == Stage::Pending) {
+            entry.value = value.clone();
+            books.waiters.wake(result);
+        }
+    }
+}
+
+fn failed_own_input(books: &Books, seq: TaskSeq, failure: &Failure) -> Option<Seq> {
+    let has_it = |value: &Value| matches!(value, Value::Failed(it) if **it == *failure);
+    let mut inputs = books.tasks.get(seq)?.inputs().iter();
+    inputs.find(|&&input| books.results.own(input).is_some_and(|it| has_it(&it.value))).map(|it| it.seq)
+}
+
+fn pause(stalled_for: Duration, failure: &Failure, is_own: bool, cx: &Context) -> Duration {
+    let is_back =
+        |node| cx.roster.peer(node).is_some() && cx.suspicion.unproven(node, cx.now) < SUSPECT_AFTER;
+    match failure.cause {
+        // The input's owner may only have been a moment later to hear of the return, and no other news will follow.
+        Cause::OwnerLost if is_back(failure.node) => LEAST_PAUSE,
+        // Each look starts several processes, or runs the task again. A look at another's failure only asks its owner.
+        Cause::NoWorker(_) | Cause::Raised { .. } if is_own => {
+            (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS)
+        }
+        _ => (stalled_for / PAUSE_DIVISOR).clamp(LEAST_PAUSE, REBUILD_FAILURE_LASTS),
+    }
+}
+
+/// How long the task may stall in all.
+fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Duration {
+    let task = books.tasks.get(seq).expect("it has a run");
+    let is_held = is_held(books, seq);
+    // A silent driver, or a task that sleeps, may want a result that nothing holds.
+    let is_retained =
+        task.outputs(seq).any(|result| books.results.get(result).is_some_and(|it| it.retains > 0));
+    let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
+    match failure.cause {
+        // Only a head may decide that an owner is lost.
+        Cause::OwnerLost if !is_away(failure.node, cx) => Duration::MAX,
+        // The program has seen the error and let go, so it would not expect the task to run again.
+        Cause::Raised { .. } if !is_held && was_read => Duration::ZERO,
+        Cause::OwnerLost if is_held || is_retained || !was_read => DORMANCY,
+        // Its inputs must be reclaimed in time. A task that has raised may be waiting for a dead owner, and cannot tell.
+        Cause::Raised { .. } if !is_held => UNWANTED_STALL_LASTS,
+        _ if !is_held && was_read => UNWANTED_STALL_LASTS,
+        Cause::UnlikePlatform { .. } if is_held => DORMANCY,
+        _ => EXPECTED_BACK_FOR,
+    }
+}
+
+/// Whether the node has had its verdict, and may yet return. If it is gone for good, a provisional failure that names it is
+/// out of date, and whoever showed it is about to withdraw it or make it final.
+fn is_away(node: NodeId, cx: &Context) -> bool {
+    cx.roster.get(node).is_some_and(|it| it.verdict.is_some() && Departure::of(it) != Departure::Final)
+}
+
+fn is_held(books: &Books, seq: TaskSeq) -> bool {
+    books.tasks.get(seq).expect("it has a run").outputs(seq).any(|result| books.results.is_held(result))
+}

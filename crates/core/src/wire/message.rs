@@ -1,0 +1,565 @@
+//! What nodes say to each other. Between two incarnations, messages arrive in order, exactly once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, JobId, Location, NodeId, OwnerId, Peer,
+    ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Warning, WorkerGroup,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    // A borrower and an owner
+    /// List the sender as a holder. Each is answered by one `Listed`.
+    Hold(Vec<ResultId>),
+    Listed {
+        refused: Vec<(ResultId, Refusal)>,
+    },
+    Release(Vec<ResultId>),
+    /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
+    /// way of each runner that is given the handle, and each submitter to which it is returned.
+    Unconfirmed(ResultId),
+    /// A process that holds the result has pickled its handle, so any other may load it.
+    Named(ResultId),
+    /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
+    Retain {
+        result: ResultId,
+        driver: NodeId,
+    },
+    /// Answered once: by `Located` when the result has got as far as `need`, or by `Suspended`.
+    Locate {
+        result: ResultId,
+        need: Need,
+    },
+    Located {
+        result: ResultId,
+        need: Need,
+        answer: Answer,
+    },
+    /// The result will get no further until this job's driver is back.
+    Suspended {
+        result: ResultId,
+        need: Need,
+        job: JobId,
+        /// The driver's value that it needs, or else the result itself.
+        missed: ResultId,
+    },
+    Cancel(ResultId, Cancellation),
+    /// A task has been blocked on this result for a while. The tasks that it needs inherit this rank.
+    Hurry {
+        result: ResultId,
+        rank: Rank,
+    },
+
+    // An owner and a runner
+    Define(Arc<Template>),
+    UndefineAll,
+    /// The group's workers may go once they are idle. If it is lost, they only stay for longer.
+    EndGroup(WorkerGroup),
+    /// Each is answered by exactly one `Ended`.
+    Run(Attempt),
+    Ended {
+        attempt: AttemptId,
+        outcome: Outcome,
+    },
+    /// To a driver: this outcome's `Ended` has long been waiting for the runner to be listed. It ends no cover. The driver
+    /// uses it only if it hears its own verdict first, since that `Ended` will then never come. Any submitter that has
+    /// said `Stop` is told too, so that another attempt's outputs need not wait for this one.
+    Withheld {
+        attempt: AttemptId,
+        outcome: Outcome,
+    },
+    /// The attempt is void, because its task could not read this result while that node was silent. It will be handed back
+    /// when there is a verdict or an answer.
+    Shelved {
+        attempt: AttemptId,
+        missed: ResultId,
+        node: NodeId,
+    },
+    /// The owner's node is listed for the handles in this attempt's outputs, or does not want them.
+    Settled(AttemptId),
+    Stop {
+        attempt: AttemptId,
+        how: Stop,
+    },
+    /// A supervised attempt has its inputs, and its node to itself if it is to be isolated. Answered by `Begin`.
+    /// It comes again, with no answer, if its worker was slow to start or to import, and is about to call the function.
+    Prepared(AttemptId),
+    Begin(AttemptId),
+    /// The owner's node has this isolated attempt's outcome.
+    EndIsolation(AttemptId),
+    /// A runner has attempts to start, and must first know that they have not been given up. Answered by `Lease`.
+    AskLease,
+    Lease,
+    /// To a task's owner: a task with `backup=False` descends from it, and would run again with any of its ancestors.
+    HasDescendantToRunOnce(TaskId),
+    /// Raises an attempt's rank.
+    Promote {
+        attempt: AttemptId,
+        rank: Rank,
+    },
+    /// Hand back this much CPU's worth of attempts that have not started.
+    Recall {
+        cpu: u64,
+    },
+    Load(Load),
+    /// An attempt has been running for a second, or is no longer running after that was said.
+    LongRun {
+        attempt: AttemptId,
+        state: RunState,
+    },
+
+    // An owner and a store
+    Copied(CopyId),
+    Dropped(CopyId),
+    /// Somebody wants this copy, and it is on a disk that hangs. The sender keeps it.
+    Stuck(CopyId),
+    /// That disk is back.
+    Unstuck(CopyId),
+    Free(CopyId),
+    /// From a driver that has outlived a verdict: it still lists these copies. Each that is gone is answered by `Dropped`.
+    Claim(Vec<CopyId>),
+    /// Move these to disk: only silent nodes hold them.
+    Park(Vec<CopyId>),
+    /// The sender holds these only on behalf of silent nodes. It says so again for as long as that is true.
+    HeldForSilent(Vec<ResultId>),
+    /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
+    Replicate(Location),
+    /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
+    Archive(CopyId),
+    /// The owner relies on another node's copy, so drop this one if the disk is full.
+    Spare(CopyId),
+    /// To a source: what it sent failed the checksum.
+    Doubt(CopyId),
+    /// To an owner, again and again while it lasts. It may be answered by `Divert`.
+    Crawling(Crawl),
+    /// Download the rest from this node, which may be the receiver itself.
+    Divert {
+        copy: CopyId,
+        to: NodeId,
+    },
+    /// The sender has these copies. Those that are not listed come back in `Denied`.
+    Audit(Round, Vec<CopyId>),
+    Denied(Round, Vec<CopyId>),
+    /// The owner's process has died, and its node has not. It goes to the nodes with its copies, attempts or
+    /// loans.
+    OwnerGone(OwnerId),
+
+    // A worker's node and its job's driver
+    Want(Wanter, String),
+    Supply(Wanter, Blob),
+
+    /// The sender was declared dead, but ran on throughout. So none of its tasks is to blame for that.
+    WasOnlyCutOff,
+
+    // A draining node
+    /// Send it no more attempts.
+    Draining,
+    /// It has ended every attempt. Answered by `Farewell`.
+    Parting,
+    Farewell,
+    /// To an owner: free this copy, once it is safe elsewhere.
+    Offer(CopyId),
+    /// From an owner: fetch this, and do not drop it for lack of room. Answered by `Adopted`, if it works.
+    Adopt(Location),
+    Adopted(CopyId),
+
+    // Second copies
+    /// From an owner: fetch this if there is room to spare, and do not drop it unless told to. Always answered.
+    TakeSecond(Location),
+    /// Like `TakeSecond`, and with the same answer, but only within the share of the disk that mirrors may take.
+    TakeMirror(Location),
+    SecondTaken {
+        copy: CopyId,
+        is_taken: bool,
+    },
+    /// To an owner: the room of this second copy is needed.
+    Crowded(CopyId),
+
+    // Anybody
+    /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,
+    /// whose owner would otherwise be taken to have died with the old incarnation.
+    Rejoined(Vec<Peer>),
+    Ping,
+    Pong,
+    /// A ping on the head's behalf. Answered by `ProbeAck`, which is passed on to the head.
+    Probe(ProbeStamp),
+    ProbeAck(ProbeStamp),
+    Print(Printed),
+    /// Answered by `PrintsReceived`, with the same count.
+    PrintsSent {
+        bytes: u64,
+    },
+    PrintsReceived {
+        bytes: u64,
+    },
+    Warn(Warning),
+    /// To these results' owner: somebody has been given an error for them, so their failures need no report.
+    Acknowledge(Vec<ResultId>),
+    /// The sender's driver is about to leave, so its job's unread failures are due now. Answered by `UnreadReported`.
+    ReportUnread,
+    UnreadReported,
+    /// To a job's driver: the sender has had attempts of that job's tasks out after those tasks had succeeded.
+    HasRepeats,
+    /// The sender's driver is about to leave, which would kill such attempts. Answered by `RepeatsFinished`.
+    FinishRepeats,
+    RepeatsFinished,
+    /// An `EndGroup` that is answered by `GroupGone` if the receiver has none of the group's workers left.
+    IsGroupGone(WorkerGroup),
+    GroupGone(WorkerGroup),
+
+    // An attempt's submitter and its runner, about the tasks that it has submitted
+    /// Ahead of its `Ended`: some of its descendants are unfinished.
+    HasChildren(AttemptId),
+    /// That is no longer so.
+    ChildrenEnded {
+        task: TaskId,
+        attempt: AttemptId,
+    },
+    ToChildren {
+        attempt: AttemptId,
+        order: ChildOrder,
+    },
+
+    /// The sender is a driver, and has ended. The receiver tells a head, since the sender may have had none.
+    Leaving,
+}
+
+/// What is to become of all the tasks that descend from an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ChildOrder {
+    Cancel(Cancellation),
+    /// Another attempt of the task has returned, and has submitted the same tasks.
+    CountAsRepeats,
+    /// No order can follow, since every ancestor has finished.
+    Forget,
+}
+
+/// A download whose source is far slower than its reader's other sources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Crawl {
+    pub copy: CopyId,
+    pub source: NodeId,
+    /// How much longer it is likely to take, and how much of that is its own bytes, not those ahead of it.
+    pub wait: Duration,
+    pub own_wait: Duration,
+    /// If not, the reader has had no other source, and says only that it has waited.
+    pub is_compared: bool,
+    /// The source is silent, or has crawled for [`STALL_PATIENCE`](crate::timing::STALL_PATIENCE) already.
+    pub is_stuck: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RunState {
+    Running {
+        ran_ms: u32,
+        /// It has had to load its code, or to wait for other tasks or a slow source.
+        is_cold: bool,
+    },
+    /// For other tasks, or for another worker.
+    Waiting,
+    /// It has submitted a task, or is a backup attempt that was about to. So its task must have no backup.
+    Submitting,
+    /// Neither its worker nor any subprocess has run at all for this long. It is repeated while that lasts.
+    Stalled { for_ms: u32 },
+}
+
+/// What a submitter cannot work out for itself about a runner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Load {
+    /// How much other submitters want.
+    pub others: u64,
+    /// How much of its own is blocked in reads, and how much is waiting for inputs.
+    pub blocked: u64,
+    pub fetching: u64,
+    /// One of its attempts found too little of a named resource there, and that has not changed since.
+    pub lacks_named: bool,
+    /// How much is free only because the attempts that are queued need more than that.
+    pub backfill: u64,
+    /// By how many eighths of its store, rounded up, the copies that it could only spill exceed one half.
+    pub crowding: u8,
+}
+
+/// Why an owner's node will not list a holder or locate a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    Freed,
+    /// Freed, but perhaps only because its owner was once declared dead.
+    Lapsed,
+    OwnerLost,
+    /// Freed before its name was loaded, which the owner was silent for. So its handles are no sign of a gap.
+    StaleName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Need {
+    /// Its task has ended once. Nothing is rebuilt for this.
+    Finished,
+    Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    Finished,
+    Inline(Blob),
+    Stored(Location),
+    Failed(Arc<Failure>),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: AttemptId,
+    pub task: TaskId,
+    pub template: TemplateId,
+    pub args: Blob,
+    pub inputs: Vec<Input>,
+    /// The attempt on the same node whose outputs this one waits for. No other follows that one.
+    pub follows: Option<AttemptId>,
+    /// Whether nothing else holds those outputs, so that nobody can be waiting to hear of them.
+    pub is_sole_reader: bool,
+    /// Whether it races an earlier attempt that is late.
+    pub is_backup: bool,
+    pub supervision: Option<Supervision>,
+    pub ancestry: Option<Arc<Ancestry>>,
+    pub rank: Rank,
+}
+
+/// What a task passes on to the tasks that it submits. A task that runs again submits new ones, which would otherwise
+/// know nothing of what became of their predecessors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The nodes that are running its ancestors, besides its owner's.
+    pub nodes: Vec<NodeId>,
+    /// The latest nodes to fail under it, or under an ancestor.
+    pub lost_nodes: Vec<NodeId>,
+    /// Whether an ancestor is a rebuild.
+    pub is_rebuild: bool,
+    /// Whether it or an ancestor does what another attempt has done, so that the end of its job must not cut it short.
+    pub is_repeat: bool,
+}
+
+impl Ancestry {
+    /// Neither list is longer.
+    pub(crate) const MOST_NODES: usize = 8;
+}
+
+/// How to run a task that was on a node which failed, so that its owner can tell whether it was the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Supervision {
+    /// It begins only when its owner's node has answered `Prepared`.
+    Confirmed,
+    /// The same, and its node starts nothing else for a while.
+    Isolated(IsolationTerms),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IsolationTerms {
+    /// The longest that one of the task's nodes has survived it.
+    survived_ms: u32,
+}
+
+impl Supervision {
+    pub(crate) fn isolated(survived: Duration) -> Self {
+        Self::Isolated(IsolationTerms { survived_ms: survived.as_millis().try_into().unwrap_or(u32::MAX) })
+    }
+}
+
+impl IsolationTerms {
+    /// A task that has been running for this long is not one of the same kind, and may stay.
+    pub(crate) fn settles_after(self) -> Duration {
+        2 * Duration::from_millis(self.survived_ms.into()) + Duration::from_secs(1)
+    }
+
+    /// It leaves time for a new worker to import the task's modules.
+    pub(crate) fn lasts(self) -> Duration {
+        3 * Duration::from_millis(self.survived_ms.into()) + Duration::from_secs(5)
+    }
+}
+
+/// The order in which a job's attempts start: the greatest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rank {
+    /// A blocked task that holds memory or a custom resource is waiting for this one, which may therefore use what
+    /// blocked tasks hold. Otherwise each could wait for the other for ever.
+    pub inherits_resources: bool,
+    /// That task holds more than memory. If not, this one may borrow only memory.
+    pub inherits_custom: bool,
+    /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
+    /// have been blocked on it.
+    pub depth: u32,
+    /// Somebody waits for every rebuild.
+    pub rebuild: bool,
+}
+
+impl Rank {
+    /// The lowest rank that is at least as high as both in every respect.
+    pub(crate) fn raised_to(self, other: Self) -> Self {
+        Self {
+            inherits_resources: self.inherits_resources || other.inherits_resources,
+            inherits_custom: self.inherits_custom || other.inherits_custom,
+            depth: self.depth.max(other.depth),
+            rebuild: self.rebuild || other.rebuild,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Input {
+    Inline(Blob),
+    Stored(Location),
+    /// This output of the attempt that it follows.
+    Followed(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Returned {
+        outputs: SmallVec<[Output; 1]>,
+        reach: Reach,
+        /// Under [`Reach::Handles`], the results that it read, itself or through the tasks that it submitted.
+        read: Box<[ResultId]>,
+        /// By its worker's clock, so a worker's start and a busy machine's delays do not make it seem long.
+        ran_us: u32,
+        /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,
+        /// because it had to load its code or waited for other tasks or a slow source.
+        took_us: Option<u32>,
+    },
+    Raised {
+        summary: Blob,
+        /// The value of [`ResultId::exception`], unless the summary says it all or there was no room for it.
+        exception: Option<Box<Output>>,
+        retry: bool,
+        /// One of the attempt's reads had a failure that may pass, which is probably why it raised.
+        is_provisional: bool,
+    },
+    WorkerDied(Exit),
+    /// Several workers in a row died before they could begin it, the last of them so.
+    NoWorker(Exit),
+    NoRoom(StoreFull),
+    /// It did not start, or it ended through no fault of its own. This uses up no retry.
+    HandedBack,
+    /// No source would give it an input.
+    InputMissing,
+    /// Its worker was killed so that it would not see that a handle had been freed.
+    TooLate(ResultId),
+    FilesChanged(FilesChanged),
+}
+
+/// A job's files changed on a node while one of its tasks ran there.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FilesChanged {
+    /// An exception that names the file, for the task to fail with if this keeps happening.
+    pub summary: Blob,
+    /// Whether the task may have made the change itself.
+    pub is_suspect: bool,
+    /// The node has nowhere to keep the files, so another run there would end the same way.
+    pub is_node_at_fault: bool,
+}
+
+impl Outcome {
+    /// Those of its values that are in its runner's store.
+    pub(crate) fn copies(&self, task: TaskId) -> impl Iterator<Item = CopyId> {
+        self.values(task).filter_map(|(result, output)| match output.body {
+            Body::Stored { checksum, .. } => Some(CopyId { result, checksum }),
+            Body::Inline(_) => None,
+        })
+    }
+
+    /// The values that the attempt made, each with the result that it is for.
+    pub(crate) fn values(&self, task: TaskId) -> impl Iterator<Item = (ResultId, &Output)> {
+        let (first, values) = match self {
+            Self::Returned { outputs, .. } => (task.first_output(), &outputs[..]),
+            Self::Raised { exception: Some(it), .. } => (task.exception(), std::slice::from_ref(&**it)),
+            _ => (task.first_output(), &[][..]),
+        };
+        values.iter().enumerate().map(move |(index, value)| (first.owner.result(first.seq.nth(index)), value))
+    }
+}
+
+/// What a task could have read, which decides what it takes to run it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reach {
+    /// The values of its inputs.
+    Inputs,
+    /// Also whatever the handles that it was given lead to.
+    Handles,
+    /// Also values that its own tasks made on other kinds of platform. Nothing records which made which.
+    OtherPlatforms,
+    /// Anything, since it loaded a pickled handle.
+    Names,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Output {
+    pub body: Body,
+    pub digest: Digest,
+    /// As in [`Sealed`](crate::Sealed).
+    pub opaque_type: Option<Box<str>>,
+    /// As in [`Sealed`](crate::Sealed).
+    pub doubt: Option<Box<str>>,
+    /// The runner holds these until `Settled`.
+    pub inner: Vec<ResultId>,
+}
+
+impl Output {
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        if let Body::Stored { size, .. } = self.body { size } else { 0 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Body {
+    Inline(Blob),
+    /// In the sender's store.
+    Stored {
+        checksum: Checksum,
+        size: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stop {
+    /// It has been superseded. If it has started, it may as well finish.
+    IfQueued,
+    /// It has lost a race with another attempt of its task, or is a backup that is no longer wanted.
+    EvenIfRunning,
+    Cancel(Cancellation),
+    /// If it is found again to have stalled for this long, its worker is killed and it is handed back.
+    IfStalled {
+        for_ms: u32,
+    },
+    /// Its task has succeeded while its node was silent. As `IfQueued`, but it is killed rather than let empty a file.
+    BeforeItWrites,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cancellation {
+    /// Whether to kill the worker, rather than interrupt it.
+    pub force: bool,
+    /// Whether to cancel the tasks that it has submitted too.
+    pub recursive: bool,
+}
+
+/// Which worker wants a blob, and for which of its requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Wanter {
+    pub worker: OwnerId,
+    pub request: RequestId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Printed {
+    pub pid: u32,
+    pub task: String,
+    /// That of the task, unless none was running.
+    pub id: Option<TaskId>,
+    pub to_stderr: bool,
+    /// Whether the driver shows it. Its node logs it in any case.
+    pub to_driver: bool,
+    pub text: String,
+}

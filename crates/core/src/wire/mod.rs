@@ -1,0 +1,21 @@
+//! What crosses the network: between two nodes, between a node and the head, and to a client that inquires.
+//!
+//! It is data, with the limits that a receiver checks. `crates/link/tests/protocol.txt` pins its encoding.
+
+mod allocation;
+mod dossier;
+mod inquiry;
+mod limits;
+mod membership;
+mod message;
+mod site_table;
+mod window;
+
+pub use allocation::*;
+pub use dossier::*;
+pub use inquiry::*;
+pub use limits::*;
+pub use membership::*;
+pub use message::*;
+pub use site_table::*;
+pub use window::*;
