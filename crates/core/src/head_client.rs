@@ -366,7 +366,7 @@ impl Membership {
             (self.connection, self.timeouts) = (None, self.timeouts.saturating_add(1));
             return cx.effects.push(Effect::RedialHead);
         }
-        // This stirs the standbys early, and costs nothing if the head is only slow.
+        // This alerts the standbys early, and costs nothing if the head is only slow.
         if connection.unanswered > 1 {
             cx.effects.push(Effect::SeekHead);
         }

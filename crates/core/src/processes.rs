@@ -89,7 +89,7 @@ pub(crate) struct Numbers {
 }
 
 impl Numbers {
-    /// The numbers from here on are for exceptions, stand-ins and packs, which the owner numbers itself.
+    /// The numbers from here on are for exceptions, input snapshots and packs, which the owner numbers itself.
     const LIMIT: u64 = 1 << 62;
 
     /// Marks so many as used, and returns whether they were all free.

@@ -15,7 +15,7 @@ use tenure_core::{
     ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
     RosterRecord, TermId, Time, Verdict,
 };
-use tenure_link::{Absence, ArrearsGauge, Credentials};
+use tenure_link::{Absence, Credentials, InboundLagGauge};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -87,7 +87,7 @@ impl Shell {
         lobby.set_members(self.core.addresses());
         let (mut arrived, mut effects) = (Vec::new(), Vec::new());
         // A member that is waiting for its handshake is not silent either.
-        let mut gauges = [Handle::current(), lobby.callers.clone()].map(ArrearsGauge::new);
+        let mut gauges = [Handle::current(), lobby.callers.clone()].map(InboundLagGauge::new);
         loop {
             for inbound in arrived.drain(..) {
                 self.take(inbound);
@@ -95,7 +95,7 @@ impl Shell {
                 self.go_on()?;
             }
             let [members, callers] = gauges.each_mut().map(|gauge| gauge.measure(Instant::now().into_std()));
-            self.core.note_arrears(self.now(), members.max(callers));
+            self.core.note_inbound_lag(self.now(), members.max(callers));
             let withheld_verdicts = self.core.withholds_verdicts();
             let next_poll = self.core.poll(self.now(), &mut effects);
             log_quorum(withheld_verdicts, &self.core);

@@ -11,7 +11,6 @@
 
 mod address;
 mod alarm;
-mod arrears;
 mod black_holes;
 mod budget;
 pub mod bulk;
@@ -25,6 +24,7 @@ pub mod frame;
 pub mod greeting;
 mod head;
 mod heartbeats;
+mod inbound_lag;
 mod inbox;
 mod inquiry;
 mod listener;
@@ -42,11 +42,11 @@ mod tunnel;
 mod wire;
 
 pub use address::{AddressError, Heads};
-pub use arrears::ArrearsGauge;
 pub use callback::{check_loopback, check_loopback_nodes};
 pub use credentials::{Credentials, PROTOCOL, PythonVersion, Versions, ViewingKey};
 pub use dial::{Absence, DialError, probe};
 pub use head::{HeadError, NodeCall, serve_as_head};
+pub use inbound_lag::InboundLagGauge;
 pub use inquiry::{Inquirer, Interview};
 pub use listener::{BindError, Listener, raise_descriptor_limit};
 pub use network::{Network, NetworkOptions, Notice};

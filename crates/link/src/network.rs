@@ -80,7 +80,7 @@ pub struct Network {
     _port: PortGuard,
 }
 
-/// It has a thread and an inbox of its own, so that no arrears on the links make either end seem silent.
+/// It has a thread and an inbox of its own, so that no inbound lag on the links makes either end seem silent.
 struct HeadLine {
     inbox: Inbox,
     _thread: Background,

@@ -22,7 +22,7 @@ pub struct Recording<Core, Input> {
 #[derive(Clone, Debug)]
 pub enum NodeInput {
     Event(Event),
-    Arrears(Duration),
+    InboundLag(Duration),
     HeadDown(bool),
     Leave,
 }
@@ -31,7 +31,7 @@ impl NodeInput {
     pub fn give_to(self, core: &mut Node, now: Time) {
         match self {
             Self::Event(event) => core.handle(now, event),
-            Self::Arrears(waited) => core.note_arrears(now, waited),
+            Self::InboundLag(waited) => core.note_inbound_lag(now, waited),
             Self::HeadDown(is_down) => core.note_head_down(is_down),
             Self::Leave => core.leave(now),
         }

@@ -1,4 +1,4 @@
-//! The faults that last: pauses, cuts, arrears, outages and full disks.
+//! The faults that last: pauses, cuts, inbound lag, outages and full disks.
 //!
 //! Each one's end is fixed when it begins. The shell asks what is in the way now, and the oracle asks what
 //! was in the way before it excuses anything.
@@ -191,16 +191,17 @@ impl Troubles {
     pub fn worst_delay(&self, path: &[Site], since: Time, until: Time) -> Duration {
         let parts_any =
             |trouble: Trouble| path.iter().any(|&one| path.iter().any(|&to| trouble.parts(one, to)));
-        self.total(since, until, parts_any) + path.iter().map(|&site| self.worst_arrears(site, since)).sum()
+        self.total(since, until, parts_any)
+            + path.iter().map(|&site| self.worst_inbound_lag(site, since)).sum()
     }
 
     /// The furthest behind that it has been since then.
-    pub fn worst_arrears(&self, site: Site, since: Time) -> Duration {
-        let arrears = self.all.iter().filter_map(|&(trouble, _, end)| match trouble {
+    pub fn worst_inbound_lag(&self, site: Site, since: Time) -> Duration {
+        let inbound_lag = self.all.iter().filter_map(|&(trouble, _, end)| match trouble {
             Trouble::Behind(behind, by) if behind == site && end >= since => Some(by),
             _ => None,
         });
-        arrears.max().unwrap_or_default()
+        inbound_lag.max().unwrap_or_default()
     }
 
     /// How long the troubles that match lasted between two times, added up.

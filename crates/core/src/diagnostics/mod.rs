@@ -17,15 +17,15 @@ pub(crate) use spans::{Spans, Stint};
 use crate::{Moment, Time};
 
 #[derive(Clone, Default)]
-pub(crate) struct Memoirs {
+pub(crate) struct Diagnostics {
     pub history: History,
     pub spans: Spans,
     pub retired: Retired,
 }
 
-impl fmt::Debug for Memoirs {
+impl fmt::Debug for Diagnostics {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("Memoirs")
+        f.write_str("Diagnostics")
     }
 }
 

@@ -30,7 +30,7 @@ const QUIET_AFTER: Duration = HEARTBEAT.saturating_mul(2);
 pub(super) struct Feeds {
     feeds: BTreeMap<ConnectionId, Feed>,
     /// Those that may have come to need something.
-    stirred: BTreeSet<ConnectionId>,
+    runnable: BTreeSet<ConnectionId>,
     /// Those that wait for room in the window.
     queue: VecDeque<ConnectionId>,
     /// The lines of each large transfer under way, and when it began.
@@ -79,7 +79,7 @@ impl Feeds {
         self.close(connection);
         self.feeds
             .insert(connection, Feed { holding, arrival: Some(member), heard: now, stage: Stage::Idle });
-        self.stirred.insert(connection);
+        self.runnable.insert(connection);
     }
 
     pub fn close(&mut self, connection: ConnectionId) {
@@ -94,7 +94,7 @@ impl Feeds {
         if let Holding::Known { wanted, .. } = &mut feed.holding {
             wanted.extend(lines);
         }
-        self.stirred.insert(connection);
+        self.runnable.insert(connection);
     }
 
     pub fn on_applied(&mut self, connection: ConnectionId, now: Time) {
@@ -102,7 +102,7 @@ impl Feeds {
         {
             (feed.stage, feed.heard) = (Stage::Idle, now);
             self.window.remove(&connection);
-            self.stirred.insert(connection);
+            self.runnable.insert(connection);
         }
     }
 
@@ -135,7 +135,7 @@ impl Feeds {
         if self.next_round(end).is_some_and(|due| due <= now) {
             self.announced = end;
             self.announce_at = now + NEWS_PAUSE_PER_MEMBER * self.feeds.len().min(MEMBERS_COUNTED) as u32;
-            self.stir_all();
+            self.schedule_all();
         }
     }
 
@@ -151,8 +151,8 @@ impl Feeds {
         self.feeds.values().any(is_awaited)
     }
 
-    pub fn stir_all(&mut self) {
-        self.stirred.extend(self.feeds.keys());
+    pub fn schedule_all(&mut self) {
+        self.runnable.extend(self.feeds.keys());
     }
 
     /// Unless it `speaks`, the head only asks for rosters.
@@ -171,7 +171,7 @@ impl Feeds {
 
     /// Queues the large ones that it comes across.
     fn next_small(&mut self, changes: &Changelog, speaks: bool) -> Option<ConnectionId> {
-        while let Some(connection) = self.stirred.pop_first() {
+        while let Some(connection) = self.runnable.pop_first() {
             let Some(feed) = self.feeds.get_mut(&connection).filter(|feed| feed.stage == Stage::Idle) else {
                 continue;
             };

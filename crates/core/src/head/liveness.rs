@@ -1,6 +1,6 @@
 //! How long each live node has been silent to the head.
 //!
-//! Silence is measured on a clock that runs only while the head can listen, so its own pause, outage or arrears
+//! Silence is measured on a clock that runs only while the head can listen, so its own pause, outage or inbound lag
 //! count against nobody. A new head carries on from its predecessor's count, which the nodes bring it.
 //!
 //! The head's own view is not enough for a verdict. It asks other members to probe the silent one (SWIM's indirect
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use super::quorum::{Census, Quorum};
 use super::quorum_check::QuorumCheck;
-use crate::membership::inbound_lag::Arrears;
+use crate::membership::inbound_lag::InboundLag;
 use crate::membership::overload::{self, Overload};
 use crate::timing::{DRIVER_GRACE_PERIOD, HEARTBEAT, LONGEST_CUT, OWN_PAUSE, VERDICT_AFTER};
 use crate::{
@@ -56,7 +56,7 @@ const LAST_CHANCE: Duration = Duration::from_millis(750);
 const GATHERING_TAKES: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
-pub(super) struct Attendance {
+pub(super) struct Liveness {
     host: IpAddr,
     lives: BTreeMap<NodeId, Life>,
     /// How long this head has run, less its own pauses.
@@ -74,7 +74,7 @@ pub(super) struct Attendance {
     started: Time,
     ticked: Time,
     heard_anybody: Time,
-    arrears: Arrears,
+    inbound_lag: InboundLag,
     /// Whether most nodes were quiet to this head at the last tick.
     misses_most: bool,
     /// Whether most members have found this head, or have had their time to.
@@ -137,7 +137,7 @@ pub(super) struct Hearsay {
     witnessed: Duration,
 }
 
-impl Attendance {
+impl Liveness {
     pub fn new(host: IpAddr, now: Time) -> Self {
         let (awake, listened) = Default::default();
         Self {
@@ -152,7 +152,7 @@ impl Attendance {
             started: now,
             ticked: now,
             heard_anybody: now,
-            arrears: Arrears::default(),
+            inbound_lag: InboundLag::default(),
             misses_most: false,
             is_established: false,
             quorum: Quorum::default(),
@@ -192,8 +192,8 @@ impl Attendance {
         self.lives.remove(&node);
     }
 
-    pub fn note_arrears(&mut self, waited: Duration, now: Time) {
-        self.arrears.note(waited, now);
+    pub fn note_inbound_lag(&mut self, waited: Duration, now: Time) {
+        self.inbound_lag.note(waited, now);
     }
 
     /// Any message shows that the head is not cut off.
@@ -232,7 +232,7 @@ impl Attendance {
     }
 
     /// Its welcome is no news of it, since its `Hello` may have waited for the head to catch up.
-    pub fn seat(&mut self, sender: Incarnation, connection: ConnectionId) {
+    pub fn note_welcome(&mut self, sender: Incarnation, connection: ConnectionId) {
         if let Some(life) = self.life(sender) {
             life.contact = Contact::Connected(connection);
         }
@@ -310,7 +310,7 @@ impl Attendance {
     /// Advances the clocks.
     pub fn tick(&mut self, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
-        let is_behind = self.arrears.is_behind(now);
+        let is_behind = self.inbound_lag.is_behind(now);
         if elapsed < OWN_PAUSE {
             self.awake += elapsed;
             self.listened += if is_behind { Duration::ZERO } else { elapsed };
@@ -474,7 +474,7 @@ impl Attendance {
 
     pub fn gives_verdicts(&self, now: Time) -> bool {
         let is_late = self.quorum_check.as_ref().is_some_and(|check| check.is_late(now));
-        !self.quorum.withholds_verdicts() && !self.arrears.is_behind(now) && !is_late
+        !self.quorum.withholds_verdicts() && !self.inbound_lag.is_behind(now) && !is_late
     }
 
     /// Whether a read may wait for this node: the head hears it, or would give its verdict on time. After a lapse that
@@ -489,7 +489,7 @@ impl Attendance {
             return false;
         }
         if self.quorum.withholds_verdicts() || self.quorum_check.is_some() {
-            return !self.arrears.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
+            return !self.inbound_lag.is_behind(now) && life.is_heard_within(QUIET_AFTER, self.listened);
         }
         life.silent_since() >= self.lapsed + HEARTBEAT
     }
@@ -643,87 +643,87 @@ mod tests {
     }
 
     /// A head with a driver, which is member 1, and three nodes.
-    fn attendance() -> Attendance {
-        let mut attendance = Attendance::new([10, 0, 0, 9].into(), Time::default());
-        (1..=4).for_each(|number| attendance.enrol(peer(number)));
-        attendance.life(peer(1).incarnation).unwrap().grace = Grace::Unused;
-        attendance
+    fn liveness() -> Liveness {
+        let mut liveness = Liveness::new([10, 0, 0, 9].into(), Time::default());
+        (1..=4).for_each(|number| liveness.enrol(peer(number)));
+        liveness.life(peer(1).incarnation).unwrap().grace = Grace::Unused;
+        liveness
     }
 
-    fn hear(attendance: &mut Attendance, members: &[u8], beats: u32, is_repeat: bool) {
+    fn hear(liveness: &mut Liveness, members: &[u8], beats: u32, is_repeat: bool) {
         for _ in 0..beats {
-            attendance.tick(attendance.ticked + HEARTBEAT);
+            liveness.tick(liveness.ticked + HEARTBEAT);
             for &number in members {
                 let (sender, connection) = (peer(number).incarnation, ConnectionId(number.into()));
-                attendance.hear_somebody(attendance.ticked);
-                attendance.hear_beat(sender, connection, HEARTBEAT, Usage::default(), is_repeat);
+                liveness.hear_somebody(liveness.ticked);
+                liveness.hear_beat(sender, connection, HEARTBEAT, Usage::default(), is_repeat);
             }
         }
     }
 
     #[test]
     fn a_head_that_comes_to_be_in_a_minority_stops_reporting_a_driver_as_silent() {
-        let mut attendance = attendance();
-        hear(&mut attendance, &[2, 3, 4], 16, false);
-        assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
-        hear(&mut attendance, &[2], 10, false);
-        assert_eq!(attendance.silent_drivers(), []);
-        hear(&mut attendance, &[2, 3, 4], 30, false);
-        assert_eq!(attendance.silent_drivers(), [peer(1).incarnation]);
+        let mut liveness = liveness();
+        hear(&mut liveness, &[2, 3, 4], 16, false);
+        assert_eq!(liveness.silent_drivers(), [peer(1).incarnation]);
+        hear(&mut liveness, &[2], 10, false);
+        assert_eq!(liveness.silent_drivers(), []);
+        hear(&mut liveness, &[2, 3, 4], 30, false);
+        assert_eq!(liveness.silent_drivers(), [peer(1).incarnation]);
     }
 
     /// Members 1 to 3 answer, and the verdicts that follow are returned.
-    fn answer(attendance: &mut Attendance, questions: &[(ConnectionId, FromHead)]) -> Vec<Incarnation> {
+    fn answer(liveness: &mut Liveness, questions: &[(ConnectionId, FromHead)]) -> Vec<Incarnation> {
         let FromHead::CheckQuorum(stamp) = questions[0].1 else { panic!("{questions:?}") };
-        (1..=3).for_each(|number| attendance.hear_in_touch(peer(number).incarnation, stamp));
-        attendance.take_verdicts(attendance.ticked)
+        (1..=3).for_each(|number| liveness.hear_in_touch(peer(number).incarnation, stamp));
+        liveness.take_verdicts(liveness.ticked)
     }
 
     #[test]
     fn answers_that_have_waited_out_a_pause_of_the_head_bring_no_verdict() {
-        let mut attendance = attendance();
-        hear(&mut attendance, &[1, 2, 3], 13, false);
-        let before = attendance.check_quorum(attendance.ticked);
-        attendance.tick(attendance.ticked + OWN_PAUSE);
-        let after = attendance.check_quorum(attendance.ticked);
-        assert_eq!(answer(&mut attendance, &before), []);
-        assert_eq!(answer(&mut attendance, &after), [peer(4).incarnation]);
+        let mut liveness = liveness();
+        hear(&mut liveness, &[1, 2, 3], 13, false);
+        let before = liveness.check_quorum(liveness.ticked);
+        liveness.tick(liveness.ticked + OWN_PAUSE);
+        let after = liveness.check_quorum(liveness.ticked);
+        assert_eq!(answer(&mut liveness, &before), []);
+        assert_eq!(answer(&mut liveness, &after), [peer(4).incarnation]);
     }
 
     #[test]
     fn members_that_are_heard_but_never_answer_put_off_a_verdict_only_as_long_as_a_cut() {
-        let mut attendance = attendance();
-        hear(&mut attendance, &[1, 2, 3], 13, false);
-        let began = attendance.ticked;
-        attendance.check_quorum(began);
-        while attendance.take_verdicts(attendance.ticked).is_empty() {
-            assert!(attendance.ticked - began < LONGEST_CUT);
-            hear(&mut attendance, &[1, 2, 3], 1, false);
-            attendance.check_quorum(attendance.ticked);
-            assert!(!attendance.gives_verdicts(attendance.ticked));
-            assert!(!attendance.vouches_for(NodeId(4), attendance.ticked));
+        let mut liveness = liveness();
+        hear(&mut liveness, &[1, 2, 3], 13, false);
+        let began = liveness.ticked;
+        liveness.check_quorum(began);
+        while liveness.take_verdicts(liveness.ticked).is_empty() {
+            assert!(liveness.ticked - began < LONGEST_CUT);
+            hear(&mut liveness, &[1, 2, 3], 1, false);
+            liveness.check_quorum(liveness.ticked);
+            assert!(!liveness.gives_verdicts(liveness.ticked));
+            assert!(!liveness.vouches_for(NodeId(4), liveness.ticked));
         }
-        assert_eq!(attendance.ticked - began, LONGEST_CUT);
+        assert_eq!(liveness.ticked - began, LONGEST_CUT);
     }
 
     #[test]
     fn members_are_told_of_an_overload_only_when_many_are_late_again() {
-        let mut attendance = attendance();
-        hear(&mut attendance, &[1, 2, 3, 4], 2, false);
+        let mut liveness = liveness();
+        hear(&mut liveness, &[1, 2, 3, 4], 2, false);
         for is_lasting in [false, true] {
-            hear(&mut attendance, &[], 3, false);
-            hear(&mut attendance, &[1, 2, 3, 4], 6, false);
-            assert!(attendance.is_fleet_overloaded());
-            assert_eq!(attendance.is_overload_lasting(), is_lasting);
+            hear(&mut liveness, &[], 3, false);
+            hear(&mut liveness, &[1, 2, 3, 4], 6, false);
+            assert!(liveness.is_fleet_overloaded());
+            assert_eq!(liveness.is_overload_lasting(), is_lasting);
         }
     }
 
     #[test]
     fn repeated_heartbeats_vouch_for_a_driver_but_not_for_a_node_with_workers() {
-        let mut attendance = attendance();
+        let mut liveness = liveness();
         for is_repeat in [false, true, false] {
-            hear(&mut attendance, &[1, 2, 3, 4], 4, is_repeat);
-            let vouched = [1, 2].map(|node| attendance.vouches_for(NodeId(node), attendance.ticked));
+            hear(&mut liveness, &[1, 2, 3, 4], 4, is_repeat);
+            let vouched = [1, 2].map(|node| liveness.vouches_for(NodeId(node), liveness.ticked));
             assert_eq!(vouched, [true, !is_repeat]);
         }
     }

@@ -27,7 +27,7 @@ use crate::{
 };
 use bulletin::Bulletin;
 use feeds::{Feeds, Holding, Turn};
-use liveness::{Attendance, Contact};
+use liveness::{Contact, Liveness};
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -95,7 +95,7 @@ pub enum HeadEffect {
 pub struct Head {
     term: TermId,
     roster: Roster,
-    attendance: Attendance,
+    liveness: Liveness,
     stage: Stage,
     listeners: BTreeMap<ConnectionId, Incarnation>,
     feeds: Feeds,
@@ -136,9 +136,9 @@ impl Head {
             Origin::Successor(saved) => (Stage::Listening, saved),
         };
         let (bulletin, roster) = Bulletin::replay(saved);
-        let mut attendance = Attendance::new(host, now);
-        roster.live_peers().for_each(|peer| attendance.enrol(peer));
-        roster.members().for_each(|line| attendance.on_roster_line(line));
+        let mut liveness = Liveness::new(host, now);
+        roster.live_peers().for_each(|peer| liveness.enrol(peer));
+        roster.members().for_each(|line| liveness.on_roster_line(line));
         let mut allocator = Allocator::default();
         roster.members().for_each(|line| allocator.on_roster_line(line));
         Self {
@@ -146,7 +146,7 @@ impl Head {
             allocator,
             routes: Map::default(),
             drains: Set::default(),
-            attendance,
+            liveness,
             stage,
             listeners: BTreeMap::new(),
             feeds: Feeds::default(),
@@ -170,7 +170,7 @@ impl Head {
                     self.on_closed(connection, Contact::Lost);
                     return self.effects.push(HeadEffect::Close(connection, why));
                 }
-                self.attendance.hear_somebody(now);
+                self.liveness.hear_somebody(now);
                 self.on_message(connection, message, now);
             }
             HeadEvent::Closed(connection) => self.on_closed(connection, Contact::Lost),
@@ -180,7 +180,7 @@ impl Head {
                 self.condemn(incarnation, Verdict::Gone)
             }
             HeadEvent::HasAnotherHead(incarnation) => {
-                if self.attendance.hear_of_another_head(incarnation) {
+                if self.liveness.hear_of_another_head(incarnation) {
                     self.allocator.remove_runner(incarnation.node);
                 }
             }
@@ -189,18 +189,18 @@ impl Head {
 
     /// Does the work that is due, appends the effects, and says when to be called next at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<HeadEffect>) -> Time {
-        if now >= self.attendance.ticked() + TICK {
+        if now >= self.liveness.ticked() + TICK {
             self.tick(now);
         }
-        for incarnation in self.attendance.take_verdicts(now) {
+        for incarnation in self.liveness.take_verdicts(now) {
             self.condemn(incarnation, Verdict::Silent);
         }
-        let next_tick = self.attendance.ticked() + TICK;
+        let next_tick = self.liveness.ticked() + TICK;
         let speaks = self.stage > Stage::Listening;
         if speaks {
             self.forget_the_dead(now);
             if std::mem::take(&mut self.may_probe) {
-                self.effects.extend(self.attendance.take_probes(now).map(HeadEffect::Probe));
+                self.effects.extend(self.liveness.take_probes(now).map(HeadEffect::Probe));
             }
         }
         self.feed(speaks, now);
@@ -214,13 +214,13 @@ impl Head {
     }
 
     /// Messages may have been waiting this long to be read, so nodes may not be as silent as they seem.
-    pub fn note_arrears(&mut self, now: Time, waited: Duration) {
-        self.attendance.note_arrears(waited, now);
+    pub fn note_inbound_lag(&mut self, now: Time, waited: Duration) {
+        self.liveness.note_inbound_lag(waited, now);
     }
 
     /// If not, it may be the one that is cut off, and should yield to a standby that nodes can reach.
     pub fn hears_most(&self, now: Time) -> bool {
-        self.attendance.hears_most(now)
+        self.liveness.hears_most(now)
     }
 
     /// The addresses that live members advertise. The head relays to no other.
@@ -246,12 +246,12 @@ impl Head {
 
     /// Whether members on many machines are late, but alive.
     pub fn is_fleet_overloaded(&self) -> bool {
-        self.attendance.is_fleet_overloaded()
+        self.liveness.is_fleet_overloaded()
     }
 
     /// Whether it is in a minority or the fleet is overloaded, and so it takes nobody's silence for death.
     pub fn withholds_verdicts(&self) -> bool {
-        self.attendance.withholds_verdicts()
+        self.liveness.withholds_verdicts()
     }
 
     fn on_message(&mut self, connection: ConnectionId, message: ToHead, now: Time) {
@@ -281,17 +281,17 @@ impl Head {
                 if self.note_route(sender, connection) {
                     self.allocator.on_heartbeat(sender.node, &usage);
                 }
-                self.attendance.hear_beat(sender, connection, span, usage, is_repeat);
+                self.liveness.hear_beat(sender, connection, span, usage, is_repeat);
                 let wanted =
                     if self.stage > Stage::Listening { self.introduce(strangers) } else { Vec::new() };
                 self.feeds.on_heartbeat(connection, wanted, now);
                 let quiet = if self.witnesses_wanted > 0 { self.quiet.clone() } else { Vec::new() };
                 self.witnesses_wanted = self.witnesses_wanted.saturating_sub(1);
-                let dead_owners = unreachable.iter().flat_map(|&node| self.attendance.dead_owners(node));
+                let dead_owners = unreachable.iter().flat_map(|&node| self.liveness.dead_owners(node));
                 let dead_owners = dead_owners.take(DEAD_OWNERS_PER_ACK).collect();
-                let vouched = unreachable.into_iter().filter(|&node| self.attendance.vouches_for(node, now));
-                let (vouched, gives_verdicts) = (vouched.collect(), self.attendance.gives_verdicts(now));
-                let is_overloaded = self.attendance.is_overload_lasting();
+                let vouched = unreachable.into_iter().filter(|&node| self.liveness.vouches_for(node, now));
+                let (vouched, gives_verdicts) = (vouched.collect(), self.liveness.gives_verdicts(now));
+                let is_overloaded = self.liveness.is_overload_lasting();
                 let silent_drivers = self.silent_drivers.clone();
                 let ack = FromHead::Ack {
                     gives_verdicts,
@@ -304,8 +304,8 @@ impl Head {
                 self.send(connection, ack);
             }
             (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
-            (ToHead::Reached(member, stamp), Some(_)) => self.attendance.hear_probe(member, stamp),
-            (ToHead::InTouch(stamp), Some(sender)) => self.attendance.hear_in_touch(sender, stamp),
+            (ToHead::Reached(member, stamp), Some(_)) => self.liveness.hear_probe(member, stamp),
+            (ToHead::InTouch(stamp), Some(sender)) => self.liveness.hear_in_touch(sender, stamp),
             (ToHead::Fence(peer), Some(sender)) => {
                 // One that is dead without knowing it has no say. Nor has a driver: the fault may be its own, and a
                 // verdict would cost other jobs their results. To that driver the peer stays silent, as behind a cut.
@@ -376,15 +376,15 @@ impl Head {
                 _ => Holding::Unknown(Some(version)),
             },
         };
-        self.attendance.hear_of(sender, unheard);
-        if self.attendance.take_back(sender)
+        self.liveness.hear_of(sender, unheard);
+        if self.liveness.take_back(sender)
             && let Some(line) = self.roster.get(sender.node)
         {
             self.allocator.on_roster_line(line);
         }
         // One that only answers a request for its roster may have been held up.
         if self.listeners.insert(connection, sender) != Some(sender) {
-            self.attendance.hear_hello(sender, connection);
+            self.liveness.hear_hello(sender, connection);
         } else if self.routes.get(&sender.node) == Some(&connection)
             && let Some(weights) = self.allocator.told_weights(sender.node)
         {
@@ -455,7 +455,7 @@ impl Head {
     /// Without its profile a node is given no work. Members ask for it with each heartbeat, and so have it once the node
     /// has called. A driver's offers nothing, and is needed for its grace period.
     fn withhold_profile(&self, line: &mut Member) {
-        if self.attendance.is_awaited(line.peer.incarnation.node) {
+        if self.liveness.is_awaited(line.peer.incarnation.node) {
             line.profile.take_if(|it| !it.is_only_driver());
         }
     }
@@ -474,9 +474,9 @@ impl Head {
         }
         let is_new = !self.roster.is_alive(sender);
         self.learn(member);
-        self.attendance.seat(sender, connection);
-        if is_new && self.attendance.withholds_verdicts() {
-            self.attendance.review_quorum();
+        self.liveness.note_welcome(sender, connection);
+        if is_new && self.liveness.withholds_verdicts() {
+            self.liveness.review_quorum();
         }
         self.note_route(sender, connection);
         self.roster.get(sender.node).expect("it has just been merged").clone()
@@ -484,7 +484,7 @@ impl Head {
 
     /// A new horizon condemns whoever is not known, so every node must have had its time to call.
     fn forget_the_dead(&mut self, now: Time) {
-        if now >= self.forget_at && self.attendance.knows_every_driver() && !self.feeds.awaits_rosters(now) {
+        if now >= self.forget_at && self.liveness.knows_every_driver() && !self.feeds.awaits_rosters(now) {
             self.forget_at = now + self.remembrance;
             if let Some(horizon) = self.roster.horizon_beyond_the_dead() {
                 self.roster.raise(&horizon);
@@ -499,7 +499,7 @@ impl Head {
         if self.asking.is_empty() || self.stage == Stage::Listening {
             return;
         }
-        let has_gathered = || self.attendance.has_everybody_reported() && !self.feeds.has_arrivals();
+        let has_gathered = || self.liveness.has_everybody_reported() && !self.feeds.has_arrivals();
         let can_wait = self.asking.values().all(|&since| now - since < STATUS_WITHIN);
         if self.stage == Stage::Gathering && can_wait && !has_gathered() {
             return;
@@ -515,7 +515,7 @@ impl Head {
     /// A node that has crashed while it drained still shows as draining, which tells it from one that has left.
     fn usage_of(&self, line: &Member) -> Usage {
         let node = line.peer.incarnation.node;
-        let mut usage = self.attendance.usage(node);
+        let mut usage = self.liveness.usage(node);
         if line.verdict == Some(Verdict::Gone) && self.drains.contains(&node) {
             usage.draining = Some(Remains { tasks: 0, copies: 0, owned: 0, submitted: 0 });
         }
@@ -526,7 +526,7 @@ impl Head {
         self.asking.remove(&connection);
         self.feeds.close(connection);
         if let Some(sender) = self.listeners.remove(&connection) {
-            self.attendance.hang_up(sender, connection, left);
+            self.liveness.hang_up(sender, connection, left);
             self.may_probe = true;
         }
     }
@@ -535,7 +535,7 @@ impl Head {
     /// connection, but does not close one in good order. Only a driver is worth the wait, or a member of unknown kind.
     fn may_be_firewalled(&self, node: NodeId) -> bool {
         let profile = self.roster.get(node).and_then(|line| line.profile.as_ref());
-        profile.is_none_or(|it| it.is_only_driver()) && !self.attendance.was_closed_by_kernel(node)
+        profile.is_none_or(|it| it.is_only_driver()) && !self.liveness.was_closed_by_kernel(node)
     }
 
     /// Returns the lines for a node's strangers. One that has never called in all the time that
@@ -545,7 +545,7 @@ impl Head {
         for (node, peer) in strangers {
             if let Some(peer) = peer {
                 self.learn(Member { peer, profile: None, verdict: None });
-            } else if self.roster.get(node).is_none() && self.attendance.knows_every_member() {
+            } else if self.roster.get(node).is_none() && self.liveness.knows_every_member() {
                 let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
                 let peer =
                     Peer { incarnation: Incarnation { node, number: 0, term: self.term }, address: nowhere };
@@ -559,27 +559,27 @@ impl Head {
     }
 
     fn tick(&mut self, now: Time) {
-        self.attendance.tick(now);
+        self.liveness.tick(now);
         // A node whose last head fell silent takes that much longer to look for another.
         let was_listening = self.stage == Stage::Listening;
-        self.stage = self.stage.max(match self.attendance.awake() {
+        self.stage = self.stage.max(match self.liveness.awake() {
             awake if awake < CATCH_UP => Stage::Listening,
             awake if awake < CATCH_UP + HEAD_SILENCE => Stage::Gathering,
             _ => Stage::CaughtUp,
         });
         if self.stage > Stage::Listening {
             if was_listening {
-                self.feeds.stir_all();
+                self.feeds.schedule_all();
             }
-            for (member, question) in self.attendance.check_quorum(now) {
+            for (member, question) in self.liveness.check_quorum(now) {
                 self.send(member, question);
             }
         }
-        for (prober, request) in self.attendance.take_indirect_probes() {
+        for (prober, request) in self.liveness.take_indirect_probes() {
             self.send(prober, request);
         }
-        self.quiet = self.attendance.quiet();
-        self.silent_drivers = self.attendance.silent_drivers();
+        self.quiet = self.liveness.quiet();
+        self.silent_drivers = self.liveness.silent_drivers();
         self.witnesses_wanted = WITNESSES_PER_TICK;
         self.may_probe = true;
     }
@@ -595,15 +595,15 @@ impl Head {
         let (peer, node) = (news.peer, news.peer.incarnation.node);
         let Some(change) = self.roster.merge(news) else { return };
         if change.died.is_some() {
-            self.attendance.strike(node);
+            self.liveness.strike(node);
             self.allocator.on_gone(node);
             self.routes.remove(&node);
         }
         if change.joined {
-            self.attendance.enrol(peer);
+            self.liveness.enrol(peer);
         }
         let line = self.roster.get(node).expect("it has just been merged");
-        self.attendance.on_roster_line(line);
+        self.liveness.on_roster_line(line);
         self.allocator.on_roster_line(line);
         self.bulletin.post(line.clone());
     }

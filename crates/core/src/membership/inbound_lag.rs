@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::timing::LONG_ARREARS;
+use crate::timing::LONG_INBOUND_LAG;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Arrears {
+pub(crate) struct InboundLag {
     behind_until: Time,
 }
 
-impl Arrears {
+impl InboundLag {
     /// The shell has found that messages may have been waiting this long to be read.
     pub fn note(&mut self, waited: Duration, now: Time) {
-        if waited >= LONG_ARREARS {
-            self.behind_until = now + LONG_ARREARS;
+        if waited >= LONG_INBOUND_LAG {
+            self.behind_until = now + LONG_INBOUND_LAG;
         }
     }
 

@@ -16,12 +16,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::inbound_lag::Arrears;
+use super::inbound_lag::InboundLag;
 use super::isolation::Isolation;
 use super::overload::{self, Overload};
 use crate::timing::{
-    HEAD_SILENCE, HEARTBEAT, LONG_ARREARS, LONGEST_CUT, OWN_PAUSE, PING_AFTER, REBUILD_AFTER, SUSPECT_AFTER,
-    TICK,
+    HEAD_SILENCE, HEARTBEAT, LONG_INBOUND_LAG, LONGEST_CUT, OWN_PAUSE, PING_AFTER, REBUILD_AFTER,
+    SUSPECT_AFTER, TICK,
 };
 use crate::{Incarnation, Map, NodeId, Time};
 
@@ -49,7 +49,7 @@ pub(crate) struct Suspicion {
     watches: BTreeMap<NodeId, Watch>,
     /// When each peer was last heard.
     last_heard: Map<NodeId, Time>,
-    arrears: Arrears,
+    inbound_lag: InboundLag,
     overload: Overload<NodeId>,
     /// `None` on a node with CPUs, which can run work again itself.
     isolation: Option<Isolation>,
@@ -151,7 +151,7 @@ impl Suspicion {
     pub fn on_heard(&mut self, node: NodeId, now: Time) -> bool {
         self.last_heard.insert(node, now);
         // Answers may be waiting unread, behind this.
-        if self.arrears.is_behind(now) {
+        if self.inbound_lag.is_behind(now) {
             self.isolation.iter_mut().for_each(|isolation| isolation.on_runner_answered(now));
         }
         self.reassure(node);
@@ -165,7 +165,7 @@ impl Suspicion {
         else {
             return false;
         };
-        (*silent_since, *talking_until, *is_refused) = (now, now + LONG_ARREARS, false);
+        (*silent_since, *talking_until, *is_refused) = (now, now + LONG_INBOUND_LAG, false);
         std::mem::take(is_suspect)
     }
 
@@ -181,7 +181,7 @@ impl Suspicion {
             *unproven_since = asked.max(*unproven_since);
             // An answer that this node was not there to hear says nothing about the fleet.
             let was_away = self.isolation.as_ref().is_some_and(|it| it.explains_delay(asked, now));
-            if !was_away && !self.arrears.is_behind(now) {
+            if !was_away && !self.inbound_lag.is_behind(now) {
                 self.note_late_answer(node, asked, now);
             }
         } else {
@@ -263,7 +263,7 @@ impl Suspicion {
         self.watches
             .iter()
             .filter(move |(_, watch)| now - watch.unproven_since >= span)
-            .filter(move |(_, watch)| !self.arrears.is_behind(now) || now >= watch.talking_until)
+            .filter(move |(_, watch)| !self.inbound_lag.is_behind(now) || now >= watch.talking_until)
             .map(|(&node, _)| node)
     }
 
@@ -291,8 +291,8 @@ impl Suspicion {
         self.unproven_for(span, now).filter(move |node| now >= self.watches[node].vouched_until)
     }
 
-    pub fn note_arrears(&mut self, waited: Duration, now: Time) {
-        self.arrears.note(waited, now);
+    pub fn note_inbound_lag(&mut self, waited: Duration, now: Time) {
+        self.inbound_lag.note(waited, now);
     }
 
     pub fn on_overload_reported(&mut self, now: Time) {
@@ -422,11 +422,11 @@ impl Suspicion {
     /// Silence counts only while this node listens. Otherwise one that is short of CPU would run its peers' work
     /// again, and fall further behind.
     fn excuse(&mut self, gap: Duration, now: Time) {
-        let was_deaf = gap >= OWN_PAUSE || self.arrears.is_behind(now);
+        let was_deaf = gap >= OWN_PAUSE || self.inbound_lag.is_behind(now);
         let missed = if was_deaf { gap } else { gap.saturating_sub(TICK) };
         for watch in self.watches.values_mut() {
             watch.silent_since = now.min(watch.silent_since + missed);
-            // This clock has a promise to keep, and arrears may last for ever, so only a pause stops it.
+            // This clock has a promise to keep, and inbound lag may last for ever, so only a pause stops it.
             if gap >= OWN_PAUSE {
                 watch.unproven_since = now.min(watch.unproven_since + missed);
                 watch.vouched_until = (now + HEAD_SILENCE).min(watch.vouched_until + missed);
@@ -492,8 +492,8 @@ mod tests {
         suspicion.expect(NodeId(1), Time::default());
         while !suspicion.is_suspect(NodeId(1)) {
             waited += gap;
-            let arrears = if waited < caught_up { LONG_ARREARS } else { Duration::ZERO };
-            suspicion.note_arrears(arrears, Time::default() + waited);
+            let inbound_lag = if waited < caught_up { LONG_INBOUND_LAG } else { Duration::ZERO };
+            suspicion.note_inbound_lag(inbound_lag, Time::default() + waited);
             suspicion.tick(gap, Time::default() + waited);
         }
         waited
@@ -537,7 +537,7 @@ mod tests {
             if now - start <= messages_last {
                 suspicion.on_heard(NodeId(1), now);
             }
-            suspicion.note_arrears(LONG_ARREARS, now);
+            suspicion.note_inbound_lag(LONG_INBOUND_LAG, now);
             suspicion.tick(TICK, now);
             suspicion.unproven_for(PRESUME_LOST_AFTER, now).next().is_some()
         });
@@ -545,19 +545,19 @@ mod tests {
     }
 
     #[test]
-    fn arrears_delay_giving_up_on_a_peer_only_while_its_own_messages_are_being_read() {
+    fn inbound_lag_delays_giving_up_on_a_peer_only_while_its_own_messages_are_being_read() {
         assert_eq!(gives_up_after(Duration::ZERO), PRESUME_LOST_AFTER);
         assert_eq!(gives_up_after(PRESUME_LOST_AFTER / 2), PRESUME_LOST_AFTER);
-        assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_ARREARS);
+        assert_eq!(gives_up_after(2 * PRESUME_LOST_AFTER), 2 * PRESUME_LOST_AFTER + LONG_INBOUND_LAG);
     }
 
     #[test]
     fn answers_that_lay_unread_are_no_sign_of_an_overloaded_fleet() {
-        for (arrears, is_overloaded) in [(Duration::ZERO, true), (LONG_ARREARS, false)] {
+        for (inbound_lag, is_overloaded) in [(Duration::ZERO, true), (LONG_INBOUND_LAG, false)] {
             let (mut suspicion, start) = (Suspicion::default(), Time::default());
             let (peers, later) = ((0..8).map(NodeId), start + 2 * FRESH);
             peers.clone().for_each(|node| _ = suspicion.suspect(node, start));
-            suspicion.note_arrears(arrears, later);
+            suspicion.note_inbound_lag(inbound_lag, later);
             peers.for_each(|node| _ = suspicion.on_pong(node, later));
             suspicion.tick(TICK, later);
             assert_eq!(suspicion.is_fleet_overloaded(later), is_overloaded);

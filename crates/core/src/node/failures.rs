@@ -10,7 +10,7 @@ use crate::owner::Departure;
 use crate::policy::lanes::{Abandon, Ended};
 use crate::policy::{OutageId, Outages};
 use crate::services::Services;
-use crate::signal::Doom;
+use crate::signal::KillReason;
 use crate::{
     Advice, Effect, Exit, FromHead, Incarnation, JobId, Member, Message, NodeId, Outcome, Peer, ProcessId,
     RosterUpdate, Set, Time, ToHead,
@@ -270,7 +270,7 @@ impl Node {
         // turn it into a different result for a driver that comes back.
         let departure = Departure::of(dead);
         match departure {
-            Departure::Final => self.kill_workers(Doom::Unwanted, |job| job.driver() == node),
+            Departure::Final => self.kill_workers(KillReason::Unwanted, |job| job.driver() == node),
             Departure::MayReturn { .. } => {
                 self.membership.on_driver_absent(node, self.services.cx.now);
                 self.suspend(JobId::of_driver(node));
@@ -296,7 +296,7 @@ impl Node {
     fn rejoin(&mut self, number: u32) {
         let (old, to_reassure) = (self.services.cx.me, self.owed_an_excuse());
         self.services.cx.effects.push(Effect::Forget(old));
-        self.kill_workers(Doom::DeclaredDead, |_| true);
+        self.kill_workers(KillReason::DeclaredDead, |_| true);
         let returned = self.end_withheld_attempts();
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
@@ -403,7 +403,7 @@ impl Node {
     // Processes
 
     pub(super) fn on_spawned(&mut self, process: ProcessId) {
-        if let Some(job) = self.runner.job_of(process).filter(|_| !self.runner.is_doomed(process)) {
+        if let Some(job) = self.runner.job_of(process).filter(|_| !self.runner.is_being_killed(process)) {
             self.owners.open(process, job);
             self.services.processes.open(process);
             self.runner.on_spawned(process, &mut self.services);
@@ -443,9 +443,9 @@ impl Node {
         self.runner.on_exited(process, exit, claimed, &mut self.services);
     }
 
-    pub(super) fn kill(&mut self, process: ProcessId, doom: Doom) {
-        let was_alive = self.runner.kill(process, doom, &mut self.services);
-        if matches!(doom, Doom::Unwanted | Doom::DeclaredDead) {
+    pub(super) fn kill(&mut self, process: ProcessId, reason: KillReason) {
+        let was_alive = self.runner.kill(process, reason, &mut self.services);
+        if matches!(reason, KillReason::Unwanted | KillReason::DeclaredDead) {
             return self.dispossess(process);
         }
         if was_alive {
@@ -453,7 +453,7 @@ impl Node {
             self.owners.inherit(process);
         }
         // This goes for a table that was inherited earlier too.
-        if let (Doom::TooLate(freed), Some(owner)) = (doom, self.owners.of(process)) {
+        if let (KillReason::TooLate(freed), Some(owner)) = (reason, self.owners.of(process)) {
             owner.disown(freed, &mut self.services);
         }
     }
@@ -461,14 +461,14 @@ impl Node {
     /// Ends the workers of a job whose driver may return, and keeps their tables for it.
     fn suspend(&mut self, job: JobId) {
         let workers: Vec<_> = self.runner.workers().filter(|&(_, of)| of == job).collect();
-        workers.into_iter().for_each(|(process, _)| self.kill(process, Doom::Stopped));
+        workers.into_iter().for_each(|(process, _)| self.kill(process, KillReason::Stopped));
         self.owners.suspend(job, &mut self.services);
     }
 
     /// Ends the workers of these jobs, and the tables that were inherited from them.
-    fn kill_workers(&mut self, doom: Doom, mut is_of: impl FnMut(JobId) -> bool) {
+    fn kill_workers(&mut self, reason: KillReason, mut is_of: impl FnMut(JobId) -> bool) {
         let workers: Vec<_> = self.runner.workers().filter(|(_, job)| is_of(*job)).collect();
-        workers.into_iter().for_each(|(process, _)| self.kill(process, doom));
+        workers.into_iter().for_each(|(process, _)| self.kill(process, reason));
         self.owners.close_inherited(|owner| is_of(owner.job()), &mut self.services);
     }
 

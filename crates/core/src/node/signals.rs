@@ -40,7 +40,7 @@ impl Node {
                 }
                 Signal::PassingFailure(read, lender) => self.runner.on_passing_failure(read, lender),
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
-                Signal::Kill(process, doom) => self.kill(process, doom),
+                Signal::Kill(process, reason) => self.kill(process, reason),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
                 Signal::Orphaned(slot) => self.order_children(slot, ChildOrder::CountAsRepeats),
                 Signal::CancelBranches(task, how) => {
@@ -124,7 +124,7 @@ impl Node {
             Taker::Second { copy, job } => {
                 services.store.on_second_fetched(copy, job, extent.ok(), &mut services.cx)
             }
-            Taker::StandIn { task, attempt } => {
+            Taker::InputSnapshot { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);
                 }

@@ -5,7 +5,7 @@
 //! that fails a check is killed, which counts as a crash of its task. A driver's node ends with it, and checks nothing.
 
 use super::Node;
-use crate::signal::{Doom, ReadId};
+use crate::signal::{KillReason, ReadId};
 use crate::wire::require;
 use crate::{
     Effect, Ending, INPUTS_LIMIT, OwnerId, Payload, Printed, ProcessId, Request, ResultId, Sealed, Seq, Set,
@@ -59,7 +59,7 @@ impl Node {
             Printed { pid: 0, task: "worker".into(), id: None, to_stderr: true, to_driver: true, text };
         self.services.cx.effects.push(Effect::Log(job, Box::new(printed.clone())));
         self.services.prints.relay(job, printed, &mut self.services.cx);
-        self.kill(process, Doom::Corrupt);
+        self.kill(process, KillReason::Corrupt);
     }
 
     fn vet_ending(&mut self, worker: OwnerId, ending: &Ending) -> Result<(), Violation> {

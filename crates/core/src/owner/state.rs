@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use super::copies::mirrors::Mirrors;
 use super::copies::precautions::Precautions;
 use super::lineage::Lineage;
-use super::lineage::input_snapshots::StandIns;
+use super::lineage::input_snapshots::InputSnapshots;
 use super::lineage::pacing::Pacing;
-use super::lineage::spilled_lineage::Packs;
+use super::lineage::spilled_lineage::SpilledLineage;
 use super::results::Results;
 use super::results::unread::Unread;
 use super::results::waiters::Waiters;
@@ -21,23 +21,23 @@ use crate::policy::{ChainLengths, Replication};
 use crate::{JobId, NodeId, OwnerId, ResultId, Seq, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
-pub(super) struct Books {
+pub(super) struct OwnerState {
     pub results: Results,
     pub tasks: Tasks,
     pub waiters: Waiters,
     pub chain_lengths: ChainLengths,
     pub lineage: Lineage,
     pub pacing: Pacing,
-    pub packs: Packs,
+    pub spilled_lineage: SpilledLineage,
     pub replication: Replication,
-    pub stand_ins: StandIns,
+    pub input_snapshots: InputSnapshots,
     pub repeats: Repeats,
     pub earlier_tries: EarlierTries,
     pub followers: Followers,
     pub precautions: Precautions,
     pub mirrors: Mirrors,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
-    pub stirred: VecDeque<TaskSeq>,
+    pub runnable: VecDeque<TaskSeq>,
     /// Results that were lost or stranded with a node while no task held them. Some may have been rebuilt or dropped since.
     pub lost: Vec<Seq>,
     /// The nodes with no verdict whose results have been added to those.
@@ -74,15 +74,15 @@ pub(crate) struct Tally {
     pub failed: u64,
 }
 
-impl Books {
+impl OwnerState {
     pub fn new(owner: OwnerId, job: JobId, recipe_budget_bytes: u64) -> Self {
         Self {
             results: Results::new(owner, job),
             lineage: Lineage::new(recipe_budget_bytes),
             pacing: Pacing::default(),
-            packs: Packs::default(),
+            spilled_lineage: SpilledLineage::default(),
             replication: Replication::default(),
-            stand_ins: StandIns::default(),
+            input_snapshots: InputSnapshots::default(),
             repeats: Repeats::default(),
             earlier_tries: EarlierTries::default(),
             followers: Followers::default(),
@@ -91,7 +91,7 @@ impl Books {
             tasks: Tasks::default(),
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),
-            stirred: VecDeque::new(),
+            runnable: VecDeque::new(),
             lost: Vec::new(),
             presumed_lost: Vec::new(),
             failed_rebuilds: Timers::default(),

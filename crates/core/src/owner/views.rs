@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::Owners;
 use super::results::entry::{Entry, Value};
-use super::state::Books;
+use super::state::OwnerState;
 use super::tasks::{Phase, Task};
 use crate::diagnostics::{Calendar, History};
 use crate::{
@@ -24,22 +24,22 @@ const INPUTS: usize = 8;
 impl Owners {
     pub fn dossier(&self, result: ResultId, history: &History, calendar: Calendar) -> Dossier {
         let owner = self.get(result.owner).map(|owner| owner.parts());
-        let books = owner.map(|(books, _)| books);
-        let history = history.of(result, books.and_then(|books| books.results.task_of(result.seq)), calendar);
+        let state = owner.map(|(state, _)| state);
+        let history = history.of(result, state.and_then(|state| state.results.task_of(result.seq)), calendar);
         let site = history.iter().find_map(|(_, what)| match *what {
-            Happening::Submitted { site, .. } | Happening::Put(site) => books?.sites.get(site),
+            Happening::Submitted { site, .. } | Happening::Put(site) => state?.sites.get(site),
             _ => None,
         });
-        let holding = owner.and_then(|(books, holders)| {
+        let holding = owner.and_then(|(state, holders)| {
             let mut holding = holders.of(result.seq);
-            let holds = books.results.get(result.seq)?.holds;
+            let holds = state.results.get(result.seq)?.holds;
             holding.own = holds - holding.listed.len() as u32 - holding.lingering;
-            Some(Holding { awaited_by: books.waiters.nodes(result.seq).collect(), ..holding })
+            Some(Holding { awaited_by: state.waiters.nodes(result.seq).collect(), ..holding })
         });
         Dossier {
-            job: books.map(|books| books.results.job),
-            lineage: books.map(|books| lineage(books, result)).unwrap_or_default(),
-            blocker: books.and_then(|books| blocker(books, result)),
+            job: state.map(|state| state.results.job),
+            lineage: state.map(|state| lineage(state, result)).unwrap_or_default(),
+            blocker: state.and_then(|state| blocker(state, result)),
             holding: holding.unwrap_or_default(),
             site,
             history,
@@ -49,21 +49,21 @@ impl Owners {
     /// The tasks and values that have this result inside them.
     pub fn uses(&self, result: ResultId, from: Cursor) -> Page<Use> {
         let mut found = BTreeMap::new();
-        let next = self.walk(from, |books, seq| {
+        let next = self.walk(from, |state, seq| {
             let rows = found.len();
             let mut count = |kind, site| {
-                let example = books.results.owner.result(seq);
-                let first = || Use { kind, site: books.sites.get(site), example, count: 0 };
+                let example = state.results.owner.result(seq);
+                let first = || Use { kind, site: state.sites.get(site), example, count: 0 };
                 found.entry((example.owner, kind, site)).or_insert_with(first).count += 1;
             };
             let mut work = 0;
-            if let Some(task) = books.tasks.get(TaskSeq::of_first_output(seq)) {
+            if let Some(task) = state.tasks.get(TaskSeq::of_first_output(seq)) {
                 let kind = if task.is_covering() { UseKind::PendingTask } else { UseKind::Recipe };
                 task.handles().iter().filter(|&&each| each == result).for_each(|_| count(kind, task.site));
                 work += task.handles().len();
             }
-            if let Some(Entry { inner: Some(inner), site, .. }) = books.results.get(seq) {
-                let own = inner.own.iter().map(|&own| books.results.owner.result(own));
+            if let Some(Entry { inner: Some(inner), site, .. }) = state.results.get(seq) {
+                let own = inner.own.iter().map(|&own| state.results.owner.result(own));
                 let kind = if inner.is_holding { UseKind::HeldValue } else { UseKind::Recipe };
                 let inside = own.chain(inner.borrowed.iter().copied());
                 inside.filter(|&each| each == result).for_each(|_| count(kind, *site));
@@ -76,13 +76,13 @@ impl Owners {
 
     pub fn census(&self, from: Cursor) -> Page<Stock> {
         let mut stocks = BTreeMap::new();
-        let next = self.walk(from, |books, seq| {
-            let Some(entry) = books.results.get(seq) else { return 0 };
-            let (owner, volume, rows) = (books.results.owner, volume(entry), stocks.len());
+        let next = self.walk(from, |state, seq| {
+            let Some(entry) = state.results.get(seq) else { return 0 };
+            let (owner, volume, rows) = (state.results.owner, volume(entry), stocks.len());
             let stock = stocks.entry((owner, entry.site)).or_insert_with(|| Stock {
-                job: books.results.job,
+                job: state.results.job,
                 owner,
-                site: books.sites.get(entry.site),
+                site: state.sites.get(entry.site),
                 volume: Volume::default(),
                 largest: (0, seq),
             });
@@ -97,27 +97,27 @@ impl Owners {
         self.living
             .values()
             .map(|owner| owner.parts().0)
-            .flat_map(|books| books.sites.rows(books.results.job))
+            .flat_map(|state| state.sites.rows(state.results.job))
     }
 
     /// Visits each number that has a result or a task, until a page's work is done. A visit says how much
     /// more work it did. Returns where to go on from.
-    fn walk(&self, from: Cursor, mut visit: impl FnMut(&Books, Seq) -> usize) -> Option<Cursor> {
+    fn walk(&self, from: Cursor, mut visit: impl FnMut(&OwnerState, Seq) -> usize) -> Option<Cursor> {
         let mut work = 0;
         let walk = self.living.range(from.process..).try_for_each(|(&process, owner)| {
-            let (books, _) = owner.parts();
+            let (state, _) = owner.parts();
             let start = if process == from.process { from.seq } else { Seq(0) };
-            let (mut result, mut task) = (books.results.next_from(start), books.tasks.next_from(start));
+            let (mut result, mut task) = (state.results.next_from(start), state.tasks.next_from(start));
             while let Some(seq) = result.into_iter().chain(task).min() {
                 if work >= PAGE_WORK {
                     return ControlFlow::Break(Cursor { process, seq });
                 }
-                work += 1 + visit(books, seq);
+                work += 1 + visit(state, seq);
                 if result == Some(seq) {
-                    result = books.results.next_from(seq.nth(1));
+                    result = state.results.next_from(seq.nth(1));
                 }
                 if task == Some(seq) {
-                    task = books.tasks.next_from(seq.nth(1));
+                    task = state.tasks.next_from(seq.nth(1));
                 }
             }
             ControlFlow::Continue(())
@@ -140,10 +140,10 @@ fn volume(entry: &Entry) -> Volume {
 }
 
 /// The result and its ancestors, the nearest first.
-fn lineage(books: &Books, result: ResultId) -> Vec<Sketch> {
+fn lineage(state: &OwnerState, result: ResultId) -> Vec<Sketch> {
     let (mut sketches, mut seen, mut frontier) = (Vec::new(), Set::default(), VecDeque::from([result]));
     while let Some(result) = frontier.pop_front().filter(|_| sketches.len() < ANCESTORS) {
-        let Some(sketch) = sketch(books, result) else { continue };
+        let Some(sketch) = sketch(state, result) else { continue };
         let inputs = sketch.recipe.iter().flat_map(|recipe| &recipe.inputs);
         frontier.extend(inputs.filter(|&&input| seen.insert(input)));
         sketches.push(sketch);
@@ -151,17 +151,17 @@ fn lineage(books: &Books, result: ResultId) -> Vec<Sketch> {
     sketches
 }
 
-fn blocker(books: &Books, result: ResultId) -> Option<Sketch> {
+fn blocker(state: &OwnerState, result: ResultId) -> Option<Sketch> {
     let awaited = |result: &ResultId| {
-        let task = books.tasks.get(books.results.task_of(result.seq)?)?;
-        let Some(Step::AwaitsInput(input)) = step(books, task) else { return None };
-        books.results.own(input).map(|_| input)
+        let task = state.tasks.get(state.results.task_of(result.seq)?)?;
+        let Some(Step::AwaitsInput(input)) = step(state, task) else { return None };
+        state.results.own(input).map(|_| input)
     };
-    sketch(books, std::iter::successors(awaited(&result), awaited).take(PAGE_WORK).last()?)
+    sketch(state, std::iter::successors(awaited(&result), awaited).take(PAGE_WORK).last()?)
 }
 
-fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
-    let entry = books.results.own(result)?;
+fn sketch(state: &OwnerState, result: ResultId) -> Option<Sketch> {
+    let entry = state.results.own(result)?;
     let condition = match &entry.value {
         Value::Failed(failure) => Condition::Failed(failure.clone()),
         _ if !entry.is_finished() => Condition::Pending,
@@ -171,8 +171,8 @@ fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
             Condition::Stored { size: stored.size, checksum: stored.checksum, copies: stored.copies.to_vec() }
         }
     };
-    let recipe = books.results.task_of(result.seq).and_then(|seq| {
-        let task = books.tasks.get(seq)?;
+    let recipe = state.results.task_of(result.seq).and_then(|seq| {
+        let task = state.tasks.get(seq)?;
         let is_packed = task.is_packed();
         let inputs = if is_packed { &[] } else { task.inputs() };
         Some(Recipe {
@@ -182,16 +182,16 @@ fn sketch(books: &Books, result: ResultId) -> Option<Sketch> {
             inputs: inputs.iter().take(INPUTS).copied().collect(),
             input_count: inputs.len() as u32,
             is_packed,
-            step: step(books, task),
+            step: step(state, task),
         })
     });
-    Some(Sketch { result, site: books.sites.get(entry.site), is_held: entry.holds > 0, condition, recipe })
+    Some(Sketch { result, site: state.sites.get(entry.site), is_held: entry.holds > 0, condition, recipe })
 }
 
-fn step(books: &Books, task: &Task) -> Option<Step> {
+fn step(state: &OwnerState, task: &Task) -> Option<Step> {
     // A task that has been sent ahead to follow another still waits for that one's output.
     let is_being_made = |input: &&ResultId| {
-        books
+        state
             .results
             .own(**input)
             .is_some_and(|entry| !entry.is_finished() || matches!(entry.value, Value::Absent))

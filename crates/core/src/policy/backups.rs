@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::fleet::Fleet;
-use super::runner_state::Seat;
+use super::runner_state::RunnerState;
 use super::task_times::TaskTimes;
 use crate::timing::{FAR_SLOWER, HICCUP, TICK};
 use crate::{AttemptId, FunctionId, JobId, Map, NodeId, TaskId, Time};
@@ -46,7 +46,7 @@ pub(crate) struct Watched {
     pub since: Time,
     /// See [`RunState::Running`](crate::RunState::Running).
     pub is_cold: bool,
-    /// Its node's [`Seat::slowest_start`](super::runner_state::Seat::slowest_start) when it was first watched.
+    /// Its node's [`RunnerState::slowest_start`](super::runner_state::RunnerState::slowest_start) when it was first watched.
     pub slowest_start: Duration,
     pub backup: Backup,
     /// How many backups it has had.
@@ -191,8 +191,8 @@ impl Backups {
         for watched in self.watched.values_mut() {
             let Backup::Started { at, sent } = watched.backup else { continue };
             // If the straggler's node has failed, the backup is the only attempt that is running. One that is draining
-            // has no seat, so its failure would not show.
-            if fleet.seat(watched.node).is_none_or(|seat| seat.is_suspect) {
+            // has no `RunnerState`, so its failure would not show.
+            if fleet.runner(watched.node).is_none_or(|runner| runner.is_suspect) {
                 continue;
             }
             // The backup may need a new worker.
@@ -220,7 +220,7 @@ impl Watched {
     pub(super) fn limit(&self, times: &TaskTimes, fleet: &Fleet) -> Option<Duration> {
         let times = times.get(self.function)?;
         let late_after = times.late_after(self.node)?;
-        if fleet.seat(self.node).is_some_and(Seat::is_lagging) {
+        if fleet.runner(self.node).is_some_and(RunnerState::is_lagging) {
             return Some(late_after);
         }
         // Otherwise each new worker could be killed during its imports, and the node would never have a warm one.

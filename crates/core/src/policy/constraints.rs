@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use super::health::{Reason, State};
 use super::platforms::PlatformId;
-use super::runner_state::{Request, Seat};
+use super::runner_state::{Request, RunnerState};
 use crate::{JobId, NodeId};
 
 /// Nearly every task has none. Tasks with different constraints wait in different queues.
@@ -47,8 +47,8 @@ impl Constraints {
         prefers_idle_node: false,
     };
 
-    pub(super) fn rules_out(&self, seat: &Seat) -> bool {
-        seat.platform.is_some_and(|kind| self.ruled_out.contains(&kind))
+    pub(super) fn rules_out(&self, runner: &RunnerState) -> bool {
+        runner.platform.is_some_and(|kind| self.ruled_out.contains(&kind))
     }
 }
 
@@ -72,17 +72,17 @@ pub(super) struct Drawbacks {
 }
 
 /// Whether it is another node, which is well and is not known to have any work.
-fn is_idle(seat: &Seat, job: JobId) -> bool {
-    !seat.has_lanes() && seat.load.others == 0 && seat.is_well_for(job) && !seat.is_this_node()
+fn is_idle(runner: &RunnerState, job: JobId) -> bool {
+    !runner.has_lanes() && runner.load.others == 0 && runner.is_well_for(job) && !runner.is_this_node()
 }
 
 impl Drawbacks {
-    pub fn of(seat @ Seat { node, health, .. }: &Seat, request: Request) -> Self {
+    pub fn of(runner @ RunnerState { node, health, .. }: &RunnerState, request: Request) -> Self {
         let (job, constraints @ Constraints { avoid, .. }) = (request.claim.job, request.constraints);
         let has_failed = || health.has_failed(job) || request.evidence.is_some_and(|it| it.streak(*node) > 0);
         Self {
-            is_ruled_out: constraints.rules_out(seat),
-            is_long_silent: seat.is_long_silent(),
+            is_ruled_out: constraints.rules_out(runner),
+            is_long_silent: runner.is_long_silent(),
             fails_the_job: health.has(Reason::FailsTasks(job)) || health.has(Reason::NoWorkers(job)),
             has_stalled: constraints.stalled_on.contains(node),
             is_failing: health.has(Reason::Failing(job)),
@@ -91,10 +91,10 @@ impl Drawbacks {
                 || (request.is_only_try && health.doubts(Reason::FailsTasks(job))),
             is_excluded_for_all: health.state() == State::Excluded,
             is_unlike: constraints.platform.is_some()
-                && (seat.platform != constraints.platform
-                    || (seat.is_suspect && !constraints.insists_on_platform)),
+                && (runner.platform != constraints.platform
+                    || (runner.is_suspect && !constraints.insists_on_platform)),
             runs_ancestor: constraints.ancestors.contains(node),
-            is_not_idle: constraints.prefers_idle_node && !is_idle(seat, job),
+            is_not_idle: constraints.prefers_idle_node && !is_idle(runner, job),
         }
     }
 

@@ -89,7 +89,7 @@ impl Failures {
         now: Time,
     ) {
         let job = template.job.id;
-        if fleet.seat(node).is_some_and(|seat| seat.health.doubts(Reason::FailsTasks(job))) {
+        if fleet.runner(node).is_some_and(|runner| runner.health.doubts(Reason::FailsTasks(job))) {
             return fleet.observe(node, Reason::FailsTasks(job), now);
         }
         let evidence = self.0.entry(job).or_default();
@@ -151,7 +151,7 @@ impl Failures {
     ) {
         self.0.retain(|&job, evidence| {
             let is_recent = |streak: &Streak| now - streak.latest.0 < FAILURES_LAST;
-            evidence.failing.retain(|&node, streak| is_recent(streak) && fleet.seat(node).is_some());
+            evidence.failing.retain(|&node, streak| is_recent(streak) && fleet.runner(node).is_some());
             evidence.recoveries.retain(|_, (_, at)| now - *at < RECOVERIES_LAST);
             evidence.is_open = evidence.failing.values().any(|streak| streak.tasks > 1)
                 && running
@@ -207,7 +207,7 @@ impl Evidence {
             let streak = self.failing.get_mut(&node).expect("it was just listed");
             if !std::mem::replace(&mut streak.is_on_trial, true) {
                 fleet.clear(node, Reason::Failing(job));
-            } else if fleet.seat(node).is_some_and(|seat| !seat.has_lanes()) {
+            } else if fleet.runner(node).is_some_and(|runner| !runner.has_lanes()) {
                 self.exclude(job, node, fleet, now);
             }
         }

@@ -17,7 +17,7 @@ use rustc_hash::FxBuildHasher;
 use super::constraints::{Constraints, Drawbacks};
 use super::health::{Health, Reason, State, Trial};
 use super::pools::Pools;
-use super::runner_state::{Request, Seat, Standing, Totals};
+use super::runner_state::{Request, RunnerState, Standing, Totals};
 use crate::{Blob, ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
 
 const PASS_OVER_FOR: Duration = Duration::from_secs(5);
@@ -25,7 +25,7 @@ const PASS_OVER_FOR: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
     me: NodeId,
-    nodes: BTreeMap<NodeId, Seat>,
+    nodes: BTreeMap<NodeId, RunnerState>,
     /// Those whose health has any finding.
     with_findings: BTreeSet<NodeId>,
     /// Those that the drivers have yet to be told of.
@@ -83,33 +83,33 @@ impl Fleet {
             return;
         }
         self.pools.add(node, &profile.resources);
-        let seat = Seat::new(node, profile.clone(), preference(self.me, node), is_suspect);
-        self.totals.replace(Totals::default(), seat.totals());
-        self.nodes.insert(node, seat);
+        let runner = RunnerState::new(node, profile.clone(), preference(self.me, node), is_suspect);
+        self.totals.replace(Totals::default(), runner.totals());
+        self.nodes.insert(node, runner);
         self.refresh_access(node);
     }
 
     pub fn remove(&mut self, node: NodeId) {
-        self.update(node, |seat| seat.is_suspect = true);
-        let Some(seat) = self.nodes.remove(&node) else { return };
-        self.totals.replace(seat.totals(), Totals::default());
+        self.update(node, |runner| runner.is_suspect = true);
+        let Some(runner) = self.nodes.remove(&node) else { return };
+        self.totals.replace(runner.totals(), Totals::default());
         self.with_findings.remove(&node);
         self.leaving.remove(&node);
         self.return_borrowed(node);
-        self.pools.remove(node, &seat.profile.resources);
+        self.pools.remove(node, &runner.profile.resources);
     }
 
-    pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Seat)) {
-        let Some(seat) = self.nodes.get_mut(&node) else { return };
-        let (before, totals) = (seat.standing(node), seat.totals());
-        change(seat);
-        self.totals.replace(totals, seat.totals());
-        let after = seat.standing(node);
+    pub fn update(&mut self, node: NodeId, change: impl FnOnce(&mut RunnerState)) {
+        let Some(runner) = self.nodes.get_mut(&node) else { return };
+        let (before, totals) = (runner.standing(node), runner.totals());
+        change(runner);
+        self.totals.replace(totals, runner.totals());
+        let after = runner.standing(node);
         if before != after {
-            for claim in &seat.claims {
+            for claim in &runner.claims {
                 let ranking = &mut self.scopes.get_mut(claim).expect("it is a member").by_room;
                 before.inspect(|before| _ = ranking.remove(before));
-                ranking.extend(after.filter(|_| seat.health.state_for(claim.job) != State::Excluded));
+                ranking.extend(after.filter(|_| runner.health.state_for(claim.job) != State::Excluded));
             }
         }
     }
@@ -117,13 +117,13 @@ impl Fleet {
     pub fn add_lane(&mut self, node: NodeId, needs: &Resources, now: Time) {
         self.named_needs.add_named(needs);
         self.stop_leaving(node);
-        self.update(node, |seat| seat.add_lane(needs, now));
+        self.update(node, |runner| runner.add_lane(needs, now));
     }
 
     /// The node may have left the fleet since.
     pub fn remove_lane(&mut self, node: NodeId, needs: &Resources) {
         self.named_needs.subtract_named(needs);
-        self.update(node, |seat| seat.remove_lane(needs));
+        self.update(node, |runner| runner.remove_lane(needs));
     }
 
     // Scopes
@@ -142,7 +142,7 @@ impl Fleet {
 
     /// Adds a node to a job's scope for as long as others leave it idle, unless it is there already.
     pub fn borrow(&mut self, claim: &ClaimId, node: NodeId) {
-        if self.nodes.get(&node).is_some_and(|seat| !seat.claims.contains(claim)) {
+        if self.nodes.get(&node).is_some_and(|runner| !runner.claims.contains(claim)) {
             self.set_access(claim, node, Some(Access::Borrowed));
         }
     }
@@ -168,7 +168,7 @@ impl Fleet {
     /// A job that needs few CPUs has few nodes, and would spill there while other stores are empty. A crowded node is
     /// given tasks whenever the others are busy, so each is matched by two that have room.
     pub fn borrow_room(&mut self, claim: &ClaimId) {
-        let crowded = self.ranked(claim).filter(|(_, seat)| seat.load.crowding > 0).count();
+        let crowded = self.ranked(claim).filter(|(_, runner)| runner.load.crowding > 0).count();
         let lacking = (2 * crowded).saturating_sub(self.ranked(claim).count() - crowded);
         if lacking > 0 {
             let mut roomy = self.candidates(claim, &Resources::cpus(1));
@@ -194,28 +194,29 @@ impl Fleet {
 
     /// The nodes outside the job's scope that fit these needs and are not known to be busy, in this node's own order.
     pub fn candidates(&self, claim: &ClaimId, needs: &Resources) -> Vec<NodeId> {
-        let is_candidate = |seat: &Seat| {
-            seat.is_well_for(claim.job)
-                && !seat.is_contended()
-                && !seat.claims.contains(claim)
-                && seat.profile.resources.can_run(needs)
+        let is_candidate = |runner: &RunnerState| {
+            runner.is_well_for(claim.job)
+                && !runner.is_contended()
+                && !runner.claims.contains(claim)
+                && runner.profile.resources.can_run(needs)
         };
         let mut nodes: Vec<_> =
-            self.nodes.iter().filter(|(_, seat)| is_candidate(seat)).map(|(&node, _)| node).collect();
+            self.nodes.iter().filter(|(_, runner)| is_candidate(runner)).map(|(&node, _)| node).collect();
         nodes.sort_by_cached_key(|node| self.nodes[node].preference);
         nodes
     }
 
     /// The other nodes that such tasks could go to next: all that are in a scope, and the first `outside` of the rest.
     pub fn next_in_line(&self, needs: &[&Resources], outside: usize) -> Vec<NodeId> {
-        let fits =
-            |seat: &&Seat| seat.node != self.me && needs.iter().any(|it| seat.profile.resources.can_run(it));
+        let fits = |runner: &&RunnerState| {
+            runner.node != self.me && needs.iter().any(|it| runner.profile.resources.can_run(it))
+        };
         let (mut rest, scoped): (Vec<_>, Vec<_>) =
-            self.nodes.values().filter(fits).partition(|seat| seat.claims.is_empty());
+            self.nodes.values().filter(fits).partition(|runner| runner.claims.is_empty());
         if outside < rest.len() {
-            rest.select_nth_unstable_by_key(outside, |seat| seat.preference);
+            rest.select_nth_unstable_by_key(outside, |runner| runner.preference);
         }
-        scoped.into_iter().chain(rest.into_iter().take(outside)).map(|seat| seat.node).collect()
+        scoped.into_iter().chain(rest.into_iter().take(outside)).map(|runner| runner.node).collect()
     }
 
     /// The nodes that should be rid of what this node has queued there.
@@ -228,26 +229,27 @@ impl Fleet {
         self.leaving.remove(&node);
     }
 
-    /// Brings a node's seat and its places in the rankings up to date with the scopes' lists of members.
+    /// Brings a node's state and its places in the rankings up to date with the scopes' lists of members.
     fn refresh_access(&mut self, node: NodeId) {
-        let Some(seat) = self.nodes.get_mut(&node) else { return };
-        let (before, totals, was_in_scope) = (seat.standing(node), seat.totals(), !seat.claims.is_empty());
-        seat.is_warm &= was_in_scope || seat.has_lanes();
+        let Some(runner) = self.nodes.get_mut(&node) else { return };
+        let (before, totals, was_in_scope) =
+            (runner.standing(node), runner.totals(), !runner.claims.is_empty());
+        runner.is_warm &= was_in_scope || runner.has_lanes();
         let accesses =
             self.scopes.iter().filter_map(|(claim, scope)| Some((claim, *scope.members.get(&node)?)));
-        seat.allocated =
+        runner.allocated =
             accesses.clone().map(|(_, it)| if let Access::Allocated(cpu) = it { cpu } else { 0 }).sum();
-        seat.claims = accesses.map(|(claim, _)| claim.clone()).collect();
-        self.totals.replace(totals, seat.totals());
+        runner.claims = accesses.map(|(claim, _)| claim.clone()).collect();
+        self.totals.replace(totals, runner.totals());
         for (claim, Scope { by_room, .. }) in &mut self.scopes {
             before.inspect(|before| _ = by_room.remove(before));
             let is_ranked =
-                seat.claims.contains(claim) && seat.health.state_for(claim.job) != State::Excluded;
-            by_room.extend(seat.standing(node).filter(|_| is_ranked));
+                runner.claims.contains(claim) && runner.health.state_for(claim.job) != State::Excluded;
+            by_room.extend(runner.standing(node).filter(|_| is_ranked));
         }
-        if !seat.claims.is_empty() {
+        if !runner.claims.is_empty() {
             self.leaving.remove(&node);
-        } else if was_in_scope && seat.has_lanes() {
+        } else if was_in_scope && runner.has_lanes() {
             self.leaving.insert(node);
         }
     }
@@ -256,11 +258,11 @@ impl Fleet {
 
     /// The node has run an attempt to its end.
     pub fn on_returned(&mut self, node: NodeId, job: JobId, now: Time) {
-        let Some(seat) = self.nodes.get_mut(&node) else { return };
-        seat.returned_at = now;
-        let (is_stuck, awaits_success) = (seat.is_stuck, seat.health.awaits_success(job));
+        let Some(runner) = self.nodes.get_mut(&node) else { return };
+        runner.returned_at = now;
+        let (is_stuck, awaits_success) = (runner.is_stuck, runner.health.awaits_success(job));
         if is_stuck {
-            self.update(node, |seat| seat.is_stuck = false);
+            self.update(node, |runner| runner.is_stuck = false);
         }
         if awaits_success {
             self.change_health(node, |health| health.on_success(job, now));
@@ -275,30 +277,31 @@ impl Fleet {
     /// If a trial was due there, the job's new lane is it.
     pub fn on_sent(&mut self, node: NodeId, job: JobId, now: Time) {
         if self.with_findings.contains(&node) {
-            self.update(node, |seat| seat.health.on_sent(job, now));
+            self.update(node, |runner| runner.health.on_sent(job, now));
         }
     }
 
     /// An excluded node that may be tried with this task now. A failure there is refunded only while the job has a sound node.
     pub fn for_trial(&self, template: &Template, request: Request) -> Option<NodeId> {
-        let may_try = |seat: &&Seat| {
-            let has_cpu = match seat.health.trial(template) {
-                Some(Trial::Due) => !seat.has_lanes() || seat.has_cpu_for(request),
-                Some(Trial::Passed) => seat.has_cpu_for(request),
+        let may_try = |runner: &&RunnerState| {
+            let has_cpu = match runner.health.trial(template) {
+                Some(Trial::Due) => !runner.has_lanes() || runner.has_cpu_for(request),
+                Some(Trial::Passed) => runner.has_cpu_for(request),
                 Some(Trial::TooSoon | Trial::Sent) | None => false,
             };
-            has_cpu && seat.has_room(request) && Drawbacks::of(seat, request).allow_trial()
+            has_cpu && runner.has_room(request) && Drawbacks::of(runner, request).allow_trial()
         };
         let node = self.with_findings().find(may_try)?.node;
-        let is_sound = |seat: &Seat| seat.fits(request) && !seat.health.has_failed(template.job.id);
+        let is_sound =
+            |runner: &RunnerState| runner.fits(request) && !runner.health.has_failed(template.job.id);
         self.can_run(request.needs, is_sound).then_some(node)
     }
 
     /// The most CPU that trials could be given now.
     pub fn cpu_for_trials(&self) -> u64 {
-        let cpu = |seat: &Seat| match seat.health.trials().max() {
+        let cpu = |runner: &RunnerState| match runner.health.trials().max() {
             Some(Trial::Due) => UNIT,
-            Some(Trial::Passed) => seat.free_cpu(),
+            Some(Trial::Passed) => runner.free_cpu(),
             Some(Trial::TooSoon | Trial::Sent) | None => 0,
         };
         self.with_findings().map(cpu).sum()
@@ -326,7 +329,7 @@ impl Fleet {
     }
 
     pub fn expire_findings(&mut self, now: Time) {
-        let due = self.with_findings().filter(|seat| seat.health.is_due(now)).map(|seat| seat.node);
+        let due = self.with_findings().filter(|runner| runner.health.is_due(now)).map(|runner| runner.node);
         for node in due.collect::<Vec<_>>() {
             self.change_health(node, |health| health.expire(now));
         }
@@ -338,17 +341,17 @@ impl Fleet {
 
     /// The nodes against which this finding is in force, each with when it was last observed.
     pub fn all_with(&self, reason: Reason) -> impl Iterator<Item = (Time, NodeId)> {
-        self.with_findings().filter_map(move |seat| Some((seat.health.observed(reason)?, seat.node)))
+        self.with_findings().filter_map(move |runner| Some((runner.health.observed(reason)?, runner.node)))
     }
 
-    pub fn with_findings(&self) -> impl Iterator<Item = &Seat> {
+    pub fn with_findings(&self) -> impl Iterator<Item = &RunnerState> {
         self.with_findings.iter().map(|node| &self.nodes[node])
     }
 
     fn change_health(&mut self, node: NodeId, change: impl FnOnce(&mut Health)) {
-        self.update(node, |seat| change(&mut seat.health));
+        self.update(node, |runner| change(&mut runner.health));
         self.refresh_access(node);
-        if self.nodes.get(&node).is_some_and(|seat| !seat.health.is_empty()) {
+        if self.nodes.get(&node).is_some_and(|runner| !runner.health.is_empty()) {
             self.with_findings.insert(node);
         } else {
             self.with_findings.remove(&node);
@@ -357,7 +360,7 @@ impl Fleet {
 
     // Choosing
 
-    fn ranked(&self, claim: &ClaimId) -> impl Iterator<Item = (&Standing, &Seat)> {
+    fn ranked(&self, claim: &ClaimId) -> impl Iterator<Item = (&Standing, &RunnerState)> {
         let ranking = self.scopes.get(claim).into_iter().flat_map(|scope| &scope.by_room);
         ranking.map(|each| (each, &self.nodes[&each.node]))
     }
@@ -366,30 +369,33 @@ impl Fleet {
     pub fn best(&self, request: Request) -> Option<NodeId> {
         let request = Request { tolerated: self.least_drawbacks(request)?, ..request };
         // Excluded nodes are in no ranking.
-        let mut last_resorts =
-            self.with_findings().filter(|seat| !seat.is_suspect && seat.fits(request) && seat.suits(request));
+        let mut last_resorts = self
+            .with_findings()
+            .filter(|runner| !runner.is_suspect && runner.fits(request) && runner.suits(request));
         if request.tolerated.is_excluded_for_job() {
             // The one that failed longest ago may have recovered. The others would only use up the task's tries.
-            let likeliest = last_resorts.min_by_key(|seat| seat.health.failed_at(request.claim.job));
-            return likeliest.filter(|seat| seat.has_room(request)).map(|seat| seat.node);
+            let likeliest = last_resorts.min_by_key(|runner| runner.health.failed_at(request.claim.job));
+            return likeliest.filter(|runner| runner.has_room(request)).map(|runner| runner.node);
         }
         if request.tolerated.is_excluded_for_all {
-            return last_resorts.find(|seat| seat.has_room(request)).map(|seat| seat.node);
+            return last_resorts.find(|runner| runner.has_room(request)).map(|runner| runner.node);
         }
         if let Some(rare) = self.pools.rare(request.needs) {
-            let takers = rare.map(|node| (node, &self.nodes[&node])).filter(|(_, seat)| seat.takes(request));
-            let best = takers.min_by_key(|&(node, seat)| {
-                (seat.is_short_of(request), !seat.has_cpu_for(request), seat.fill(), node <= self.turn)
+            let takers =
+                rare.map(|node| (node, &self.nodes[&node])).filter(|(_, runner)| runner.takes(request));
+            let best = takers.min_by_key(|&(node, runner)| {
+                (runner.is_short_of(request), !runner.has_cpu_for(request), runner.fill(), node <= self.turn)
             });
             return best.map(|(node, _)| node);
         }
         if let Some(node) = self.free_for_wide(request) {
             return Some(node);
         }
-        let mut open = (self.ranked(request.claim))
-            .take_while(|(each, seat)| each.fill == 0 || seat.backfill() > 0 || seat.has_window(request));
-        match open.find(|(_, seat)| seat.takes(request) && !seat.is_short_of(request)) {
-            Some((each, seat)) if !seat.is_slow() => Some(each.node),
+        let mut open = (self.ranked(request.claim)).take_while(|(each, runner)| {
+            each.fill == 0 || runner.backfill() > 0 || runner.has_window(request)
+        });
+        match open.find(|(_, runner)| runner.takes(request) && !runner.is_short_of(request)) {
+            Some((each, runner)) if !runner.is_slow() => Some(each.node),
             slow => self.best_outside(request).or(slow.map(|(each, _)| each.node)),
         }
     }
@@ -400,8 +406,9 @@ impl Fleet {
             return Some(Drawbacks::default());
         }
         let mut least = None::<Drawbacks>;
-        self.can_run(request.needs, |seat| {
-            least = least.into_iter().chain(seat.fits(request).then(|| Drawbacks::of(seat, request))).min();
+        self.can_run(request.needs, |runner| {
+            least =
+                least.into_iter().chain(runner.fits(request).then(|| Drawbacks::of(runner, request))).min();
             least == Some(Drawbacks::default())
         });
         least
@@ -414,37 +421,44 @@ impl Fleet {
             return None;
         }
         let mut roomy = self.ranked(request.claim).take_while(|(each, _)| each.fill == 0);
-        let found = roomy
-            .find(|(_, seat)| seat.has_cpu_for(request) && seat.takes(request) && !seat.is_short_of(request));
+        let found = roomy.find(|(_, runner)| {
+            runner.has_cpu_for(request) && runner.takes(request) && !runner.is_short_of(request)
+        });
         found.map(|(each, _)| each.node)
     }
 
     /// A task that no good node in its job's scope could run goes to the first that could, in this node's own order.
     /// It waits for room there. If it went on to the next, a job with a backlog would soon be on every node.
     fn best_outside(&self, request: Request) -> Option<NodeId> {
-        let is_good = |seat: &Seat| !seat.is_slow() && !seat.is_short_of(request);
-        let will_do = |seat: &Seat| !seat.is_suspect && seat.fits(request) && seat.suits(request);
-        if self.ranked(request.claim).any(|(_, seat)| will_do(seat) && is_good(seat)) {
+        let is_good = |runner: &RunnerState| !runner.is_slow() && !runner.is_short_of(request);
+        let will_do =
+            |runner: &RunnerState| !runner.is_suspect && runner.fits(request) && runner.suits(request);
+        if self.ranked(request.claim).any(|(_, runner)| will_do(runner) && is_good(runner)) {
             return None;
         }
-        let fitting = self.nodes.iter().filter(|(_, seat)| will_do(seat));
+        let fitting = self.nodes.iter().filter(|(_, runner)| will_do(runner));
         // An heir may be able to start only beside its lender, so it tries each node in turn.
-        let tried = |seat: &Seat| (request.inherits_resources && !is_good(seat)).then_some(seat.last_sent);
-        let (&node, seat) = fitting.min_by_key(|(_, seat)| (!is_good(seat), tried(seat), seat.preference))?;
-        seat.has_room(request).then_some(node)
+        let tried = |runner: &RunnerState| {
+            (request.inherits_resources && !is_good(runner)).then_some(runner.last_sent)
+        };
+        let (&node, runner) =
+            fitting.min_by_key(|(_, runner)| (!is_good(runner), tried(runner), runner.preference))?;
+        runner.has_room(request).then_some(node)
     }
 
     /// Whether the task's job may use the node without a special reason.
     pub fn is_in_scope(&self, node: NodeId, request: Request) -> bool {
-        self.nodes.get(&node).is_some_and(|seat| seat.claims.contains(request.claim))
+        self.nodes.get(&node).is_some_and(|runner| runner.claims.contains(request.claim))
             || self.pools.rare(request.needs).is_some()
     }
 
     /// Whether the task would start on `node` about as soon as on `best`. Outside its scope, that takes a free CPU.
     pub fn is_as_good(&self, node: NodeId, best: NodeId, request: Request) -> bool {
         let may_queue = || !self.nodes[&best].has_cpu_for(request) && self.is_in_scope(node, request);
-        let is_good = |seat: &Seat| {
-            seat.takes(request) && !seat.is_short_of(request) && (seat.has_cpu_for(request) || may_queue())
+        let is_good = |runner: &RunnerState| {
+            runner.takes(request)
+                && !runner.is_short_of(request)
+                && (runner.has_cpu_for(request) || may_queue())
         };
         self.nodes.get(&node).is_some_and(is_good)
     }
@@ -493,8 +507,8 @@ impl Fleet {
     }
 
     /// Whether some live node, which need not have room now, could run such a task.
-    pub fn can_run(&self, needs: &Resources, mut is_eligible: impl FnMut(&Seat) -> bool) -> bool {
-        let can_run = |seat: &Seat| is_eligible(seat) && seat.profile.resources.can_run(needs);
+    pub fn can_run(&self, needs: &Resources, mut is_eligible: impl FnMut(&RunnerState) -> bool) -> bool {
+        let can_run = |runner: &RunnerState| is_eligible(runner) && runner.profile.resources.can_run(needs);
         match self.pools.rare(needs) {
             Some(rare) => rare.map(|node| &self.nodes[&node]).any(can_run),
             None => self.nodes.values().any(can_run),
@@ -507,10 +521,10 @@ impl Fleet {
         let scoped =
             self.scopes.keys().flat_map(|claim| self.ranked(claim).take_while(|(each, _)| each.fill == 0));
         let rare = self.pools.with_any_rare(&self.named_needs).map(|node| &self.nodes[&node]);
-        let rare = rare.filter(|seat| seat.claims.is_empty() && seat.is_usable() && seat.fill() == 0);
+        let rare = rare.filter(|runner| runner.claims.is_empty() && runner.is_usable() && runner.fill() == 0);
         let mut total = 0;
-        for seat in scoped.map(|(_, seat)| seat).chain(rare) {
-            total += seat.free_cpu();
+        for runner in scoped.map(|(_, runner)| runner).chain(rare) {
+            total += runner.free_cpu();
             if total >= enough {
                 break;
             }
@@ -521,8 +535,8 @@ impl Fleet {
     /// Whether a node other than this one, in the task's scope, has the CPU free to start it.
     pub fn has_free_cpu_for(&self, request: Request, besides: NodeId) -> bool {
         let request = Request { tolerated: self.least_drawbacks(request).unwrap_or_default(), ..request };
-        let is_free = |(node, seat): (NodeId, &Seat)| {
-            node != besides && seat.has_cpu_for(request) && seat.takes(request)
+        let is_free = |(node, runner): (NodeId, &RunnerState)| {
+            node != besides && runner.has_cpu_for(request) && runner.takes(request)
         };
         match self.pools.rare(request.needs) {
             Some(rare) => rare.map(|node| (node, &self.nodes[&node])).any(is_free),
@@ -534,23 +548,26 @@ impl Fleet {
     pub fn with_free_cpu(&self, request: Request) -> impl Iterator<Item = NodeId> {
         let roomy = self.ranked(request.claim).take_while(|(each, _)| each.fill == 0);
         roomy
-            .filter(move |(_, seat)| seat.has_cpu_for(request) && seat.takes(request))
+            .filter(move |(_, runner)| runner.has_cpu_for(request) && runner.takes(request))
             .map(|(each, _)| each.node)
     }
 
     /// Whether there is a node outside the scopes on which a CPU may be free.
     pub fn may_have_free_cpu_outside(&self) -> bool {
-        self.nodes.values().any(|seat| seat.claims.is_empty() && seat.is_well() && seat.free_cpu() > 0)
+        self.nodes
+            .values()
+            .any(|runner| runner.claims.is_empty() && runner.is_well() && runner.free_cpu() > 0)
     }
 
     /// How many CPUs of other nodes have nothing to run, if only because their tasks wait for inputs.
     pub fn idle_cpus_besides(&self, node: NodeId, enough: usize) -> usize {
         let roomy = self.scopes.keys().flat_map(|claim| {
-            let others = self.ranked(claim).filter(|(each, _)| each.node != node).map(|(_, seat)| seat);
-            others.take_while(|seat| seat.active() < seat.share()).filter(|seat| !seat.is_slow())
+            let others = self.ranked(claim).filter(|(each, _)| each.node != node).map(|(_, runner)| runner);
+            others.take_while(|runner| runner.active() < runner.share()).filter(|runner| !runner.is_slow())
         });
-        let idle =
-            roomy.take(enough).map(|seat| seat.cpus().saturating_sub(seat.active() + seat.load.others));
+        let idle = roomy
+            .take(enough)
+            .map(|runner| runner.cpus().saturating_sub(runner.active() + runner.load.others));
         idle.sum::<u64>().div_ceil(UNIT) as usize
     }
 
@@ -582,22 +599,22 @@ impl Fleet {
 
     /// What could be recalled from the node.
     pub fn excess(&self, node: NodeId) -> u64 {
-        self.nodes.get(&node).filter(|seat| !seat.is_suspect).map_or(0, Seat::excess)
+        self.nodes.get(&node).filter(|runner| !runner.is_suspect).map_or(0, RunnerState::excess)
     }
 
     pub fn is_contended(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(Seat::is_contended)
+        self.nodes.get(&node).is_some_and(RunnerState::is_contended)
     }
 
     pub fn profiles(&self) -> impl Iterator<Item = &Profile> {
-        self.nodes.values().map(|seat| &*seat.profile)
+        self.nodes.values().map(|runner| &*runner.profile)
     }
 
-    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
+    pub fn runners(&self) -> impl Iterator<Item = &RunnerState> {
         self.nodes.values()
     }
 
-    pub fn seat(&self, node: NodeId) -> Option<&Seat> {
+    pub fn runner(&self, node: NodeId) -> Option<&RunnerState> {
         self.nodes.get(&node)
     }
 }

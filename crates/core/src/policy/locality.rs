@@ -9,7 +9,7 @@ use super::fleet::Fleet;
 use super::footprint::{Footprint, Located, bytes_moved_in, time_to_move};
 use super::node_queues::{NodeQueue, NodeQueues};
 use super::ready::QueueId;
-use super::runner_state::{Request, Seat};
+use super::runner_state::{Request, RunnerState};
 use crate::{NodeId, ResultId, Time, UNIT};
 
 /// A task waits for a node if that saves moving data for this fraction of its own time. Waiting upsets the order of
@@ -75,21 +75,21 @@ impl Locality {
         let cost_on_best = cost_on(best);
         let options = candidates.into_iter().filter_map(|node| {
             let cost = Some(cost_on(node)).filter(|&cost| cost < cost_on_best)?;
-            let seat = fleet.seat(node)?;
+            let runner = fleet.runner(node)?;
             let saved = missing_on(best).filter(|part| expected.is_on(part, node));
             let saved_bytes = saved.map(|(part, _)| part.bytes).sum::<u64>();
             let is_worth_a_wait =
-                saved_bytes >= least_worth_a_wait(seat, kind) && cost <= cost_on_best - cost_on_best / 4;
+                saved_bytes >= least_worth_a_wait(runner, kind) && cost <= cost_on_best - cost_on_best / 4;
             let may_use = saved_bytes >= WORTH_LEAVING_FOR_BYTES || fleet.is_in_scope(node, kind.request);
             let queued = self.queues.get(kind.id, node).map_or(0, NodeQueue::len);
-            let advice = if may_wait && is_worth_a_wait && can_be_waited_for(seat, kind, queued + 1, now) {
+            let advice = if may_wait && is_worth_a_wait && can_be_waited_for(runner, kind, queued + 1, now) {
                 Advice::WaitFor(node)
             } else if may_use && fleet.is_as_good(node, best, kind.request) {
                 Advice::RunOn(node)
             } else {
                 return None;
             };
-            Some(((cost, queued, seat.fill()), advice))
+            Some(((cost, queued, runner.fill()), advice))
         });
         options.min_by_key(|(key, _)| *key).map_or(Advice::RunOn(best), |(_, advice)| advice)
     }
@@ -129,42 +129,42 @@ impl Locality {
         let class = self.queues.class(kind.id)?;
         let cpu = kind.request.needs.weight();
         let victims = class.queues().filter(|(_, queue)| now - queue.since >= THEFT_DELAY);
-        let victims = victims.filter_map(|(node, queue)| Some((fleet.seat(node)?, queue)));
-        let (seat, queue) =
-            victims.max_by_key(|(seat, queue)| queue.len() as u64 * UNIT * UNIT / seat.share())?;
+        let victims = victims.filter_map(|(node, queue)| Some((fleet.runner(node)?, queue)));
+        let (runner, queue) =
+            victims.max_by_key(|(runner, queue)| queue.len() as u64 * UNIT * UNIT / runner.share())?;
         let first = queue.best_to_steal();
         let is_on_thief = |result| has_copy(result, thief) || self.queues.expected.contains(result, thief);
         let missing = first.parts().iter().filter(|part| !is_on_thief(part.result));
         let moving_takes = time_to_move(missing.map(|part| part.bytes).sum()).min(MOST_PATIENCE);
         // Its tasks take at least as long as it has had no room.
-        let each = kind.runs_for.unwrap_or_default().max(now - seat.last_sent);
-        let rounds = (queue.len() as u64 * cpu + seat.excess()).div_ceil(seat.share());
+        let each = kind.runs_for.unwrap_or_default().max(now - runner.last_sent);
+        let rounds = (queue.len() as u64 * cpu + runner.excess()).div_ceil(runner.share());
         let is_worth_it = each.saturating_mul(rounds.try_into().unwrap_or(u32::MAX)) >= moving_takes
-            || seat.load.fetching > 0;
+            || runner.load.fetching > 0;
         let fair_share = class.len().div_ceil(fleet.nodes_in_scope(kind.id.job).max(1));
-        is_worth_it.then(|| (seat.node, first.clone(), fair_share.min(queue.len().div_ceil(2))))
+        is_worth_it.then(|| (runner.node, first.clone(), fair_share.min(queue.len().div_ceil(2))))
     }
 }
 
-fn least_worth_a_wait(seat: &Seat, kind: Kind) -> u64 {
+fn least_worth_a_wait(runner: &RunnerState, kind: Kind) -> u64 {
     let bytes = bytes_moved_in(kind.runs_for.unwrap_or_default() / TASK_TIME_PER_TIME_SAVED);
     bytes
         .clamp(*WORTH_WAITING_FOR_BYTES.start(), *WORTH_WAITING_FOR_BYTES.end())
-        .min(seat.profile.store_bytes / 16)
+        .min(runner.profile.store_bytes / 16)
 }
 
 /// Whether the node belongs to the job, is well, and is making room for so many tasks.
 pub(super) fn can_be_waited_for(
-    seat: &Seat,
+    runner: &RunnerState,
     Kind { request, runs_for, .. }: Kind,
     tasks: usize,
     now: Time,
 ) -> bool {
     let at_stake = PATIENCE_FOR_EACH.saturating_mul(tasks.try_into().unwrap_or(u32::MAX)).min(MOST_PATIENCE);
     let patience = PATIENCE_IN_TASKS * runs_for.unwrap_or_default() + at_stake;
-    seat.claims.contains(request.claim)
-        && seat.is_well_for(request.claim.job)
-        && seat.fits(request)
-        && seat.suits(request)
-        && (seat.has_room(request) || seat.load.fetching > 0 || now - seat.last_sent < patience)
+    runner.claims.contains(request.claim)
+        && runner.is_well_for(request.claim.job)
+        && runner.fits(request)
+        && runner.suits(request)
+        && (runner.has_room(request) || runner.load.fetching > 0 || now - runner.last_sent < patience)
 }

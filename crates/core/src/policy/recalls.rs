@@ -84,7 +84,7 @@ impl Recalls {
                 let is_stuck = !backoff.has_progressed;
                 let cpu = if is_stuck || is_leaving { excess } else { free.clamp(excess / 2, excess) };
                 plan.cpu_by_node.push((node, cpu));
-                fleet.update(node, |seat| seat.is_stuck = is_stuck);
+                fleet.update(node, |runner| runner.is_stuck = is_stuck);
                 free = free.saturating_sub(cpu);
                 backoff.note_recall(excess, now);
             } else if now >= backoff.due && free > 0 {

@@ -61,17 +61,17 @@ impl RollCall {
             .map(|(&node, _)| node)
             .filter(|&node| !suspicion.is_suspect(node) && self.unanswered.insert(node));
         for node in late {
-            fleet.update(node, |seat| seat.is_suspect = true);
+            fleet.update(node, |runner| runner.is_suspect = true);
             // Otherwise it would count as long silent, and tasks would go to an excluded node rather than wait for it.
             fleet.observe(node, Reason::Suspected, now);
         }
-        nodes.iter().for_each(|&node| fleet.update(node, |seat| seat.is_suspect = true));
+        nodes.iter().for_each(|&node| fleet.update(node, |runner| runner.is_suspect = true));
         nodes
     }
 
     pub fn on_heard(&mut self, node: NodeId, fleet: &mut Fleet) {
         if self.unanswered.remove(&node) {
-            fleet.update(node, |seat| seat.is_suspect = false);
+            fleet.update(node, |runner| runner.is_suspect = false);
         }
     }
 

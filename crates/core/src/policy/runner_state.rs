@@ -17,7 +17,7 @@ const FILL_BITS: u32 = 5;
 
 /// This node's standing with one runner.
 #[derive(Clone, Debug)]
-pub(super) struct Seat {
+pub(super) struct RunnerState {
     pub node: NodeId,
     pub profile: Arc<Profile>,
     pub platform: Option<PlatformId>,
@@ -109,7 +109,7 @@ impl<'a> Request<'a> {
     }
 }
 
-impl Seat {
+impl RunnerState {
     pub fn new(node: NodeId, profile: Arc<Profile>, preference: u64, is_suspect: bool) -> Self {
         Self {
             node,

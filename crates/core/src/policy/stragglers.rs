@@ -96,12 +96,13 @@ impl Stragglers {
 
     fn on_lost_race(&mut self, loser: &Watched, winner: NodeId, fleet: &mut Fleet, now: Time) {
         if let Some(limit) = loser.limit(&self.times, fleet).filter(|_| loser.is_cold) {
-            fleet.update(loser.node, |seat| seat.slowest_start = seat.slowest_start.max(limit));
+            fleet.update(loser.node, |runner| runner.slowest_start = runner.slowest_start.max(limit));
         }
         // If the node went on finishing other tasks, the fault was this one's worker's.
         let late_after = self.times.get(loser.function).and_then(|times| times.late_after(loser.node));
         let was_late = loser.since + late_after.unwrap_or_default();
-        if winner == loser.node || fleet.seat(loser.node).is_none_or(|seat| seat.returned_at > was_late) {
+        if winner == loser.node || fleet.runner(loser.node).is_none_or(|runner| runner.returned_at > was_late)
+        {
             return;
         }
         self.count(loser.node, Timing::VeryLate, fleet, now);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::worker::State;
 use super::{Runner, time_limits};
 use crate::context::Context;
-use crate::signal::{Doom, Signal};
+use crate::signal::{KillReason, Signal};
 use crate::timing::{FAR_SLOWER, FROZEN_PATIENCE};
 use crate::{BackupRule, Effect, ProcessId, TaskId};
 
@@ -41,7 +41,7 @@ impl Runner {
         let (task, ran) = (slot.attempt.task, (cx.now - worker.since).saturating_sub(span));
         if may_restart && span >= self.frozen_tasks.patience(task, ran) {
             self.frozen_tasks.add(task);
-            cx.signal(Signal::Kill(process, Doom::Frozen));
+            cx.signal(Signal::Kill(process, KillReason::Frozen));
         } else {
             worker.revoke(cx);
         }

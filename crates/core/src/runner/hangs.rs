@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::worker::{State, Worker};
 use super::{Runner, time_limits};
 use crate::context::Context;
-use crate::signal::{Doom, Signal, SlotId};
+use crate::signal::{KillReason, Signal, SlotId};
 use crate::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
 use crate::{BackupRule, Caller, Message, OwnerId, ProcessId, RunState, TaskId, TaskSeq, Time, Warning};
 
@@ -91,7 +91,7 @@ impl Runner {
             let (task, seconds) = (slot.template.name.clone(), span.as_secs() as u32);
             let warning = Warning::Hung { task, node: cx.me.node, seconds };
             cx.send(slot.template.job.id.driver(), Message::Warn(warning));
-            cx.signal(Signal::Kill(process, Doom::Stopped));
+            cx.signal(Signal::Kill(process, KillReason::Stopped));
         } else if span >= STALL_PATIENCE {
             let state = RunState::Stalled { for_ms: span.as_millis().try_into().unwrap_or(u32::MAX) };
             cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state });

@@ -17,7 +17,7 @@ use std::time::Duration;
 use super::Runner;
 use super::halting::Halt;
 use crate::context::Context;
-use crate::signal::{Doom, Signal, SlotId};
+use crate::signal::{KillReason, Signal, SlotId};
 use crate::timing::{DRIVER_GRACE_PERIOD, SUSPECT_AFTER};
 use crate::{LeasePurpose, Message, ProcessId, Reply, RequestId, Time};
 
@@ -98,7 +98,7 @@ impl Runner {
                     Some(halt)
                         if halt == Halt::Obsolete || (halt == Halt::Superseded && is_void && !is_submit) =>
                     {
-                        cx.signal(Signal::Kill(process, Doom::Stopped));
+                        cx.signal(Signal::Kill(process, KillReason::Stopped));
                         return true;
                     }
                     Some(halt) if halt.is_orphan() => {
@@ -108,7 +108,7 @@ impl Runner {
                     _ if is_submit && cx.now - wait.began >= SUSPECT_AFTER => {}
                     _ if !self.slots.leases.has_since(id.submitter, since, cx) => {
                         if !is_submit && self.slots.leases.is_overdue(id.submitter, PATIENCE, cx.now) {
-                            cx.signal(Signal::Kill(process, Doom::Stopped));
+                            cx.signal(Signal::Kill(process, KillReason::Stopped));
                         }
                         self.slots.leases.confirm(id.submitter, since, cx);
                         return true;

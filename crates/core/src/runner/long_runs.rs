@@ -5,7 +5,7 @@
 use super::Runner;
 use super::slots::Slots;
 use crate::context::Context;
-use crate::signal::{Doom, Signal, SlotId};
+use crate::signal::{KillReason, Signal, SlotId};
 use crate::timing::HICCUP;
 use crate::{BackupRule, Caller, Message, ProcessId, RunState};
 
@@ -41,7 +41,7 @@ impl Runner {
             cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state: RunState::Submitting });
         }
         if slot.attempt.is_backup {
-            cx.signal(Signal::Kill(process, Doom::Stopped));
+            cx.signal(Signal::Kill(process, KillReason::Stopped));
         }
         !slot.attempt.is_backup
     }

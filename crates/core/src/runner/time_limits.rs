@@ -15,7 +15,7 @@ use super::slots::Slots;
 use super::worker::{State, Worker};
 use crate::context::Context;
 use crate::reads::Reads;
-use crate::signal::{Doom, ReadId, Signal};
+use crate::signal::{KillReason, ReadId, Signal};
 use crate::store::Store;
 use crate::timing::{HICCUP, OWN_PAUSE, PING_AFTER};
 use crate::{ProcessId, RequestId, Time};
@@ -68,7 +68,7 @@ impl Runner {
             worker.deadline = Some(deadline);
             let may_be_left_out = |wait| wait < HICCUP && wait > cx.now - deadline;
             if deadline <= cx.now && !held_for.is_some_and(may_be_left_out) {
-                cx.signal(Signal::Kill(worker.id, Doom::TimedOut(limit)));
+                cx.signal(Signal::Kill(worker.id, KillReason::TimedOut(limit)));
             }
         }
     }

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::copies::{Copy, Kind};
 use super::meters::Meters;
-use super::object_table::{Access, Lookup, Shelf};
+use super::object_table::{Access, Lookup, ObjectTable};
 use super::room::{Applicant, Purpose, Room};
 use super::sources::Sources;
 use crate::context::Context;
@@ -108,7 +108,7 @@ impl Arrivals {
         &mut self,
         location: &Location,
         taker: Taker,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         room: &mut Room,
         cx: &mut Context,
     ) {
@@ -123,33 +123,33 @@ impl Arrivals {
             ..Arrival::new(location.size, location.job)
         };
         self.pending.insert(location.copy, arrival);
-        self.advance(location.copy, shelf, room, cx);
+        self.advance(location.copy, objects, room, cx);
     }
 
     /// Withholds a copy from readers until it has been checked.
-    pub fn verify(&mut self, copy: CopyId, shelf: &mut Shelf, cx: &mut Context) {
-        let Some(found) = shelf.copies.get_mut(copy) else { return };
+    pub fn verify(&mut self, copy: CopyId, objects: &mut ObjectTable, cx: &mut Context) {
+        let Some(found) = objects.copies.get_mut(copy) else { return };
         found.health.suspect(cx.now);
         let arrival = Arrival::new(found.extent.len, found.job);
-        if shelf.is_stuck(copy) {
-            shelf.report_stuck(copy, cx);
+        if objects.is_stuck(copy) {
+            objects.report_stuck(copy, cx);
         } else if let Entry::Vacant(vacant) = self.pending.entry(copy) {
             vacant.insert(arrival);
-            shelf.verify(copy, cx);
+            objects.verify(copy, cx);
         }
     }
 
     /// Takes the next step toward a copy, if anybody is waiting for it.
-    pub fn advance(&mut self, copy: CopyId, shelf: &mut Shelf, room: &mut Room, cx: &mut Context) {
+    pub fn advance(&mut self, copy: CopyId, objects: &mut ObjectTable, room: &mut Room, cx: &mut Context) {
         let Some(arrival) = self.pending.get_mut(&copy) else { return };
         let access = arrival.takers.iter().map(Taker::access).max().unwrap_or(Access::Upload);
-        match shelf.look_up(copy, access, cx.now) {
-            Lookup::Here(extent) => self.deliver(copy, extent, shelf, cx),
-            Lookup::Unverified => shelf.verify(copy, cx),
-            Lookup::Unflushed => shelf.flush(copy, cx),
+        match objects.look_up(copy, access, cx.now) {
+            Lookup::Here(extent) => self.deliver(copy, extent, objects, cx),
+            Lookup::Unverified => objects.verify(copy, cx),
+            Lookup::Unflushed => objects.flush(copy, cx),
             Lookup::Popular => room.apply(Applicant::new(arrival.size, Purpose::Restore(copy), cx.now)),
             Lookup::Stuck => {
-                shelf.report_stuck(copy, cx);
+                objects.report_stuck(copy, cx);
                 // Two nodes whose disks hang would otherwise wait for each other.
                 let is_upload = |taker: &Taker| matches!(taker, Taker::Upload(_));
                 self.disappointed.extend(arrival.takers.iter().copied().filter(is_upload));
@@ -159,7 +159,7 @@ impl Arrivals {
             Lookup::Absent => {
                 if arrival.sources.contains(&cx.me.node) {
                     // The owner believes that it is here.
-                    shelf.drop_and_report(copy, cx);
+                    objects.drop_and_report(copy, cx);
                 }
                 self.apply_to_download(copy, room, cx);
             }
@@ -179,16 +179,16 @@ impl Arrivals {
     }
 
     /// Ends the downloads to a disk that hangs as if it had refused them.
-    pub fn leave_hung_disk(&mut self, shelf: &mut Shelf, room: &mut Room, cx: &mut Context) {
-        if !shelf.is_disk_hung {
+    pub fn leave_hung_disk(&mut self, objects: &mut ObjectTable, room: &mut Room, cx: &mut Context) {
+        if !objects.is_disk_hung {
             return;
         }
         let into = |(&transfer, running): (_, &Running)| Some((transfer, self.pending[&running.copy].into?));
         let to_disk = self.downloads.iter().filter_map(into).filter(|(_, into)| into.is_on_disk());
         for (transfer, into) in to_disk.collect::<Vec<_>>() {
-            shelf.extents.pin(into);
+            objects.extents.pin(into);
             cx.effects.push(Effect::Abort(transfer));
-            self.on_downloaded(transfer, Err(DownloadError::DiskFailed), shelf, room, cx);
+            self.on_downloaded(transfer, Err(DownloadError::DiskFailed), objects, room, cx);
             self.abandoned.insert(transfer, into);
         }
     }
@@ -197,16 +197,16 @@ impl Arrivals {
         self.unreadable.push_back((now + DISK_REST, copy));
     }
 
-    pub fn retry_due(&mut self, shelf: &mut Shelf, room: &mut Room, cx: &mut Context) {
+    pub fn retry_due(&mut self, objects: &mut ObjectTable, room: &mut Room, cx: &mut Context) {
         while let Some(&(due, copy)) = self.unreadable.front()
             && due <= cx.now
         {
             self.unreadable.pop_front();
             // Errors are waited out for a limited time only for the sake of readers. A mirror's download may have met these.
             if self.pending.get(&copy).is_some_and(|arrival| arrival.takers.is_empty()) {
-                shelf.copies.get_mut(copy).into_iter().for_each(|found| found.health.excuse_until(cx.now));
+                objects.copies.get_mut(copy).into_iter().for_each(|found| found.health.excuse_until(cx.now));
             }
-            self.advance(copy, shelf, room, cx);
+            self.advance(copy, objects, room, cx);
         }
     }
 
@@ -215,28 +215,28 @@ impl Arrivals {
         &mut self,
         copy: CopyId,
         into: Option<Extent>,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         room: &mut Room,
         cx: &mut Context,
     ) {
-        let can_restore = !shelf.is_disk_hung;
-        match (shelf.copies.get_mut(copy).filter(|found| found.extent.is_on_disk() && can_restore), into) {
-            (Some(&mut Copy { extent, .. }), Some(into)) => return shelf.restore(copy, extent, into, cx),
+        let can_restore = !objects.is_disk_hung;
+        match (objects.copies.get_mut(copy).filter(|found| found.extent.is_on_disk() && can_restore), into) {
+            (Some(&mut Copy { extent, .. }), Some(into)) => return objects.restore(copy, extent, into, cx),
             (Some(found), None) => found.is_hot = false,
             // It was freed or made again while it waited, or the disk has hung.
-            (None, into) => into.into_iter().for_each(|into| shelf.extents.unpin(into)),
+            (None, into) => into.into_iter().for_each(|into| objects.extents.unpin(into)),
         }
-        self.advance(copy, shelf, room, cx);
+        self.advance(copy, objects, room, cx);
     }
 
-    pub fn on_room(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
+    pub fn on_room(&mut self, copy: CopyId, into: Extent, objects: &mut ObjectTable, cx: &mut Context) {
         let arrival = self.arrival(copy);
         (arrival.into, arrival.filled) = (Some(into), 0);
-        self.download(copy, into, shelf, cx);
+        self.download(copy, into, objects, cx);
     }
 
     /// Downloads the rest from the next source that seems alive.
-    fn download(&mut self, copy: CopyId, into: Extent, shelf: &mut Shelf, cx: &mut Context) {
+    fn download(&mut self, copy: CopyId, into: Extent, objects: &mut ObjectTable, cx: &mut Context) {
         let Arrival { relays, sources, hops, filled, size, job, divertible, is_diverted, .. } =
             self.pending.get_mut(&copy).expect("an arrival outlasts its download");
         let from = loop {
@@ -244,7 +244,7 @@ impl Arrivals {
                 *hops = 0;
             }
             let Some(node) = relays.pop().or_else(|| sources.pop()) else {
-                shelf.extents.unpin(into);
+                objects.extents.unpin(into);
                 return self.disappoint(copy);
             };
             // A source whose address has yet to come has not been pinged, so its silence says nothing about it.
@@ -316,12 +316,12 @@ impl Arrivals {
         &mut self,
         transfer: TransferId,
         result: Result<(), DownloadError>,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         room: &mut Room,
         cx: &mut Context,
     ) {
         if let Some(into) = self.abandoned.remove(&transfer) {
-            return shelf.extents.unpin(into);
+            return objects.extents.unpin(into);
         }
         let Running { copy, from, began, .. } =
             self.downloads.remove(&transfer).expect("a download ends once");
@@ -339,7 +339,7 @@ impl Arrivals {
             if hops > 0 && cx.now - began >= HICCUP {
                 self.crawled = Some(cx.now);
             }
-            self.end_turn(from, shelf, cx);
+            self.end_turn(from, objects, cx);
         }
         if result.is_ok() {
             // Otherwise every source would be pinged, over a link opened only for that.
@@ -350,24 +350,24 @@ impl Arrivals {
             cx.send(from, Message::Doubt(copy));
         }
         match result {
-            Ok(()) => self.on_arrived(copy, into, shelf, room, cx),
-            Err(DownloadError::Corrupt) => self.start_over(copy, into, shelf, room, cx),
+            Ok(()) => self.on_arrived(copy, into, objects, room, cx),
+            Err(DownloadError::Corrupt) => self.start_over(copy, into, objects, room, cx),
             Err(DownloadError::DiskFailed) => {
                 let arrival = self.arrival(copy);
                 arrival.into = None;
                 arrival.refused.get_or_insert(cx.now);
                 // The source is not to blame.
                 arrival.sources.extend((hops == 0).then_some(from));
-                shelf.on_refused(into, DiskError::Io, cx);
-                self.advance(copy, shelf, room, cx);
+                objects.on_refused(into, DiskError::Io, cx);
+                self.advance(copy, objects, room, cx);
             }
             // It has been rebuilt here meanwhile.
-            Err(_) if shelf.has_readable(copy) => self.start_over(copy, into, shelf, room, cx),
+            Err(_) if objects.has_readable(copy) => self.start_over(copy, into, objects, room, cx),
             // The break is this driver's own, and giving up on the source could run a finished task again.
             Err(DownloadError::Broken) if hops == 0 && cx.suspicion.excuses(from, cx.now) => {
                 self.interrupted.push((copy, from))
             }
-            Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, shelf, cx),
+            Err(DownloadError::Missing | DownloadError::Broken) => self.download(copy, into, objects, cx),
         }
     }
 
@@ -376,20 +376,20 @@ impl Arrivals {
         &mut self,
         copy: CopyId,
         into: Extent,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         room: &mut Room,
         cx: &mut Context,
     ) {
         self.arrival(copy).into = None;
-        shelf.extents.unpin(into);
-        self.advance(copy, shelf, room, cx);
+        objects.extents.unpin(into);
+        self.advance(copy, objects, room, cx);
     }
 
-    fn end_turn(&mut self, source: NodeId, shelf: &mut Shelf, cx: &mut Context) {
+    fn end_turn(&mut self, source: NodeId, objects: &mut ObjectTable, cx: &mut Context) {
         self.turns.leave(source);
         while let Some(copy) = self.turns.next() {
             let into = self.arrival(copy).into.expect("it has waited with its room");
-            self.download(copy, into, shelf, cx);
+            self.download(copy, into, objects, cx);
         }
     }
 
@@ -397,26 +397,26 @@ impl Arrivals {
         &mut self,
         copy: CopyId,
         into: Extent,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         room: &mut Room,
         cx: &mut Context,
     ) {
         let owner = copy.result.owner.node;
-        if (shelf.copies.get(copy).is_none() || (shelf.is_stuck(copy) && !into.is_on_disk()))
+        if (objects.copies.get(copy).is_none() || (objects.is_stuck(copy) && !into.is_on_disk()))
             && !cx.roster.is_dead(owner)
         {
             // It takes the place of a copy that is stuck.
-            let kind = shelf.copies.get(copy).map_or(Kind::Cached, |stuck| stuck.kind);
-            shelf.extents.pin(into);
-            shelf.insert(copy, into, kind, self.pending[&copy].job);
+            let kind = objects.copies.get(copy).map_or(Kind::Cached, |stuck| stuck.kind);
+            objects.extents.pin(into);
+            objects.insert(copy, into, kind, self.pending[&copy].job);
             cx.send(owner, Message::Copied(copy));
         }
         let is_to_be_kept = self.pending[&copy].takers.iter().any(|taker| taker.access() == Access::Keep);
-        if is_to_be_kept && shelf.copies.get(copy).is_some_and(|found| found.extent.is_on_disk()) {
+        if is_to_be_kept && objects.copies.get(copy).is_some_and(|found| found.extent.is_on_disk()) {
             // The bytes may be only in the page cache, so the copy is looked up like any other on the disk.
-            return self.start_over(copy, into, shelf, room, cx);
+            return self.start_over(copy, into, objects, room, cx);
         }
-        self.deliver(copy, into, shelf, cx);
+        self.deliver(copy, into, objects, cx);
     }
 
     pub fn job_of(&self, copy: CopyId) -> Option<JobId> {
@@ -442,7 +442,7 @@ impl Arrivals {
         cx.effects.extend(stuck.map(|(&transfer, _)| Effect::Abort(transfer)));
     }
 
-    pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+    pub fn tick(&mut self, objects: &mut ObjectTable, cx: &mut Context) {
         for (copy, source) in std::mem::take(&mut self.interrupted) {
             if cx.suspicion.excuses(source, cx.now) && cx.roster.peer(source).is_some() {
                 cx.expect(source);
@@ -451,7 +451,7 @@ impl Arrivals {
                 let arrival = self.arrival(copy);
                 arrival.sources.insert(0, source);
                 let into = arrival.into.expect("it has waited with its room");
-                self.download(copy, into, shelf, cx);
+                self.download(copy, into, objects, cx);
             }
         }
         for taker in self.disappointed.drain(..) {
@@ -466,7 +466,7 @@ impl Arrivals {
             }
             let is_stalled = *hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + u32::from(*hops));
             // If it has been rebuilt here meanwhile, its source may be among those who wait for it.
-            if is_stalled || shelf.has_readable(running.copy) {
+            if is_stalled || objects.has_readable(running.copy) {
                 cx.effects.push(Effect::Abort(transfer));
             }
         }
@@ -543,12 +543,12 @@ impl Arrivals {
     }
 
     /// Ends the caller's pin, having given each taker one.
-    fn deliver(&mut self, copy: CopyId, extent: Extent, shelf: &mut Shelf, cx: &mut Context) {
+    fn deliver(&mut self, copy: CopyId, extent: Extent, objects: &mut ObjectTable, cx: &mut Context) {
         for taker in self.take(copy) {
-            shelf.extents.pin(extent);
+            objects.extents.pin(extent);
             cx.signal(Signal::Acquired { taker, extent: Ok(extent) });
         }
-        shelf.extents.unpin(extent);
+        objects.extents.unpin(extent);
     }
 
     fn arrival(&mut self, copy: CopyId) -> &mut Arrival {

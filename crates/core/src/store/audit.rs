@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::copies::Copy;
-use super::object_table::Shelf;
+use super::object_table::ObjectTable;
 use crate::context::Context;
 use crate::{CopyId, Message, NodeId, Round, Time};
 
@@ -25,33 +25,33 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+    pub fn tick(&mut self, objects: &mut ObjectTable, cx: &mut Context) {
         if cx.now < self.due {
             return;
         }
         self.due = cx.now + EVERY;
-        let round = shelf.next_round;
-        shelf.next_round.0 += 1;
+        let round = objects.next_round;
+        objects.next_round.0 += 1;
         let copies: Vec<_> =
-            shelf.copies.of_owners(|_| true).skip(self.done).take(COPIES_AT_A_TIME).collect();
+            objects.copies.of_owners(|_| true).skip(self.done).take(COPIES_AT_A_TIME).collect();
         self.done = if copies.len() < COPIES_AT_A_TIME { 0 } else { self.done + copies.len() };
         let mut by_node = BTreeMap::<NodeId, Vec<CopyId>>::new();
-        for copy in copies.into_iter().filter(|&id| !shelf.copies.get(id).is_some_and(Copy::is_orphan)) {
+        for copy in copies.into_iter().filter(|&id| !objects.copies.get(id).is_some_and(Copy::is_orphan)) {
             by_node.entry(copy.result.owner.node).or_default().push(copy);
         }
         for (node, copies) in by_node {
             if cx.roster.is_dead(node) {
-                self.on_denied(round, copies, shelf);
+                self.on_denied(round, copies, objects);
             } else if !cx.suspicion.is_suspect(node) {
                 cx.send(node, Message::Audit(round, copies));
             }
         }
     }
 
-    pub fn on_denied(&mut self, round: Round, copies: Vec<CopyId>, shelf: &mut Shelf) {
+    pub fn on_denied(&mut self, round: Round, copies: Vec<CopyId>, objects: &mut ObjectTable) {
         for copy in copies {
-            if shelf.copies.get(copy).is_some_and(|copy| copy.since <= round) {
-                shelf.remove(copy);
+            if objects.copies.get(copy).is_some_and(|copy| copy.since <= round) {
+                objects.remove(copy);
                 self.repairs += 1;
             }
         }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::copies::Kind;
-use super::object_table::Shelf;
+use super::object_table::ObjectTable;
 use crate::context::Context;
 use crate::{CopyId, Message, Time};
 
@@ -31,18 +31,19 @@ pub(super) struct Crowding {
 
 impl Crowding {
     /// Asks for about this much room. Call it for as long as somebody waits for room.
-    pub fn ask_for(&mut self, bytes: u64, shelf: &Shelf, cx: &mut Context) {
+    pub fn ask_for(&mut self, bytes: u64, objects: &ObjectTable, cx: &mut Context) {
         if cx.now < self.next_batch {
             return;
         }
         self.next_batch = cx.now + BATCH_EVERY;
-        let (me, may_fault_pass) = (cx.me.node, shelf.may_fault_pass(cx.now));
+        let (me, may_fault_pass) = (cx.me.node, objects.may_fault_pass(cx.now));
         let extent_of = |id: CopyId| {
-            let second = shelf.copies.get(id).filter(|copy| copy.kind == Kind::Second && !shelf.is_stuck(id));
+            let second =
+                objects.copies.get(id).filter(|copy| copy.kind == Kind::Second && !objects.is_stuck(id));
             second.filter(|_| id.result.owner.node == me || !may_fault_pass).map(|copy| copy.extent)
         };
         if self.unasked.is_empty() && cx.now >= self.next_list {
-            self.unasked.extend(shelf.copies.of_owners(|_| true).filter(|&id| extent_of(id).is_some()));
+            self.unasked.extend(objects.copies.of_owners(|_| true).filter(|&id| extent_of(id).is_some()));
             // Those on the disk go first, and neighbours together, so that what they free is in one piece.
             self.unasked
                 .sort_by_cached_key(|&id| extent_of(id).map(|it| (it.is_on_disk(), Reverse(it.offset))));

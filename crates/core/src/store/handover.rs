@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use super::copies::Copies;
-use super::object_table::Shelf;
+use super::object_table::ObjectTable;
 use crate::context::Context;
 use crate::timing::{FAR_SLOWER, HICCUP};
 use crate::wire::prorate;
@@ -65,8 +65,8 @@ impl Pace {
 
 impl Handover {
     /// Returns whether all is handed over. A local owner's copies stay, since they end with it.
-    pub fn advance(&mut self, shelf: &Shelf, withheld: &Set<CopyId>, cx: &mut Context) -> bool {
-        let copies = &shelf.copies;
+    pub fn advance(&mut self, objects: &ObjectTable, withheld: &Set<CopyId>, cx: &mut Context) -> bool {
+        let copies = &objects.copies;
         self.note_progress(copies, cx.now);
         self.withdraw_stuck(cx.now);
         let mut on_offer: Map<_, _> =
@@ -74,7 +74,7 @@ impl Handover {
         // A copy that the disk cannot read must not keep the others waiting.
         self.offered
             .keys()
-            .filter(|&&copy| !shelf.is_stuck(copy))
+            .filter(|&&copy| !objects.is_stuck(copy))
             .for_each(|copy| *on_offer.entry(copy.result.owner).or_default() += 1);
         let half_share = (WINDOW / 2).div_ceil(on_offer.len().max(1));
         for (owner, _) in on_offer.into_iter().filter(|&(_, count)| count <= half_share) {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::object_table::Shelf;
+use super::object_table::ObjectTable;
 use crate::{CopyId, Extent, Map, Time};
 
 /// They take no more than one part in this many of the store.
@@ -19,32 +19,37 @@ const LINGERS_FOR: Duration = Duration::from_secs(3);
 pub(super) struct Lingering(Map<CopyId, (Extent, Time)>);
 
 impl Lingering {
-    pub fn add(&mut self, id: CopyId, budget: u64, shelf: &mut Shelf, now: Time) {
-        let Some(extent) = shelf.copies.get(id).filter(|copy| copy.is_spilling).map(|copy| copy.extent)
+    pub fn add(&mut self, id: CopyId, budget: u64, objects: &mut ObjectTable, now: Time) {
+        let Some(extent) = objects.copies.get(id).filter(|copy| copy.is_spilling).map(|copy| copy.extent)
         else {
             return;
         };
         let bytes: u64 = self.0.values().map(|(extent, _)| extent.len).sum();
-        let is_new = !self.0.contains_key(&id) && shelf.restored.get(id).is_none();
+        let is_new = !self.0.contains_key(&id) && objects.restored.get(id).is_none();
         if is_new && bytes + extent.len <= budget / MEMORY_PARTS {
-            shelf.extents.pin(extent);
-            shelf.restored.insert(id, extent, now);
-            shelf.extents.pin(extent);
+            objects.extents.pin(extent);
+            objects.restored.insert(id, extent, now);
+            objects.extents.pin(extent);
             self.0.insert(id, (extent, now + LINGERS_FOR));
         }
     }
 
-    pub fn remove(&mut self, id: CopyId, shelf: &mut Shelf) {
+    pub fn remove(&mut self, id: CopyId, objects: &mut ObjectTable) {
         if let Some((extent, _)) = self.0.remove(&id) {
-            shelf.restored.take(id).into_iter().chain([extent]).for_each(|each| shelf.extents.unpin(each));
+            objects
+                .restored
+                .take(id)
+                .into_iter()
+                .chain([extent])
+                .for_each(|each| objects.extents.unpin(each));
         }
     }
 
     /// With a full disk nothing can be spilled in their place, so they all go.
-    pub fn tick(&mut self, shelf: &mut Shelf, now: Time) {
-        let due = self.0.iter().filter(|(_, (_, until))| *until <= now || shelf.is_disk_full(now));
+    pub fn tick(&mut self, objects: &mut ObjectTable, now: Time) {
+        let due = self.0.iter().filter(|(_, (_, until))| *until <= now || objects.is_disk_full(now));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.remove(id, shelf);
+            self.remove(id, objects);
         }
     }
 }

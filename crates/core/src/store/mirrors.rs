@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::arrivals::Arrivals;
 use super::copies::Kind;
-use super::object_table::Shelf;
+use super::object_table::ObjectTable;
 use crate::context::Context;
 use crate::{CopyId, Time};
 
@@ -41,8 +41,8 @@ impl Mirrors {
         fits
     }
 
-    pub fn on_disk_measured(&mut self, free_bytes: u64, shelf: &Shelf, now: Time) {
-        let extents = self.sizes.keys().filter_map(|&id| Some(shelf.copies.get(id)?.extent));
+    pub fn on_disk_measured(&mut self, free_bytes: u64, objects: &ObjectTable, now: Time) {
+        let extents = self.sizes.keys().filter_map(|&id| Some(objects.copies.get(id)?.extent));
         let on_disk: u64 = extents.filter(|extent| extent.is_on_disk()).map(|extent| extent.len).sum();
         self.room_bytes = Some(free_bytes.saturating_add(on_disk));
         self.next_review = now;
@@ -50,26 +50,27 @@ impl Mirrors {
 
     /// Forgets the mirrors that have gone, and drops those beyond the share. One that is being read stays, and so does
     /// one that its owner has come to rely on.
-    pub fn review_if_due(&mut self, arrivals: &Arrivals, shelf: &mut Shelf, cx: &mut Context) {
+    pub fn review_if_due(&mut self, arrivals: &Arrivals, objects: &mut ObjectTable, cx: &mut Context) {
         if cx.now < self.next_review {
             return;
         }
-        self.sizes.retain(|&id, _| shelf.copies.get(id).is_some() || arrivals.hops(id).is_some());
+        self.sizes.retain(|&id, _| objects.copies.get(id).is_some() || arrivals.hops(id).is_some());
         self.bytes = self.sizes.values().sum();
         self.next_review = cx.now + REVIEW_EVERY + REVIEW_DELAY_PER_MIRROR * self.sizes.len() as u32;
         let Some(limit) = self.room_bytes.map(|room| room / 2).filter(|&limit| self.bytes > limit) else {
             return;
         };
         self.sizes.retain(|&id, size| {
-            let spare = shelf.copies.get(id).filter(|copy| copy.kind == Kind::Spare).map(|copy| copy.extent);
+            let spare =
+                objects.copies.get(id).filter(|copy| copy.kind == Kind::Spare).map(|copy| copy.extent);
             let must_go = self.bytes > limit
-                && spare.is_some_and(|extent| extent.is_on_disk() && shelf.extents.pins(extent) == 1);
+                && spare.is_some_and(|extent| extent.is_on_disk() && objects.extents.pins(extent) == 1);
             if must_go {
-                shelf.drop_and_report(id, cx);
+                objects.drop_and_report(id, cx);
                 self.bytes -= *size;
             }
             !must_go
         });
-        shelf.extents.trim_disk(cx);
+        objects.extents.trim_disk(cx);
     }
 }

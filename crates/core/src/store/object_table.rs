@@ -35,7 +35,7 @@ const RESERVE_WINDOW: usize = 256;
 const REFUSAL_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
-pub(super) struct Shelf {
+pub(super) struct ObjectTable {
     pub copies: Copies,
     pub extents: Extents,
     pub restored: Restored,
@@ -120,7 +120,7 @@ pub(super) enum Lookup {
     Absent,
 }
 
-impl Shelf {
+impl ObjectTable {
     pub fn new() -> Self {
         Self {
             copies: Copies::default(),

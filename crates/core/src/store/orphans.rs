@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::copies::{Copy, Kind};
-use super::object_table::{SPILL_WINDOW_BYTES, Shelf};
+use super::object_table::{ObjectTable, SPILL_WINDOW_BYTES};
 use crate::context::Context;
 use crate::timing::{ORPHANS_KEPT_FOR, ORPHANS_LEAVE_MEMORY_WITHIN};
 use crate::{CopyId, Map, Message, NodeId, OwnerId, ProcessId, Time};
@@ -26,12 +26,12 @@ pub(super) struct Orphans {
 
 impl Orphans {
     /// A cached copy is dropped, since some other node has the primary. So is an archived one, which nothing holds.
-    pub fn on_verdict(&mut self, driver: NodeId, shelf: &mut Shelf, now: Time) {
-        for id in copies_of(driver, shelf) {
-            if shelf.copies.get(id).is_some_and(|copy| matches!(copy.kind, Kind::Cached | Kind::Archived)) {
-                shelf.remove(id);
+    pub fn on_verdict(&mut self, driver: NodeId, objects: &mut ObjectTable, now: Time) {
+        for id in copies_of(driver, objects) {
+            if objects.copies.get(id).is_some_and(|copy| matches!(copy.kind, Kind::Cached | Kind::Archived)) {
+                objects.remove(id);
             } else {
-                shelf.copies.set_kind(id, Kind::Orphan);
+                objects.copies.set_kind(id, Kind::Orphan);
                 self.unspilled.push_back((now + ORPHANS_LEAVE_MEMORY_WITHIN, id));
                 self.expiries.insert(driver, now + ORPHANS_KEPT_FOR);
             }
@@ -44,16 +44,16 @@ impl Orphans {
         }
     }
 
-    pub fn tick(&mut self, shelf: &mut Shelf, cx: &mut Context) {
+    pub fn tick(&mut self, objects: &mut ObjectTable, cx: &mut Context) {
         for (driver, _) in self.expiries.extract_if(|_, expiry| *expiry <= cx.now) {
-            drop_orphans_of(driver, shelf);
+            drop_orphans_of(driver, objects);
         }
         while let Some(&(deadline, id)) = self.unspilled.front() {
-            if shelf.copies.get(id).is_some_and(|copy| copy.is_orphan() && !copy.extent.is_on_disk()) {
-                if cx.now >= deadline || shelf.is_disk_full(cx.now) {
-                    shelf.remove(id);
-                } else if shelf.spilling_bytes < SPILL_WINDOW_BYTES {
-                    shelf.spill(id, false, cx);
+            if objects.copies.get(id).is_some_and(|copy| copy.is_orphan() && !copy.extent.is_on_disk()) {
+                if cx.now >= deadline || objects.is_disk_full(cx.now) {
+                    objects.remove(id);
+                } else if objects.spilling_bytes < SPILL_WINDOW_BYTES {
+                    objects.spill(id, false, cx);
                 } else {
                     break;
                 }
@@ -62,8 +62,8 @@ impl Orphans {
         }
     }
 
-    pub fn drop_all(&mut self, shelf: &mut Shelf) {
-        std::mem::take(&mut self.expiries).into_keys().for_each(|driver| drop_orphans_of(driver, shelf));
+    pub fn drop_all(&mut self, objects: &mut ObjectTable) {
+        std::mem::take(&mut self.expiries).into_keys().for_each(|driver| drop_orphans_of(driver, objects));
     }
 
     pub fn is_spilling(&self) -> bool {
@@ -72,22 +72,22 @@ impl Orphans {
 }
 
 /// The owner still lists this copy. Whatever this node had reported to its earlier incarnation may have been lost.
-pub(super) fn claim(id: CopyId, shelf: &mut Shelf, cx: &mut Context) {
-    match shelf.copies.get(id).map(|copy| copy.kind) {
-        Some(Kind::Orphan) => shelf.copies.set_kind(id, Kind::Primary),
+pub(super) fn claim(id: CopyId, objects: &mut ObjectTable, cx: &mut Context) {
+    match objects.copies.get(id).map(|copy| copy.kind) {
+        Some(Kind::Orphan) => objects.copies.set_kind(id, Kind::Primary),
         Some(Kind::Primary | Kind::Spare | Kind::Second | Kind::Cached | Kind::Archived) => {}
         None => cx.send(id.result.owner.node, Message::Dropped(id)),
     }
 }
 
-fn copies_of(driver: NodeId, shelf: &Shelf) -> Vec<CopyId> {
-    shelf.copies.of_owners(|owner| owner == OwnerId { node: driver, process: ProcessId::DRIVER }).collect()
+fn copies_of(driver: NodeId, objects: &ObjectTable) -> Vec<CopyId> {
+    objects.copies.of_owners(|owner| owner == OwnerId { node: driver, process: ProcessId::DRIVER }).collect()
 }
 
-fn drop_orphans_of(driver: NodeId, shelf: &mut Shelf) {
-    for id in copies_of(driver, shelf) {
-        if shelf.copies.get(id).is_some_and(Copy::is_orphan) {
-            shelf.remove(id);
+fn drop_orphans_of(driver: NodeId, objects: &mut ObjectTable) {
+    for id in copies_of(driver, objects) {
+        if objects.copies.get(id).is_some_and(Copy::is_orphan) {
+            objects.remove(id);
         }
     }
 }

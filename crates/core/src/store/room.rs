@@ -19,7 +19,7 @@ use std::time::Duration;
 use super::arrivals::Arrivals;
 use super::copies::Kind;
 use super::crowding::Crowding;
-use super::object_table::Shelf;
+use super::object_table::ObjectTable;
 use super::space::padded;
 use crate::context::Context;
 use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
@@ -119,20 +119,20 @@ impl Room {
     pub fn admit(
         &mut self,
         arrivals: &Arrivals,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         cx: &mut Context,
     ) -> Option<(Purpose, Result<Extent, StoreFull>)> {
         loop {
             let Applicant { size, purpose, since, prefers_disk, .. } = *self.line.front()?;
             let goes_to_disk =
-                prefers_disk && !self.is_free(size, shelf, cx.now) && !shelf.is_disk_full(cx.now);
+                prefers_disk && !self.is_free(size, objects, cx.now) && !objects.is_disk_full(cx.now);
             let can_fit = size <= self.budget && !goes_to_disk;
             let decision = if !can_fit && matches!(purpose, Purpose::Create(..)) {
-                Err(self.full(size, shelf))
-            } else if can_fit && self.evict_for(size, shelf, cx) {
-                Ok(shelf.extents.allocate_memory(size))
+                Err(self.full(size, objects))
+            } else if can_fit && self.evict_for(size, objects, cx) {
+                Ok(objects.extents.allocate_memory(size))
             } else if let Purpose::Restore(_) = purpose {
-                if can_fit && self.spill_for(size, shelf, cx) {
+                if can_fit && self.spill_for(size, objects, cx) {
                     return None;
                 }
                 Err(StoreFull {
@@ -142,27 +142,27 @@ impl Room {
                     is_disk_at_fault: false,
                     awaits_owners: false,
                 })
-            } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, shelf, cx)) {
+            } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
                 return None;
-            } else if !shelf.is_disk_full(cx.now) {
-                if !shelf.can_queue_reservation() {
+            } else if !objects.is_disk_full(cx.now) {
+                if !objects.can_queue_reservation() {
                     return None;
                 }
                 let applicant = self.line.pop_front()?;
-                shelf.reserve(applicant, cx).unwrap_or_else(|applicant| self.line.push_front(applicant));
+                objects.reserve(applicant, cx).unwrap_or_else(|applicant| self.line.push_front(applicant));
                 continue;
-            } else if shelf.free_disk(size, cx) {
+            } else if objects.free_disk(size, cx) {
                 continue;
             } else if matches!(purpose, Purpose::Download(copy) if arrivals.is_only_a_precaution(copy)) {
-                Err(self.full(size, shelf))
-            } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(shelf) {
+                Err(self.full(size, objects))
+            } else if can_fit && matches!(purpose, Purpose::Download(_)) && self.has_margin(objects) {
                 // A full disk must not make held results unreadable.
-                Ok(shelf.extents.allocate_memory(size))
-            } else if let patience = self.ask_owners_for(size, shelf, cx)
-                && shelf.has_refused_since(since + patience)
+                Ok(objects.extents.allocate_memory(size))
+            } else if let patience = self.ask_owners_for(size, objects, cx)
+                && objects.has_refused_since(since + patience)
                 && !arrivals.is_downloading()
             {
-                if shelf.is_disk_at_fault && self.line[0].outwaits_fault(arrivals, cx.now) {
+                if objects.is_disk_at_fault && self.line[0].outwaits_fault(arrivals, cx.now) {
                     if !self.line[0].has_been_sent_back() {
                         self.unwarned.push(purpose);
                     }
@@ -171,7 +171,7 @@ impl Room {
                     self.line.rotate_left(1);
                     continue;
                 }
-                Err(self.full(size, shelf))
+                Err(self.full(size, objects))
             } else if self.line[0].has_been_sent_back()
                 && let Some(later) = self.line.iter().position(|it| !it.has_been_sent_back())
             {
@@ -192,35 +192,35 @@ impl Room {
         &mut self,
         size: u64,
         is_downloading: bool,
-        shelf: &mut Shelf,
+        objects: &mut ObjectTable,
         cx: &mut Context,
     ) -> Result<Extent, StoreFull> {
-        let fits = size <= self.budget && self.evict_for(size, shelf, cx);
-        let is_full = !fits && shelf.is_disk_full(cx.now) && !shelf.free_disk(size, cx);
+        let fits = size <= self.budget && self.evict_for(size, objects, cx);
+        let is_full = !fits && objects.is_disk_full(cx.now) && !objects.free_disk(size, cx);
         if is_full {
-            self.ask_owners_for(size, shelf, cx);
+            self.ask_owners_for(size, objects, cx);
         }
         // It cannot wait to see whether the running downloads are held, so their room does not count against it.
         let may_overdraw = || {
-            self.has_margin(shelf)
-                || (is_downloading && shelf.copies.bytes_in_memory() <= self.budget + self.margin())
+            self.has_margin(objects)
+                || (is_downloading && objects.copies.bytes_in_memory() <= self.budget + self.margin())
         };
         if size > self.budget || (is_full && !may_overdraw()) {
-            return Err(self.full(size, shelf));
+            return Err(self.full(size, objects));
         }
         if !fits {
-            self.spill_for(size, shelf, cx);
+            self.spill_for(size, objects, cx);
         }
-        Ok(shelf.extents.allocate_memory(size))
+        Ok(objects.extents.allocate_memory(size))
     }
 
     /// Makes room by dropping restored and cached copies only, unless others are waiting. Returns whether it has.
-    pub fn clear_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
-        self.line.is_empty() && self.evict_for(size, shelf, cx)
+    pub fn clear_for(&self, size: u64, objects: &mut ObjectTable, cx: &mut Context) -> bool {
+        self.line.is_empty() && self.evict_for(size, objects, cx)
     }
 
-    pub fn is_overdrawn(&self, shelf: &Shelf) -> bool {
-        shelf.extents.memory_bytes() > self.budget
+    pub fn is_overdrawn(&self, objects: &ObjectTable) -> bool {
+        objects.extents.memory_bytes() > self.budget
     }
 
     pub fn waiting(&self) -> usize {
@@ -228,40 +228,40 @@ impl Room {
     }
 
     /// Has second copies moved elsewhere. Returns how long an applicant should wait for room.
-    fn ask_owners_for(&mut self, size: u64, shelf: &Shelf, cx: &mut Context) -> Duration {
-        self.crowding.ask_for(size + self.margin(), shelf, cx);
+    fn ask_owners_for(&mut self, size: u64, objects: &ObjectTable, cx: &mut Context) -> Duration {
+        self.crowding.ask_for(size + self.margin(), objects, cx);
         if self.crowding.has_hope { PATIENCE_WITH_OWNERS } else { PATIENCE }
     }
 
     /// Drops restored, archived and cached copies until `size` fits, and returns whether it does.
-    fn evict_for(&self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
-        while !self.is_free(size, shelf, cx.now) {
-            if shelf.restored.evict_one(&mut shelf.extents, cx.now) {
+    fn evict_for(&self, size: u64, objects: &mut ObjectTable, cx: &mut Context) -> bool {
+        while !self.is_free(size, objects, cx.now) {
+            if objects.restored.evict_one(&mut objects.extents, cx.now) {
                 continue;
             }
             // While there is room on the disk, the largest job can go there rather than take a small job's cache.
-            let is_disk_full = shelf.is_disk_full(cx.now);
-            let spare = (is_disk_full && !shelf.may_fault_pass(cx.now)).then_some((Kind::Spare, false));
+            let is_disk_full = objects.is_disk_full(cx.now);
+            let spare = (is_disk_full && !objects.may_fault_pass(cx.now)).then_some((Kind::Spare, false));
             let mut victims =
                 [(Kind::Archived, false), (Kind::Cached, !is_disk_full)].into_iter().chain(spare);
             let next = |(kind, spares_small_jobs)| {
-                shelf.copies.next_victim(kind, spares_small_jobs, &mut shelf.extents)
+                objects.copies.next_victim(kind, spares_small_jobs, &mut objects.extents)
             };
             let Some(victim) = victims.find_map(next) else { return false };
-            shelf.drop_and_report(victim, cx);
+            objects.drop_and_report(victim, cx);
         }
         true
     }
 
-    fn is_free(&self, size: u64, shelf: &Shelf, now: Time) -> bool {
-        self.bytes_with(size, shelf, now) <= self.budget
+    fn is_free(&self, size: u64, objects: &ObjectTable, now: Time) -> bool {
+        self.bytes_with(size, objects, now) <= self.budget
     }
 
     /// What memory would hold with an extent of this size. Gaps that it cannot use count, beyond the margin, since
     /// their pages cannot be given back. They do not while the disk is full, or they would turn it away.
-    fn bytes_with(&self, size: u64, shelf: &Shelf, now: Time) -> u64 {
-        let stranded = if shelf.is_disk_full(now) { 0 } else { shelf.extents.stranded_bytes(size) };
-        shelf.extents.memory_bytes() + padded(size) + stranded.saturating_sub(self.margin())
+    fn bytes_with(&self, size: u64, objects: &ObjectTable, now: Time) -> u64 {
+        let stranded = if objects.is_disk_full(now) { 0 } else { objects.extents.stranded_bytes(size) };
+        objects.extents.memory_bytes() + padded(size) + stranded.saturating_sub(self.margin())
     }
 
     fn holds_back(&self, since: Time, now: Time) -> bool {
@@ -269,36 +269,36 @@ impl Room {
     }
 
     /// Spills enough for `size` and a margin, so that the disk stays busy. Returns whether room is coming.
-    fn spill_for(&mut self, size: u64, shelf: &mut Shelf, cx: &mut Context) -> bool {
-        let wanted = (self.bytes_with(size, shelf, cx.now) + self.margin()).saturating_sub(self.budget);
-        while shelf.spilling_bytes < wanted && !shelf.is_disk_full(cx.now) {
-            let next = |kind| shelf.copies.next_victim(kind, false, &mut shelf.extents);
+    fn spill_for(&mut self, size: u64, objects: &mut ObjectTable, cx: &mut Context) -> bool {
+        let wanted = (self.bytes_with(size, objects, cx.now) + self.margin()).saturating_sub(self.budget);
+        while objects.spilling_bytes < wanted && !objects.is_disk_full(cx.now) {
+            let next = |kind| objects.copies.next_victim(kind, false, &mut objects.extents);
             let Some(victim) = [Kind::Spare, Kind::Second, Kind::Primary].into_iter().find_map(next) else {
                 break;
             };
-            shelf.spill(victim, true, cx);
+            objects.spill(victim, true, cx);
         }
-        if shelf.is_spilling() {
+        if objects.is_spilling() {
             self.last_spill = Some(cx.now);
         }
-        shelf.is_spilling()
+        objects.is_spilling()
     }
 
     fn margin(&self) -> u64 {
         (self.budget / 16).min(64 << 20)
     }
 
-    fn has_margin(&self, shelf: &Shelf) -> bool {
-        shelf.extents.memory_bytes() <= self.budget + self.margin()
+    fn has_margin(&self, objects: &ObjectTable) -> bool {
+        objects.extents.memory_bytes() <= self.budget + self.margin()
     }
 
-    fn full(&self, size: u64, shelf: &Shelf) -> StoreFull {
-        let largest = if shelf.is_disk_at_fault { Vec::new() } else { shelf.copies.largest_owners(3) };
+    fn full(&self, size: u64, objects: &ObjectTable) -> StoreFull {
+        let largest = if objects.is_disk_at_fault { Vec::new() } else { objects.copies.largest_owners(3) };
         StoreFull {
             size,
             capacity: self.budget,
             largest,
-            is_disk_at_fault: shelf.is_disk_at_fault && size <= self.budget,
+            is_disk_at_fault: objects.is_disk_at_fault && size <= self.budget,
             awaits_owners: self.crowding.has_hope && size <= self.budget,
         }
     }

@@ -1,4 +1,4 @@
-//! The allocator for one tier of the store. Its books are here, where no worker can reach them.
+//! The allocator for one tier of the store. Its records are here, where no worker can reach them.
 //!
 //! The address space is far larger than any budget, so nothing fails for fragmentation. Freed ranges
 //! are *warm*: their pages are still committed, and are reused first because a first touch costs many

@@ -221,7 +221,8 @@ impl Oracle {
         let paused = env.troubles.end_of(|trouble| trouble == Trouble::Paused(here));
         let from_owner = if died_alone { env.troubles.parted_until(here, there) } else { Time::default() };
         let since = since.max(paused).max(from_owner);
-        let unread = env.troubles.worst_arrears(here, since) + env.troubles.worst_arrears(there, since);
+        let unread =
+            env.troubles.worst_inbound_lag(here, since) + env.troubles.worst_inbound_lag(there, since);
         let is_recent = |end: Time| env.now() - end <= OWNER_LOST_LIMIT;
         Exemption::first_of([
             (Exemption::ReaderPaused, is_recent(paused)),
@@ -276,5 +277,5 @@ impl Oracle {
 fn were_apart(one: OwnerId, other: OwnerId, since: Time, env: &Env) -> bool {
     let (one, other) = (Site::Node(one.node), Site::Node(other.node));
     let parted = env.troubles.total(since, env.now(), |trouble| trouble.parts(one, other));
-    parted + env.troubles.worst_arrears(other, since) >= TOO_LONG
+    parted + env.troubles.worst_inbound_lag(other, since) >= TOO_LONG
 }

@@ -343,11 +343,13 @@ impl Oracle {
         let joined = joined_at(owner.node).max(joined_at(reader.node));
         let unknown = known_from.max(joined) - since.max(known_from.min(joined));
         // An answer shows life as of its ping, so the silence may span two pings and their answers.
-        let (there, arrears) = (Site::Node(owner.node), |site| env.troubles.worst_arrears(site, since));
-        let unread = 2 * (arrears(here) + arrears(there));
+        let (there, inbound_lag) =
+            (Site::Node(owner.node), |site| env.troubles.worst_inbound_lag(site, since));
+        let unread = 2 * (inbound_lag(here) + inbound_lag(there));
         let is_silent = is_shunned || unknown + apart(there) + unread >= LEAST_SILENCE;
         is_silent
-            && (!(apart(Site::Head) + arrears(Site::Head)).is_zero() || env.troubles.minority_until() > since)
+            && (!(apart(Site::Head) + inbound_lag(Site::Head)).is_zero()
+                || env.troubles.minority_until() > since)
     }
 
     /// An exception does not count if its worker had been told of a loss that has not come about.

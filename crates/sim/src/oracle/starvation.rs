@@ -59,7 +59,7 @@ const OVERLOAD_LINGERS: Duration = Duration::from_secs(12);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
 /// An owner numbers from here its own copies of the inputs that it has borrowed.
-const FIRST_STAND_IN: Seq = Seq(1 << 63);
+const FIRST_INPUT_SNAPSHOT: Seq = Seq(1 << 63);
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -326,7 +326,7 @@ impl Oracle {
         });
         let is_its_value = |result: ResultId| {
             result == call.id.exception()
-                || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_STAND_IN)
+                || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_INPUT_SNAPSHOT)
                 || call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result)
         };
         // Its owner's node stores only its outputs, and copies of what it has borrowed.

@@ -190,7 +190,7 @@ impl HeadServer {
     pub fn poll(&mut self, machines: &Machines, env: &mut Env, oracle: &mut Oracle) -> Checked {
         let is_due = self.alarm.rings(&mut env.agenda, Action::PollHead);
         let Some(core) = self.core.as_mut().filter(|_| is_due) else { return Ok(()) };
-        core.note_arrears(env.now(), self.inbox.arrears(env.now()));
+        core.note_inbound_lag(env.now(), self.inbox.inbound_lag(env.now()));
         env.recordings.iter_mut().for_each(|it| it.add_head_step(env.agenda.now(), None));
         let mut effects = Vec::new();
         let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
@@ -270,7 +270,7 @@ impl HeadServer {
         let since = env.ago(2 * VERDICT_AFTER + HEAD_SILENCE);
         let machine_if_late = |Member { peer, .. }: &Member| {
             let site = Site::Node(peer.incarnation.node);
-            // The head's own pause, outage or arrears make nobody late.
+            // The head's own pause, outage or inbound lag makes nobody late.
             let delays_it = |trouble| match trouble {
                 Trouble::HeadDown | Trouble::Paused(Site::Head) => false,
                 Trouble::Behind(behind, _) => behind == site,

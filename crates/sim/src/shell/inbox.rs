@@ -87,7 +87,7 @@ impl<Connection: Ord + Hash, Event> Inbox<Connection, Event> {
     }
 
     /// How long a message may have been waiting, as a real shell measures it.
-    pub fn arrears(&self, now: Time) -> Duration {
+    pub fn inbound_lag(&self, now: Time) -> Duration {
         self.swamp.as_ref().map_or(Duration::ZERO, |swamp| now - swamp.caught_up)
     }
 

@@ -134,9 +134,9 @@ impl Machine {
     /// Says how the workers that these effects kill will have died.
     pub fn poll(&mut self, effects: &mut Vec<Effect>, env: &mut Env) -> Death {
         env.coverage.add("node: woken by its clock", u64::from(!std::mem::take(&mut self.is_stirred)));
-        let arrears = self.inbox.arrears(env.now());
-        if !arrears.is_zero() {
-            self.give(NodeInput::Arrears(arrears), env);
+        let inbound_lag = self.inbox.inbound_lag(env.now());
+        if !inbound_lag.is_zero() {
+            self.give(NodeInput::InboundLag(inbound_lag), env);
         }
         let is_head_down = env.troubles.is_head_down_for(self.id, env.now());
         if std::mem::replace(&mut self.is_head_down, is_head_down) != is_head_down {

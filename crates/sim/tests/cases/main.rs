@@ -2,7 +2,6 @@
 //! asserts only what shows that it reached the situation that it is named for.
 
 mod allocation;
-mod arrears;
 mod background;
 mod backups;
 mod broken;
@@ -14,6 +13,7 @@ mod drains;
 mod found;
 mod headless;
 mod hubs;
+mod inbound_lag;
 mod inherited;
 mod laggards;
 mod leases;

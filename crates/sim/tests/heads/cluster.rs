@@ -190,10 +190,10 @@ impl Cluster {
         self.wait_for_status()
     }
 
-    /// As `pass`, with a head whose messages have been waiting for `arrears`.
-    pub fn pass_behind(&mut self, span: Duration, arrears: Duration) {
+    /// As `pass`, with a head whose messages have been waiting for `inbound_lag`.
+    pub fn pass_behind(&mut self, span: Duration, inbound_lag: Duration) {
         for _ in 0..span.as_millis() / Self::STEP.as_millis() {
-            self.head.as_mut().expect("a head is running").note_arrears(self.now, arrears);
+            self.head.as_mut().expect("a head is running").note_inbound_lag(self.now, inbound_lag);
             self.step();
         }
     }

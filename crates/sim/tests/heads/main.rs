@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use cluster::Cluster;
 use stepped::Stepped;
-use tenure_core::timing::{LONG_ARREARS, REMEMBRANCE, VERDICT_AFTER};
+use tenure_core::timing::{LONG_INBOUND_LAG, REMEMBRANCE, VERDICT_AFTER};
 use tenure_core::{Effect, Incarnation, Member, RosterRecord, Verdict};
 
 fn seconds(count: f32) -> Duration {
@@ -118,7 +118,7 @@ fn a_join_that_ends_a_minority_counts_at_once() {
 fn a_head_that_is_behind_with_its_messages_gives_no_verdict_until_it_has_caught_up() {
     let (mut cluster, [a, _, unread]) = Cluster::of();
     cluster.pause(unread);
-    cluster.pass_behind(seconds(30.0), LONG_ARREARS);
+    cluster.pass_behind(seconds(30.0), LONG_INBOUND_LAG);
     assert_eq!(cluster.machine(a).buried, []);
     let rest = cluster.wait_until(|cluster| cluster.machines[&a.node].buried == [unread]);
     assert!(rest <= VERDICT_AFTER + seconds(1.0), "{rest:?}");

@@ -5,18 +5,18 @@
 
 use crate::owner::lineage;
 use crate::owner::results::entry::{Entry, Stage};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::{Outcome, Output, Reach, TaskSeq, Template};
 
 /// Whether outputs that have a recipe must not rely on it alone. Inline ones never do.
 pub(in crate::owner) fn is_doubted(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     outputs: &[Output],
     reach: Reach,
 ) -> bool {
-    let Books { tasks, results, .. } = books;
+    let OwnerState { tasks, results, .. } = state;
     let task = tasks.get(seq).expect("it has a run");
     if outputs.iter().all(|output| output.stored_bytes() == 0) {
         return false;
@@ -37,37 +37,37 @@ pub(in crate::owner) fn is_doubted(
 /// Whether a first run's outputs are doubted so that its doubted inputs need not be kept for its recipe. Those would never
 /// be evicted, whereas the outputs' second copies can be moved. It is so if the outputs are far smaller, or too much is kept.
 pub(in crate::owner) fn replaces_inputs(
-    books: &Books,
+    state: &OwnerState,
     seq: TaskSeq,
     outputs: &[Output],
     services: &Services,
 ) -> bool {
-    let task = books.tasks.get(seq).expect("it has a run");
+    let task = state.tasks.get(seq).expect("it has a run");
     // One that the program holds and shares among tasks, such as a model, must not send all their results to the owner.
     let is_for_this_task = |input: &&Entry| {
         let securing_holds = u32::from(matches!(input.stage, Stage::Securing(_)));
         input.retains == 1 || input.holds == input.task_holds + securing_holds
     };
-    let inputs = task.handles().iter().filter_map(|&handle| books.results.own(handle));
+    let inputs = task.handles().iter().filter_map(|&handle| state.results.own(handle));
     let inputs = inputs.filter(|input| input.needs_precaution()).filter(is_for_this_task);
     let freed: u64 = inputs.filter_map(|it| Some(it.stored()?.size / u64::from(it.retains))).sum();
     let bytes: u64 = outputs.iter().map(Output::stored_bytes).sum();
-    bytes > 0 && freed > 0 && (2 * bytes <= freed || lineage::retains_too_much(books, services))
+    bytes > 0 && freed > 0 && (2 * bytes <= freed || lineage::retains_too_much(state, services))
 }
 
 /// A parent's rebuild runs its children again, whatever has been kept of them. And a worker may cache what a child has
 /// shown it, for any later task. So one child that may not repeat casts doubt on all that its worker makes from then on.
-pub(in crate::owner) fn on_submitted(books: &mut Books, template: &Template) {
+pub(in crate::owner) fn on_submitted(state: &mut OwnerState, template: &Template) {
     let doubt = if !template.verify {
         Some("a child with verify=False")
     } else {
         template.timeout.map(|_| "a child with a time limit")
     };
-    inherit(books, doubt);
+    inherit(state, doubt);
 }
 
 /// The same, for what only a child's outcome shows.
-pub(in crate::owner) fn on_ended(books: &mut Books, outcome: &Outcome) {
+pub(in crate::owner) fn on_ended(state: &mut OwnerState, outcome: &Outcome) {
     let Outcome::Returned { outputs, reach, .. } = outcome else { return };
     let doubt = if *reach == Reach::Names {
         Some("a child that loaded a pickled handle")
@@ -77,11 +77,11 @@ pub(in crate::owner) fn on_ended(books: &mut Books, outcome: &Outcome) {
     } else {
         outputs.iter().find_map(|output| output.doubt.as_deref())
     };
-    inherit(books, doubt);
+    inherit(state, doubt);
 }
 
-fn inherit(books: &mut Books, doubt: Option<&str>) {
-    if books.inherited_doubt.is_none() {
-        books.inherited_doubt = doubt.map(Box::from);
+fn inherit(state: &mut OwnerState, doubt: Option<&str>) {
+    if state.inherited_doubt.is_none() {
+        state.inherited_doubt = doubt.map(Box::from);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::owner::lineage::{pacing, spilled_lineage};
 use crate::owner::results::entry::{Entry, Stored, Value};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::starting;
 use crate::services::Services;
 use crate::timing::{HICCUP, PING_AFTER};
@@ -29,7 +29,7 @@ struct Cost {
 }
 
 pub(in crate::owner) fn on_crawling(
-    books: &mut Books,
+    state: &mut OwnerState,
     reader: NodeId,
     crawl: Crawl,
     services: &mut Services,
@@ -42,7 +42,7 @@ pub(in crate::owner) fn on_crawling(
         return;
     }
     // Every source seems slow to a reader whose own link is.
-    let Some(stored) = books.results.stored_as(copy).filter(|_| !placement.policy.is_shunned(reader)) else {
+    let Some(stored) = state.results.stored_as(copy).filter(|_| !placement.policy.is_shunned(reader)) else {
         return;
     };
     let idle_cpus = placement.policy.idle_cpus_besides(source, TASKS_LIMIT);
@@ -61,8 +61,8 @@ pub(in crate::owner) fn on_crawling(
         cx.send(reader, Message::Divert { copy, to });
     } else if is_laggard && can_be_hedged(stored) {
         let size = stored.size;
-        if hedge(books, crawl, idle_cpus.max(1), services) {
-            hedge_neighbours(books, crawl, size, services);
+        if hedge(state, crawl, idle_cpus.max(1), services) {
+            hedge_neighbours(state, crawl, size, services);
         }
     }
 }
@@ -71,7 +71,7 @@ pub(in crate::owner) fn on_crawling(
 /// after a hiccup, and their inputs freed by then. The replacement is the better bet if it takes less than that, and
 /// needs nothing more from that node.
 pub(in crate::owner) fn is_better_made_elsewhere(
-    books: &Books,
+    state: &OwnerState,
     task: TaskSeq,
     runner: NodeId,
     outputs: &[Output],
@@ -80,11 +80,11 @@ pub(in crate::owner) fn is_better_made_elsewhere(
 ) -> bool {
     let is_stranded = |stored: &Stored| stored.copies[..] == [runner] && !stored.is_hedged;
     let is_within_reach =
-        |&input| books.results.own(input).is_some_and(|entry| !entry.stored().is_some_and(is_stranded));
+        |&input| state.results.own(input).is_some_and(|entry| !entry.stored().is_some_and(is_stranded));
     services.placement.policy.is_shunned(runner)
         && Duration::from_micros(ran_us.into()) < HICCUP
         && outputs.iter().any(|output| output.stored_bytes() > 0)
-        && books.tasks.get(task).is_some_and(|task| task.inputs().iter().all(is_within_reach))
+        && state.tasks.get(task).is_some_and(|task| task.inputs().iter().all(is_within_reach))
 }
 
 fn can_be_hedged(stored: &Stored) -> bool {
@@ -94,19 +94,19 @@ fn can_be_hedged(stored: &Stored) -> bool {
 /// Hedges the other values that are only on that source, and that pending tasks will read. They are likely to share
 /// ancestors, which would be freed and made again if each waited for its own reader's report. Since nobody is
 /// waiting for them yet, each must be worth it on a single CPU.
-fn hedge_neighbours(books: &mut Books, crawl: Crawl, size: u64, services: &mut Services) {
-    let stranded = books.results.stored_on(crawl.source).take(TASKS_LIMIT).filter_map(|seq| {
-        let entry = books.results.get(seq).filter(|entry| entry.task_holds > 0)?;
+fn hedge_neighbours(state: &mut OwnerState, crawl: Crawl, size: u64, services: &mut Services) {
+    let stranded = state.results.stored_on(crawl.source).take(TASKS_LIMIT).filter_map(|seq| {
+        let entry = state.results.get(seq).filter(|entry| entry.task_holds > 0)?;
         let stored = entry.stored().filter(|stored| stored.copies.len() == 1 && can_be_hedged(stored))?;
         let own_wait = prorate(crawl.own_wait, stored.size, size);
-        let copy = books.results.copy(seq, stored.checksum);
+        let copy = state.results.copy(seq, stored.checksum);
         Some(Crawl { copy, wait: crawl.wait.saturating_add(own_wait), own_wait, ..crawl })
     });
     let mut stranded: Vec<_> = stranded.collect();
     // The older have fewer ancestors, so the first that is too dear ends the search.
     stranded.sort_unstable_by_key(|crawl| crawl.copy);
     for crawl in stranded {
-        if !hedge(books, crawl, 1, services) {
+        if !hedge(state, crawl, 1, services) {
             break;
         }
     }
@@ -114,11 +114,11 @@ fn hedge_neighbours(books: &mut Books, crawl: Crawl, size: u64, services: &mut S
 
 /// The rebuild must end before the download would, and these CPUs must make values faster than the source sends them.
 /// Returns whether the value is being made again.
-fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) -> bool {
+fn hedge(state: &mut OwnerState, crawl: Crawl, cpus: usize, services: &mut Services) -> bool {
     let seq = crawl.copy.result.seq;
     // A replica may still be on its way when the last hold has gone.
-    let Some(task) = books.results.task_of(seq).filter(|_| books.results.is_held(seq)) else { return false };
-    if books.tasks.phase(task).is_some() {
+    let Some(task) = state.results.task_of(seq).filter(|_| state.results.is_held(seq)) else { return false };
+    if state.tasks.phase(task).is_some() {
         return true;
     }
     let is_worth_it = |cost: &Cost| {
@@ -126,17 +126,17 @@ fn hedge(books: &mut Books, crawl: Crawl, cpus: usize, services: &mut Services) 
             && cost.longest <= crawl.wait
             && cost.total / cpus as u32 <= crawl.own_wait
     };
-    let Some(Cost { bypassed, .. }) = cost(books, task, services).filter(is_worth_it) else { return false };
-    bypassed.into_iter().for_each(|seq| books.results.free_copies(seq, |_| true, &mut services.cx));
-    books.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
-    starting::rebuild(books, task, services);
-    pacing::on_wanted(books, task);
+    let Some(Cost { bypassed, .. }) = cost(state, task, services).filter(is_worth_it) else { return false };
+    bypassed.into_iter().for_each(|seq| state.results.free_copies(seq, |_| true, &mut services.cx));
+    state.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
+    starting::rebuild(state, task, services);
+    pacing::on_wanted(state, task);
     true
 }
 
 /// What it would take to run the task, with the ancestors that it would need and that are not running already.
 /// An input that is only on a shunned node counts as needed, since it will be hedged in its turn.
-fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
+fn cost(state: &OwnerState, task: TaskSeq, services: &Services) -> Option<Cost> {
     let Services { cx, placement, .. } = services;
     let is_at_hand = |entry: &Entry| match &entry.value {
         Value::Stored(stored) => stored
@@ -151,7 +151,7 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
     let (mut total, mut longest, mut bypassed) = (Duration::ZERO, Duration::ZERO, Vec::new());
     let mut may_all_race = true;
     while let Some((seq, after)) = needed.pop() {
-        let task = books.tasks.get(seq).expect("a result depends on it");
+        let task = state.tasks.get(seq).expect("a result depends on it");
         if task.run.is_some() || !seen.insert(seq) {
             continue;
         }
@@ -160,9 +160,9 @@ fn cost(books: &Books, task: TaskSeq, services: &Services) -> Option<Cost> {
         may_all_race &= task.may_race();
         for &input in task.needed() {
             // Nobody knows what the recipes in a pack would cost.
-            let entry = books.results.own(input).filter(|_| !spilled_lineage::is_pack(input.seq))?;
+            let entry = state.results.own(input).filter(|_| !spilled_lineage::is_pack(input.seq))?;
             if !is_at_hand(entry) {
-                needed.push((books.results.task_of(input.seq)?, after + time));
+                needed.push((state.results.task_of(input.seq)?, after + time));
                 bypassed.extend((entry.holds == 0 && entry.is_replicated()).then_some(input.seq));
             }
         }

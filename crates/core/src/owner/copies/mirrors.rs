@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::is_listed;
 use crate::context::Context;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::timing::DISK_REST;
 use crate::{CopyId, Map, Message, NodeId, Seq, Time};
@@ -78,61 +78,66 @@ impl Mirrors {
 }
 
 /// A copy that the owner keeps is on its disk, or on its way there.
-pub(in crate::owner) fn on_spilled(books: &mut Books, seq: Seq, services: &mut Services) {
-    if books.results.is_held(seq) {
-        books.mirrors.waiting.insert(seq);
-        advance(books, services);
+pub(in crate::owner) fn on_spilled(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    if state.results.is_held(seq) {
+        state.mirrors.waiting.insert(seq);
+        advance(state, services);
     }
 }
 
-pub(in crate::owner) fn on_answer(books: &mut Books, copy: CopyId, is_taken: bool, services: &mut Services) {
+pub(in crate::owner) fn on_answer(
+    state: &mut OwnerState,
+    copy: CopyId,
+    is_taken: bool,
+    services: &mut Services,
+) {
     let seq = copy.result.seq;
-    let Request { node, was_listed, .. } = books.mirrors.asked.remove(&seq).expect("it is awaited");
+    let Request { node, was_listed, .. } = state.mirrors.asked.remove(&seq).expect("it is awaited");
     services.store.stop_lingering(copy);
     if is_taken {
-        books.results.add_copy(copy, node, &mut services.cx);
-        books.waiters.wake(seq);
+        state.results.add_copy(copy, node, &mut services.cx);
+        state.waiters.wake(seq);
     } else {
-        books.mirrors.resting.insert(node, services.cx.now + NODE_REST);
-        books.mirrors.last_declined = Some(seq);
+        state.mirrors.resting.insert(node, services.cx.now + NODE_REST);
+        state.mirrors.last_declined = Some(seq);
     }
-    books.mirrors.waiting.insert(seq);
+    state.mirrors.waiting.insert(seq);
     // If the owner's copy has been damaged meanwhile, this one must not be dropped until that is repaired.
-    if is_taken && kept_copy(books, seq, services) == Some(copy) {
+    if is_taken && kept_copy(state, seq, services) == Some(copy) {
         let Services { cx, .. } = services;
-        books.mirrors.holders.insert(seq, node);
-        books.results.stored_as(copy).expect("it is kept").copies.sort_by_key(|&each| each != cx.me.node);
+        state.mirrors.holders.insert(seq, node);
+        state.results.stored_as(copy).expect("it is kept").copies.sort_by_key(|&each| each != cx.me.node);
         cx.send(node, Message::Spare(copy));
         if !was_listed {
             cx.send(node, Message::Park(vec![copy]));
         }
     }
-    advance(books, services);
+    advance(state, services);
 }
 
 /// The node has dropped its copy of the value, or has been lost.
-pub(in crate::owner) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, now: Time) {
-    if books.mirrors.holders.get(&seq) == Some(&node) {
-        books.mirrors.resting.insert(node, now + NODE_REST);
-        renew(books, seq);
+pub(in crate::owner) fn on_copy_lost(state: &mut OwnerState, seq: Seq, node: NodeId, now: Time) {
+    if state.mirrors.holders.get(&seq) == Some(&node) {
+        state.mirrors.resting.insert(node, now + NODE_REST);
+        renew(state, seq);
     }
 }
 
 /// Its requests will never be answered. A tick would not notice if its next incarnation has joined already.
-pub(in crate::owner) fn on_node_lost(books: &mut Books, node: NodeId) {
-    let Mirrors { waiting, asked, .. } = &mut books.mirrors;
+pub(in crate::owner) fn on_node_lost(state: &mut OwnerState, node: NodeId) {
+    let Mirrors { waiting, asked, .. } = &mut state.mirrors;
     waiting.extend(asked.extract_if(|_, request| request.node == node).map(|(seq, _)| seq));
 }
 
 /// The value's mirror, if it had one, may have been freed or may no longer be spare.
-pub(in crate::owner) fn renew(books: &mut Books, seq: Seq) {
-    if books.mirrors.holders.remove(&seq).is_some() {
-        books.mirrors.waiting.insert(seq);
+pub(in crate::owner) fn renew(state: &mut OwnerState, seq: Seq) {
+    if state.mirrors.holders.remove(&seq).is_some() {
+        state.mirrors.waiting.insert(seq);
     }
 }
 
-pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
-    let (Mirrors { waiting, asked, resting, .. }, cx) = (&mut books.mirrors, &mut services.cx);
+pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
+    let (Mirrors { waiting, asked, resting, .. }, cx) = (&mut state.mirrors, &mut services.cx);
     resting.retain(|_, until| *until > cx.now);
     // There is no time limit, since a second download would only share a slow link with the first.
     asked.retain(|&seq, &mut Request { node, .. }| {
@@ -141,69 +146,69 @@ pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
         waiting.extend((!is_in_reach).then_some(seq));
         is_in_reach
     });
-    if services.store.awaits_disk(&services.cx) && services.cx.now >= books.mirrors.next_give_way {
-        books.mirrors.next_give_way = services.cx.now + DISK_REST;
-        free_those_on_this_machine(books, services);
+    if services.store.awaits_disk(&services.cx) && services.cx.now >= state.mirrors.next_give_way {
+        state.mirrors.next_give_way = services.cx.now + DISK_REST;
+        free_those_on_this_machine(state, services);
     }
-    advance(books, services);
+    advance(state, services);
 }
 
 /// They may be what fills the owner's disk, and their nodes cannot know that its room is wanted.
-fn free_those_on_this_machine(books: &mut Books, services: &mut Services) {
-    let nearby = books.mirrors.holders.iter().filter(|&(_, &node)| is_on_this_machine(node, &services.cx));
+fn free_those_on_this_machine(state: &mut OwnerState, services: &mut Services) {
+    let nearby = state.mirrors.holders.iter().filter(|&(_, &node)| is_on_this_machine(node, &services.cx));
     for (seq, node) in nearby.map(|(&seq, &node)| (seq, node)).collect::<Vec<_>>() {
-        if kept_copy(books, seq, services).is_some_and(|copy| !services.store.is_suspect(copy)) {
-            books.results.free_copies(seq, |each| each == node, &mut services.cx);
-            renew(books, seq);
+        if kept_copy(state, seq, services).is_some_and(|copy| !services.store.is_suspect(copy)) {
+            state.results.free_copies(seq, |each| each == node, &mut services.cx);
+            renew(state, seq);
         }
     }
 }
 
 /// Asks for mirrors in turn, while there is a node to ask and room on the link.
-fn advance(books: &mut Books, services: &mut Services) {
-    if books.mirrors.waiting.is_empty() || books.is_suspended() {
+fn advance(state: &mut OwnerState, services: &mut Services) {
+    if state.mirrors.waiting.is_empty() || state.is_suspended() {
         return;
     }
-    let mut bytes: u64 = books.mirrors.asked.values().map(|request| request.size).sum();
+    let mut bytes: u64 = state.mirrors.asked.values().map(|request| request.size).sum();
     while bytes < BYTES_IN_FLIGHT
-        && books.mirrors.asked.len() < COPIES_IN_FLIGHT
-        && let Some(seq) = books.mirrors.next_in_turn()
+        && state.mirrors.asked.len() < COPIES_IN_FLIGHT
+        && let Some(seq) = state.mirrors.next_in_turn()
     {
-        if let Some(copy) = kept_copy(books, seq, services).filter(|&copy| !has_second(books, copy)) {
+        if let Some(copy) = kept_copy(state, seq, services).filter(|&copy| !has_second(state, copy)) {
             // A download that waited for a failing disk would count as a reader, for whom the store gives the copy up in the end.
             if services.store.is_suspect(copy) {
                 return;
             }
-            let listed = &books.results.stored_as(copy).expect("it is kept").copies.clone();
-            let Some(node) = choose_node(&books.mirrors, listed, services) else { return };
+            let listed = &state.results.stored_as(copy).expect("it is kept").copies.clone();
+            let Some(node) = choose_node(&state.mirrors, listed, services) else { return };
             let Services { cx, store, .. } = services;
-            let location = books.results.location(seq, cx).expect("it is stored");
+            let location = state.results.location(seq, cx).expect("it is stored");
             let request = Request { node, copy, size: location.size, was_listed: listed.contains(&node) };
-            books.mirrors.asked.insert(seq, request);
+            state.mirrors.asked.insert(seq, request);
             bytes += request.size;
             store.linger(copy, cx.now);
             cx.expect(node);
             cx.send(node, Message::TakeMirror(location));
         }
-        books.mirrors.waiting.remove(&seq);
+        state.mirrors.waiting.remove(&seq);
     }
 }
 
 /// The owner's copy, if the value is held and relies on that.
-fn kept_copy(books: &Books, seq: Seq, services: &Services) -> Option<CopyId> {
-    let (entry, me) = (books.results.get(seq).filter(|entry| entry.holds > 0)?, services.cx.me.node);
+fn kept_copy(state: &OwnerState, seq: Seq, services: &Services) -> Option<CopyId> {
+    let (entry, me) = (state.results.get(seq).filter(|entry| entry.holds > 0)?, services.cx.me.node);
     let stored = entry.stored()?;
     let is_relied_on = stored.copies[0] == me || (entry.output.is_none() && stored.copies.contains(&me));
-    Some(books.results.copy(seq, stored.checksum))
+    Some(state.results.copy(seq, stored.checksum))
         .filter(|&copy| is_relied_on && services.store.is_kept(copy))
 }
 
 /// Whether it has a mirror, is getting one, or has a doubted value's second copy on another node.
-fn has_second(books: &Books, copy: CopyId) -> bool {
+fn has_second(state: &OwnerState, copy: CopyId) -> bool {
     let seq = copy.result.seq;
-    let is_elsewhere = |node| node != copy.result.owner.node && is_listed(books, copy, node);
-    let mut holders = books.mirrors.holders.get(&seq).copied().into_iter().chain(books.results.second(seq));
-    books.mirrors.asked.contains_key(&seq) || holders.any(is_elsewhere)
+    let is_elsewhere = |node| node != copy.result.owner.node && is_listed(state, copy, node);
+    let mut holders = state.mirrors.holders.get(&seq).copied().into_iter().chain(state.results.second(seq));
+    state.mirrors.asked.contains_key(&seq) || holders.any(is_elsewhere)
 }
 
 /// A node on another machine is best, and then one that need fetch nothing.

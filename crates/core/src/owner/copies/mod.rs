@@ -17,7 +17,7 @@ pub(super) mod replicas;
 pub(super) mod securing;
 
 use super::results::entry::{Entry, Stage};
-use super::state::Books;
+use super::state::OwnerState;
 use super::tasks::starting;
 use crate::context::Context;
 use crate::services::Services;
@@ -27,24 +27,24 @@ use crate::{CopyId, Happening, Message, NodeId, Seq};
 /// The most copies that one message claims, so that it fits in a batch.
 const CLAIM_BATCH: usize = 4096;
 
-pub(super) fn is_listed(books: &Books, copy: CopyId, node: NodeId) -> bool {
-    let stored = books.results.get(copy.result.seq).and_then(Entry::stored);
+pub(super) fn is_listed(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
+    let stored = state.results.get(copy.result.seq).and_then(Entry::stored);
     stored.is_some_and(|stored| stored.checksum == copy.checksum && stored.copies.contains(&node))
 }
 
-pub(super) fn on_copied(books: &mut Books, node: NodeId, copy: CopyId, cx: &mut Context) {
+pub(super) fn on_copied(state: &mut OwnerState, node: NodeId, copy: CopyId, cx: &mut Context) {
     cx.note(copy.result, Happening::CopiedTo(node));
-    books.results.add_copy(copy, node, cx);
-    replicas::on_copied(books, copy.result.seq);
-    books.waiters.wake(copy.result.seq);
+    state.results.add_copy(copy, node, cx);
+    replicas::on_copied(state, copy.result.seq);
+    state.waiters.wake(copy.result.seq);
 }
 
 /// Lists a copy that its node will not evict. If the value had one already, one of the two is now spare.
-pub(super) fn add_lasting(books: &mut Books, copy: CopyId, node: NodeId, cx: &mut Context) {
-    let (me, was_listed) = (cx.me.node, is_listed(books, copy, node));
-    let has_recipe = books.results.task_of(copy.result.seq).is_some();
-    books.results.add_copy(copy, node, cx);
-    let Some(stored) = books.results.stored_as(copy).filter(|stored| stored.copies[0] != node) else {
+pub(super) fn add_lasting(state: &mut OwnerState, copy: CopyId, node: NodeId, cx: &mut Context) {
+    let (me, was_listed) = (cx.me.node, is_listed(state, copy, node));
+    let has_recipe = state.results.task_of(copy.result.seq).is_some();
+    state.results.add_copy(copy, node, cx);
+    let Some(stored) = state.results.stored_as(copy).filter(|stored| stored.copies[0] != node) else {
         return;
     };
     let first = stored.copies[0];
@@ -56,37 +56,37 @@ pub(super) fn add_lasting(books: &mut Books, copy: CopyId, node: NodeId, cx: &mu
         return;
     }
     let spare = if is_relied_on { first } else { node };
-    if books.results.second(copy.result.seq) != Some(spare) {
+    if state.results.second(copy.result.seq) != Some(spare) {
         cx.send_unhurried(spare, Message::Spare(copy), 0);
     }
 }
 
 /// A draining node has a listed copy.
-pub(super) fn on_offer(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+pub(super) fn on_offer(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
     // The owner is fetching it from there, and would not turn to an heir. It will be offered again.
-    if books.results.get(copy.result.seq).is_some_and(|entry| matches!(entry.stage, Stage::Securing(_))) {
+    if state.results.get(copy.result.seq).is_some_and(|entry| matches!(entry.stage, Stage::Securing(_))) {
         return;
     }
-    if precautions::relies_on_second(books, copy.result.seq, node) {
-        precautions::move_second(books, copy.result.seq, services);
+    if precautions::relies_on_second(state, copy.result.seq, node) {
+        precautions::move_second(state, copy.result.seq, services);
     } else {
-        find_heir(books, copy, services);
+        find_heir(state, copy, services);
     }
 }
 
 /// Asks a node that is staying to take over a value. One that has it already need fetch nothing. But a doubted value's
 /// second copy stays the second if there is any other heir, or the two would become one.
-fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services) {
+fn find_heir(state: &mut OwnerState, copy: CopyId, services: &mut Services) {
     let Services { cx, placement, .. } = services;
     let (me, seq) = (cx.me.node, copy.result.seq);
-    let is_doubted = books.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
-    let second = books.results.second(seq).filter(|_| is_doubted);
+    let is_doubted = state.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+    let second = state.results.second(seq).filter(|_| is_doubted);
     // The owner could never drop a first copy to make room.
-    let has_second_here = is_doubted && !is_first(books, seq, me);
+    let has_second_here = is_doubted && !is_first(state, seq, me);
     let is_fit = |node| {
         !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && (node != me || !has_second_here)
     };
-    let with_copy = books
+    let with_copy = state
         .results
         .stored_as(copy)
         .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node) && Some(node) != second));
@@ -94,95 +94,95 @@ fn find_heir(books: &mut Books, copy: CopyId, services: &mut Services) {
     let mut in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(2);
     let heir = with_copy.or_else(|| in_turn.find(|&node| Some(node) != second)).or(last_resort);
     if let Some(heir) = heir {
-        ask_to_adopt(books, seq, heir, cx);
+        ask_to_adopt(state, seq, heir, cx);
     }
 }
 
-pub(super) fn ask_to_adopt(books: &mut Books, seq: Seq, heir: NodeId, cx: &mut Context) {
-    if let Some(location) = books.results.location(seq, cx) {
+pub(super) fn ask_to_adopt(state: &mut OwnerState, seq: Seq, heir: NodeId, cx: &mut Context) {
+    if let Some(location) = state.results.location(seq, cx) {
         // An heir that has stopped would otherwise be chosen until its verdict.
         cx.expect(heir);
         cx.send(heir, Message::Adopt(location));
     }
 }
 
-fn is_first(books: &Books, seq: Seq, node: NodeId) -> bool {
-    books.results.get(seq).and_then(Entry::stored).is_some_and(|stored| stored.copies.first() == Some(&node))
+fn is_first(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
+    state.results.get(seq).and_then(Entry::stored).is_some_and(|stored| stored.copies.first() == Some(&node))
 }
 
 /// A value with no recipe needs this only if its owner's copy was damaged, until that is repaired.
-fn promote_next(books: &mut Books, seq: Seq, cx: &mut Context) {
-    let held = books.results.get(seq).filter(|entry| entry.holds > 0);
+fn promote_next(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
+    let held = state.results.get(seq).filter(|entry| entry.holds > 0);
     if let Some(&next) = held.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
-        let location = books.results.location(seq, cx).expect("it is stored");
+        let location = state.results.location(seq, cx).expect("it is stored");
         cx.send(next, Message::Adopt(location));
     }
 }
 
-pub(super) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+pub(super) fn on_adopted(state: &mut OwnerState, heir: NodeId, copy: CopyId, services: &mut Services) {
     let Services { cx, placement, .. } = services;
     // A copy that was listed has been adopted to take the first one's place.
-    if !is_listed(books, copy, heir) {
-        add_lasting(books, copy, heir, cx);
+    if !is_listed(state, copy, heir) {
+        add_lasting(state, copy, heir, cx);
     }
-    on_copied(books, heir, copy, cx);
-    if is_listed(books, copy, heir) && !placement.is_draining(heir) {
+    on_copied(state, heir, copy, cx);
+    if is_listed(state, copy, heir) && !placement.is_draining(heir) {
         // A second copy is freed only once it has an heir of its own.
         let (me, seq) = (cx.me.node, copy.result.seq);
         let second =
-            books.results.second(seq).filter(|&node| precautions::relies_on_second(books, seq, node));
+            state.results.second(seq).filter(|&node| precautions::relies_on_second(state, seq, node));
         let is_freed = |node| node != me && Some(node) != second && placement.is_draining(node);
-        books.results.free_copies(seq, is_freed, cx);
-        books.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
+        state.results.free_copies(seq, is_freed, cx);
+        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
     }
-    precautions::on_adopted(books, heir, copy, services);
-    mirrors::renew(books, copy.result.seq);
+    precautions::on_adopted(state, heir, copy, services);
+    mirrors::renew(state, copy.result.seq);
 }
 
-pub(super) fn on_dropped(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
-    let was_first = is_first(books, copy.result.seq, node);
-    if books.results.remove_copy(copy, node) {
+pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
+    let was_first = is_first(state, copy.result.seq, node);
+    if state.results.remove_copy(copy, node) {
         if was_first {
-            promote_next(books, copy.result.seq, &mut services.cx);
+            promote_next(state, copy.result.seq, &mut services.cx);
         }
         services.cx.note(copy.result, Happening::Evicted(node));
-        books.waiters.wake(copy.result.seq);
-        repair(books, copy.result.seq, services);
-        precautions::on_copy_lost(books, copy.result.seq, node, services);
-        mirrors::on_copy_lost(books, copy.result.seq, node, services.cx.now);
+        state.waiters.wake(copy.result.seq);
+        repair(state, copy.result.seq, services);
+        precautions::on_copy_lost(state, copy.result.seq, node, services);
+        mirrors::on_copy_lost(state, copy.result.seq, node, services.cx.now);
     } else {
-        on_heir_failed(books, node, copy, services);
+        on_heir_failed(state, node, copy, services);
     }
 }
 
 /// Otherwise the offers that go to a full node would each wait to be made again, and hold up all the others.
-fn on_heir_failed(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+fn on_heir_failed(state: &mut OwnerState, heir: NodeId, copy: CopyId, services: &mut Services) {
     let Services { cx, placement, .. } = services;
-    let first = books.results.stored_as(copy).and_then(|stored| stored.copies.first().copied());
+    let first = state.results.stored_as(copy).and_then(|stored| stored.copies.first().copied());
     if let Some(leaver) = first.filter(|&node| placement.is_draining(node))
         && placement.policy.pass_over_as_heir(heir, cx.now)
     {
-        on_offer(books, leaver, copy, services);
+        on_offer(state, leaver, copy, services);
     }
 }
 
 /// A copy on a disk that hangs, or fails to read it, is like one on a suspect. It stays listed, and the value is rebuilt if it is wanted and
 /// has no other. If it cannot be rebuilt, its readers wait.
 pub(super) fn set_stuck(
-    books: &mut Books,
+    state: &mut OwnerState,
     node: NodeId,
     copy: CopyId,
     is_stuck: bool,
     services: &mut Services,
 ) {
-    let Some(stored) = books.results.stored_as(copy).filter(|stored| stored.copies.contains(&node)) else {
+    let Some(stored) = state.results.stored_as(copy).filter(|stored| stored.copies.contains(&node)) else {
         return;
     };
     stored.set_stuck(node, is_stuck);
-    books.waiters.wake(copy.result.seq);
+    state.waiters.wake(copy.result.seq);
     // It may have become the first meanwhile, and a copy that is stuck cannot be adopted.
-    if !is_stuck && is_first(books, copy.result.seq, node) {
-        promote_next(books, copy.result.seq, &mut services.cx);
+    if !is_stuck && is_first(state, copy.result.seq, node) {
+        promote_next(state, copy.result.seq, &mut services.cx);
     }
     if is_stuck {
         // It can spill nothing either, so the rebuild should run elsewhere.
@@ -190,28 +190,28 @@ pub(super) fn set_stuck(
     }
 }
 
-pub(super) fn on_node_lost(books: &mut Books, node: NodeId, services: &mut Services) {
-    books.presumed_lost.retain(|&it| it != node);
-    let firsts: Vec<_> = books.results.stored_on(node).filter(|&seq| is_first(books, seq, node)).collect();
-    for seq in books.results.remove_node(node).iter() {
-        services.cx.note(books.results.owner.result(seq), Happening::LostWith(node));
-        books.waiters.wake(seq);
-        precautions::on_copy_lost(books, seq, node, services);
-        mirrors::on_copy_lost(books, seq, node, services.cx.now);
+pub(super) fn on_node_lost(state: &mut OwnerState, node: NodeId, services: &mut Services) {
+    state.presumed_lost.retain(|&it| it != node);
+    let firsts: Vec<_> = state.results.stored_on(node).filter(|&seq| is_first(state, seq, node)).collect();
+    for seq in state.results.remove_node(node).iter() {
+        services.cx.note(state.results.owner.result(seq), Happening::LostWith(node));
+        state.waiters.wake(seq);
+        precautions::on_copy_lost(state, seq, node, services);
+        mirrors::on_copy_lost(state, seq, node, services.cx.now);
         // Left until the task's turn came, the rebuild would run alone at the end of the job.
-        if books.results.entry(seq).task_holds > 0 {
-            starting::demand_in_turn(books, seq, services);
-        } else if books.results.entry(seq).stored().is_none() {
-            books.lost.push(seq);
+        if state.results.entry(seq).task_holds > 0 {
+            starting::demand_in_turn(state, seq, services);
+        } else if state.results.entry(seq).stored().is_none() {
+            state.lost.push(seq);
         }
     }
-    mirrors::on_node_lost(books, node);
-    firsts.into_iter().for_each(|seq| promote_next(books, seq, &mut services.cx));
+    mirrors::on_node_lost(state, node);
+    firsts.into_iter().for_each(|seq| promote_next(state, seq, &mut services.cx));
 }
 
 /// The owner has outlived a verdict, and other nodes have kept what they could of its copies. It goes on listing them
 /// all, so that nothing is rebuilt until a node says that its copy is gone.
-pub(super) fn claim_all(Books { results, .. }: &mut Books, cx: &mut Context) {
+pub(super) fn claim_all(OwnerState { results, .. }: &mut OwnerState, cx: &mut Context) {
     for node in results.nodes_with_copies().filter(|&node| node != results.owner.node).collect::<Vec<_>>() {
         let copy = |seq| Some(results.copy(seq, results.get(seq)?.stored()?.checksum));
         let copies: Vec<_> = results.stored_on(node).filter_map(copy).collect();
@@ -224,10 +224,10 @@ pub(super) fn claim_all(Books { results, .. }: &mut Books, cx: &mut Context) {
 }
 
 /// A kept value whose copy here was damaged is fetched back, while some other node still has one.
-pub(super) fn repair(books: &mut Books, seq: Seq, services: &mut Services) {
+pub(super) fn repair(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     let me = services.cx.me.node;
-    let kept = books.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
+    let kept = state.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
     if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
-        securing::keep(books, seq, Keeping::Repair, services);
+        securing::keep(state, seq, Keeping::Repair, services);
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::owner::results::holders::Holders;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::{CopyId, Map, Message, NodeId, ResultId, Seq, Set, TaskSeq};
 
@@ -17,13 +17,13 @@ const BATCH: usize = 4096;
 
 /// Returns other owners' results, once for each hold that this owner has on them only on a silent node's behalf.
 pub(in crate::owner) fn park_for(
-    books: &Books,
+    state: &OwnerState,
     holders: &Holders,
     silent: &Set<NodeId>,
     on_behalf: &Map<NodeId, Set<ResultId>>,
     services: &mut Services,
 ) -> Vec<ResultId> {
-    let Books { results, tasks, .. } = books;
+    let OwnerState { results, tasks, .. } = state;
     let listed = silent.iter().flat_map(|&node| holders.held_by(node));
     let indirect = on_behalf.iter().filter(|(node, _)| !silent.contains(node)).flat_map(|(&node, held)| {
         holders.held_by(node).filter(|&seq| held.contains(&results.owner.result(seq)))

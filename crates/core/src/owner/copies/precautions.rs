@@ -16,7 +16,7 @@ use super::ask_to_adopt;
 use super::securing::{self, Insecure};
 use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stage};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::timers::Timers;
 use crate::policy::replica_node;
 use crate::services::Services;
@@ -58,69 +58,74 @@ struct Effort {
 }
 
 /// Starts to get a doubted result its second copy. Returns whether that takes time.
-pub(in crate::owner) fn take(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
-    books.precautions.efforts.remove(&seq);
-    fetch(books, seq, awaited, FETCH_RETRIES, services)
+pub(in crate::owner) fn take(
+    state: &mut OwnerState,
+    seq: Seq,
+    awaited: Awaited,
+    services: &mut Services,
+) -> bool {
+    state.precautions.efforts.remove(&seq);
+    fetch(state, seq, awaited, FETCH_RETRIES, services)
 }
 
-fn fetch(books: &mut Books, seq: Seq, awaited: Awaited, retries: u8, services: &mut Services) -> bool {
+fn fetch(state: &mut OwnerState, seq: Seq, awaited: Awaited, retries: u8, services: &mut Services) -> bool {
     let Services { cx, store, .. } = services;
-    let Some(location) = books.results.location(seq, cx) else { return false };
+    let Some(location) = state.results.location(seq, cx) else { return false };
     if !store.has(location.copy) && !store.has_room_to_spare(location.size, cx) {
-        return ask_another_node(books, seq, awaited, services);
+        return ask_another_node(state, seq, awaited, services);
     }
     let taker = Taker::Owner { copy: location.copy, keeping: Keeping::Precaution { awaited, retries } };
     let Some(extent) = store.acquire(&location, taker, cx) else { return true };
-    keep(books, location.copy, extent, services);
+    keep(state, location.copy, extent, services);
     services.store.unpin(extent);
     false
 }
 
 /// The owner's node has the copy, or will not get it. The caller ends the pin.
 pub(in crate::owner) fn on_fetched(
-    books: &mut Books,
+    state: &mut OwnerState,
     copy: CopyId,
     (awaited, retries): (Awaited, u8),
     extent: Result<Extent, Unavailable>,
     services: &mut Services,
 ) {
     let seq = copy.result.seq;
-    let Some(stored) = books.results.stored_as(copy) else { return resume(books, awaited, false, services) };
+    let Some(stored) = state.results.stored_as(copy) else { return resume(state, awaited, false, services) };
     let Context { suspicion, now, .. } = &services.cx;
     let is_in_reach = stored.copies.iter().any(|&node| !suspicion.is_suspect(node));
     let may_have_stalled = stored.copies.iter().any(|&node| suspicion.may_have_stalled(node, *now));
     // The outputs may have been given up since, or another effort may have begun.
     let is_superseded = match awaited {
-        Some((task, attempt)) => !books.tasks.is_securing(task, attempt),
-        None => books.precautions.efforts.contains_key(&seq),
+        Some((task, attempt)) => !state.tasks.is_securing(task, attempt),
+        None => state.precautions.efforts.contains_key(&seq),
     };
     let takes_time = match extent {
         Ok(extent) => {
-            keep(books, copy, extent, services);
+            keep(state, copy, extent, services);
             false
         }
         Err(_) if is_superseded => return,
-        Err(Unavailable::NoRoom(_)) => ask_another_node(books, seq, awaited, services),
+        Err(Unavailable::NoRoom(_)) => ask_another_node(state, seq, awaited, services),
         Err(Unavailable::NoSource) if awaited.is_none() => {
-            return review_later(books, seq, services.cx.now);
+            return review_later(state, seq, services.cx.now);
         }
         Err(Unavailable::NoSource) if is_in_reach && retries > 0 => {
-            fetch(books, seq, awaited, retries - 1, services)
+            fetch(state, seq, awaited, retries - 1, services)
         }
         // A reader would wait for such a node too, rather than have the task run again.
         Err(Unavailable::NoSource) if !is_in_reach && may_have_stalled => {
-            fetch(books, seq, awaited, retries, services)
+            fetch(state, seq, awaited, retries, services)
         }
-        Err(Unavailable::NoSource) => return resume(books, awaited, false, services),
+        Err(Unavailable::NoSource) => return resume(state, awaited, false, services),
     };
     if !takes_time {
-        resume(books, awaited, true, services);
+        resume(state, awaited, true, services);
     }
 }
 
 /// A node has answered `TakeSecond`.
 pub(in crate::owner) fn on_answer(
-    books: &mut Books,
+    state: &mut OwnerState,
     node: NodeId,
     copy: CopyId,
     is_taken: bool,
@@ -128,218 +133,233 @@ pub(in crate::owner) fn on_answer(
 ) {
     let seq = copy.result.seq;
     if is_taken {
-        books.results.add_copy(copy, node, &mut services.cx);
-        books.waiters.wake(seq);
+        state.results.add_copy(copy, node, &mut services.cx);
+        state.waiters.wake(seq);
     }
-    let Some(first) = books.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
+    let Some(first) = state.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
     // It is a mirror that was given up for its node's silence.
-    if is_taken && first == services.cx.me.node && books.results.task_of(seq).is_none() {
+    if is_taken && first == services.cx.me.node && state.results.task_of(seq).is_none() {
         return services.cx.send(node, Message::Spare(copy));
     }
-    let effort = books.precautions.efforts.get(&seq).copied();
-    let (second, is_expected) = (books.results.second(seq), effort.is_some_and(|it| it.heir == Some(node)));
+    let effort = state.precautions.efforts.get(&seq).copied();
+    let (second, is_expected) = (state.results.second(seq), effort.is_some_and(|it| it.heir == Some(node)));
     let leaving = effort.and_then(|it| it.leaving).filter(|&leaving| Some(leaving) == second);
     if !is_taken || node == first {
         if is_expected {
-            ask_heir(books, seq, None, services);
+            ask_heir(state, seq, None, services);
         }
     } else if second.is_none() || leaving.is_some_and(|leaving| leaving != node) {
-        books.results.set_second(seq, node);
-        books.precautions.efforts.remove(&seq);
-        books.results.free_copies(seq, |each| Some(each) == leaving && each != first, &mut services.cx);
-        resume(books, effort.and_then(|it| it.awaited), true, services);
+        state.results.set_second(seq, node);
+        state.precautions.efforts.remove(&seq);
+        state.results.free_copies(seq, |each| Some(each) == leaving && each != first, &mut services.cx);
+        resume(state, effort.and_then(|it| it.awaited), true, services);
     } else if second != Some(node) {
         services.cx.send(node, Message::Spare(copy));
     }
 }
 
 /// Whether the result needs its second copy, and this node has it.
-pub(in crate::owner) fn relies_on_second(books: &Books, seq: Seq, node: NodeId) -> bool {
-    let needy = books.results.get(seq).filter(|entry| entry.needs_precaution()).and_then(Entry::stored);
-    books.results.second(seq) == Some(node) && needy.is_some_and(|stored| stored.copies[0] != node)
+pub(in crate::owner) fn relies_on_second(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
+    let needy = state.results.get(seq).filter(|entry| entry.needs_precaution()).and_then(Entry::stored);
+    state.results.second(seq) == Some(node) && needy.is_some_and(|stored| stored.copies[0] != node)
 }
 
 /// Whether outputs on this node are held until they have their second copies. Their room may come back after that.
-pub(in crate::owner) fn is_awaiting_copy_from(Books { results, .. }: &Books, node: NodeId) -> bool {
+pub(in crate::owner) fn is_awaiting_copy_from(OwnerState { results, .. }: &OwnerState, node: NodeId) -> bool {
     let mut entries = results.stored_on(node).filter_map(|seq| results.get(seq));
     entries.any(|entry| entry.is_doubted && matches!(entry.stage, Stage::Securing(_)))
 }
 
 /// A node needs the room of what it takes for a second copy.
-pub(in crate::owner) fn on_crowded(books: &mut Books, node: NodeId, copy: CopyId, services: &mut Services) {
+pub(in crate::owner) fn on_crowded(
+    state: &mut OwnerState,
+    node: NodeId,
+    copy: CopyId,
+    services: &mut Services,
+) {
     let seq = copy.result.seq;
-    let Some(first) = books.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
-    if relies_on_second(books, seq, node) {
-        move_second(books, seq, services);
-    } else if node == first && books.results.is_held(seq) {
-        ask_to_adopt(books, seq, node, &mut services.cx);
-    } else if books.precautions.efforts.get(&seq).is_none_or(|effort| effort.heir != Some(node)) {
+    let Some(first) = state.results.stored_as(copy).map(|stored| stored.copies[0]) else { return };
+    if relies_on_second(state, seq, node) {
+        move_second(state, seq, services);
+    } else if node == first && state.results.is_held(seq) {
+        ask_to_adopt(state, seq, node, &mut services.cx);
+    } else if state.precautions.efforts.get(&seq).is_none_or(|effort| effort.heir != Some(node)) {
         services.cx.send(node, Message::Spare(copy));
     }
 }
 
 /// Looks for another node to take the second copy, unless one has been asked already.
-pub(in crate::owner) fn move_second(books: &mut Books, seq: Seq, services: &mut Services) {
-    let (me, leaving) = (services.cx.me.node, books.results.second(seq));
-    if books.precautions.efforts.get(&seq).is_some_and(|it| it.leaving == leaving || it.awaited.is_some()) {
+pub(in crate::owner) fn move_second(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let (me, leaving) = (services.cx.me.node, state.results.second(seq));
+    if state.precautions.efforts.get(&seq).is_some_and(|it| it.leaving == leaving || it.awaited.is_some()) {
         return;
     }
     if leaving == Some(me) {
-        warn_once(books, seq, services);
+        warn_once(state, seq, services);
     }
-    let review_at = deadline(books, seq, services.cx.now);
-    begin(books, seq, Effort { heir: None, heirs_left: HEIRS_ASKED, leaving, awaited: None, review_at });
-    ask_heir(books, seq, Some(me), services);
+    let review_at = deadline(state, seq, services.cx.now);
+    begin(state, seq, Effort { heir: None, heirs_left: HEIRS_ASKED, leaving, awaited: None, review_at });
+    ask_heir(state, seq, Some(me), services);
 }
 
 /// A node has said that it will not drop its copy.
-pub(in crate::owner) fn on_adopted(books: &mut Books, heir: NodeId, copy: CopyId, services: &mut Services) {
+pub(in crate::owner) fn on_adopted(
+    state: &mut OwnerState,
+    heir: NodeId,
+    copy: CopyId,
+    services: &mut Services,
+) {
     let seq = copy.result.seq;
-    if books.results.stored_as(copy).is_none_or(|stored| stored.copies[0] != heir) {
+    if state.results.stored_as(copy).is_none_or(|stored| stored.copies[0] != heir) {
         return;
     }
-    let is_doubted = books.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+    let is_doubted = state.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
     if is_doubted && heir == services.cx.me.node && services.store.has(copy) {
         // The owner's copy has taken the place of the runner's.
         services.store.keep_in_place(copy);
     }
     let unwanted =
-        books.precautions.efforts.get(&seq).filter(|it| it.heir.is_none()).and_then(|it| it.leaving);
+        state.precautions.efforts.get(&seq).filter(|it| it.heir.is_none()).and_then(|it| it.leaving);
     let unwanted =
         unwanted.filter(|&node| node != services.cx.me.node || !services.store.may_fault_pass(&services.cx));
     if let Some(leaving) = unwanted.filter(|&node| node != heir && !services.placement.is_draining(heir)) {
-        books.results.free_copies(seq, |node| node == leaving, &mut services.cx);
+        state.results.free_copies(seq, |node| node == leaving, &mut services.cx);
     }
-    review(books, seq, services);
+    review(state, seq, services);
 }
 
 /// A node has dropped a copy of the result, or has been lost.
-pub(in crate::owner) fn on_copy_lost(books: &mut Books, seq: Seq, node: NodeId, services: &mut Services) {
-    let efforts = &mut books.precautions.efforts;
+pub(in crate::owner) fn on_copy_lost(
+    state: &mut OwnerState,
+    seq: Seq,
+    node: NodeId,
+    services: &mut Services,
+) {
+    let efforts = &mut state.precautions.efforts;
     if services.cx.roster.is_dead(node) && efforts.get(&seq).is_some_and(|it| it.awaited.is_none()) {
         efforts.remove(&seq);
     }
     // Other nodes drop an unheld value's copies as they please, but the owner's own is to be kept for recipes.
-    let is_unheld = books.results.get(seq).is_some_and(|it| it.holds == 0 && it.needs_precaution());
+    let is_unheld = state.results.get(seq).is_some_and(|it| it.holds == 0 && it.needs_precaution());
     if is_unheld && node == services.cx.me.node && !efforts.contains_key(&seq) {
-        take(books, seq, None, services);
+        take(state, seq, None, services);
     }
-    review(books, seq, services);
+    review(state, seq, services);
 }
 
 /// Gets a held result a second copy, and a dropped one a copy here, if it needs one and has none. One that is being seen to is
 /// reviewed again later.
-fn review(books: &mut Books, seq: Seq, services: &mut Services) {
-    let Some(entry) = books.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
+fn review(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let Some(entry) = state.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
     let stored = entry.stored().expect("it needs a precaution");
     if entry.holds == 0 {
-        if !stored.copies.contains(&services.cx.me.node) && !books.precautions.efforts.contains_key(&seq) {
-            books.results.remind_holders(seq);
-            take(books, seq, None, services);
+        if !stored.copies.contains(&services.cx.me.node) && !state.precautions.efforts.contains_key(&seq) {
+            state.results.remind_holders(seq);
+            take(state, seq, None, services);
         }
         return;
     }
     let (first, copy, is_finished) =
-        (stored.copies[0], books.results.copy(seq, stored.checksum), entry.is_finished());
-    if books.results.second(seq) == Some(first) {
-        books.results.forget_second(seq);
+        (stored.copies[0], state.results.copy(seq, stored.checksum), entry.is_finished());
+    if state.results.second(seq) == Some(first) {
+        state.results.forget_second(seq);
         // Its adoption will check it, and by then a passing error of the disk must be waited out.
         if first == services.cx.me.node && services.store.has(copy) {
             services.store.keep_in_place(copy);
         }
     }
-    let is_safe = first == services.cx.me.node || books.results.second(seq).is_some();
-    if is_safe || books.precautions.efforts.contains_key(&seq) {
+    let is_safe = first == services.cx.me.node || state.results.second(seq).is_some();
+    if is_safe || state.precautions.efforts.contains_key(&seq) {
         return;
     }
     if is_finished {
-        take(books, seq, None, services);
+        take(state, seq, None, services);
     } else {
-        review_later(books, seq, services.cx.now);
+        review_later(state, seq, services.cx.now);
     }
 }
 
-pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
+pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
     let now = services.cx.now;
-    for seq in books.results.take_unkept() {
-        if !books.precautions.efforts.contains_key(&seq) {
-            review_later(books, seq, now);
+    for seq in state.results.take_unkept() {
+        if !state.precautions.efforts.contains_key(&seq) {
+            review_later(state, seq, now);
         }
     }
-    while let Some(seq) = books.precautions.reviews.pop_due(now) {
-        let due = books.precautions.efforts.get(&seq).filter(|effort| effort.review_at <= now);
+    while let Some(seq) = state.precautions.reviews.pop_due(now) {
+        let due = state.precautions.efforts.get(&seq).filter(|effort| effort.review_at <= now);
         let Some(&Effort { awaited, .. }) = due else { continue };
-        books.precautions.efforts.remove(&seq);
-        if outwaits_fault(books, awaited, services) && take(books, seq, awaited, services) {
+        state.precautions.efforts.remove(&seq);
+        if outwaits_fault(state, awaited, services) && take(state, seq, awaited, services) {
             continue;
         }
         // Rather than wait for ever, the result is ready with one copy and its recipe.
-        resume(books, awaited, books.results.get(seq).and_then(Entry::stored).is_some(), services);
-        review(books, seq, services);
+        resume(state, awaited, state.results.get(seq).and_then(Entry::stored).is_some(), services);
+        review(state, seq, services);
     }
 }
 
-fn keep(books: &mut Books, copy: CopyId, extent: Extent, services: &mut Services) {
+fn keep(state: &mut OwnerState, copy: CopyId, extent: Extent, services: &mut Services) {
     let (me, seq) = (services.cx.me.node, copy.result.seq);
-    books.results.add_copy(copy, me, &mut services.cx);
-    books.waiters.wake(seq);
-    match books.results.stored_as(copy).map(|stored| stored.copies[0]) {
+    state.results.add_copy(copy, me, &mut services.cx);
+    state.waiters.wake(seq);
+    match state.results.stored_as(copy).map(|stored| stored.copies[0]) {
         // It may be the only one, so a disk that fails to read it is given as long as for a value with no recipe.
-        Some(first) if first == me => services.store.keep(copy, extent, books.results.job),
+        Some(first) if first == me => services.store.keep(copy, extent, state.results.job),
         _ => {
-            services.store.keep_as_second(copy, extent, books.results.job);
-            books.results.set_second(seq, me);
+            services.store.keep_as_second(copy, extent, state.results.job);
+            state.results.set_second(seq, me);
         }
     }
 }
 
 /// Whether outputs are to go on waiting for the owner's disk, since its fault may pass.
-fn outwaits_fault(books: &mut Books, awaited: Awaited, Services { cx, store, .. }: &Services) -> bool {
-    let securing = awaited.filter(|&(task, attempt)| books.tasks.is_securing(task, attempt));
+fn outwaits_fault(state: &mut OwnerState, awaited: Awaited, Services { cx, store, .. }: &Services) -> bool {
+    let securing = awaited.filter(|&(task, attempt)| state.tasks.is_securing(task, attempt));
     let Some((task, _)) = securing.filter(|_| store.may_fault_pass(cx)) else { return false };
-    cx.now - *books.tasks.run(task).passing_shortage_since.get_or_insert(cx.now) < WRITE_FAULT_LASTS_AFTER
+    cx.now - *state.tasks.run(task).passing_shortage_since.get_or_insert(cx.now) < WRITE_FAULT_LASTS_AFTER
 }
 
 /// Returns whether there is one to ask, or a disk to wait for.
-fn ask_another_node(books: &mut Books, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
-    warn_once(books, seq, services);
+fn ask_another_node(state: &mut OwnerState, seq: Seq, awaited: Awaited, services: &mut Services) -> bool {
+    warn_once(state, seq, services);
     // Only the owner's node can keep a dropped value.
-    if awaited.is_none() && !books.results.is_held(seq) {
-        review_later(books, seq, services.cx.now);
+    if awaited.is_none() && !state.results.is_held(seq) {
+        review_later(state, seq, services.cx.now);
         return false;
     }
     let Services { cx, placement, .. } = services;
-    let Some(task) = books.results.task_of(seq).and_then(|task| books.tasks.get(task)) else { return false };
-    let Some(stored) = books.results.get(seq).and_then(Entry::stored) else { return false };
+    let Some(task) = state.results.task_of(seq).and_then(|task| state.tasks.get(task)) else { return false };
+    let Some(stored) = state.results.get(seq).and_then(Entry::stored) else { return false };
     let machine_of = |node| cx.roster.peer(node).map(|peer| peer.address.ip());
     let neighbour = replica_node(stored.copies[0], &task.template, &placement.policy, machine_of);
     // A later review asks one node, and another each time. The neighbour may be the one that has no room.
     let (preferred, heirs_left) = if awaited.is_some() { (neighbour, HEIRS_ASKED) } else { (None, 1) };
-    let (review_at, me) = (deadline(books, seq, cx.now), cx.me.node);
-    begin(books, seq, Effort { heir: None, heirs_left, leaving: None, awaited, review_at });
-    let takes_time = ask_heir(books, seq, preferred.filter(|&node| node != me), services)
-        || outwaits_fault(books, awaited, services);
+    let (review_at, me) = (deadline(state, seq, cx.now), cx.me.node);
+    begin(state, seq, Effort { heir: None, heirs_left, leaving: None, awaited, review_at });
+    let takes_time = ask_heir(state, seq, preferred.filter(|&node| node != me), services)
+        || outwaits_fault(state, awaited, services);
     if !takes_time {
-        books.precautions.efforts.entry(seq).and_modify(|effort| effort.awaited = None);
+        state.precautions.efforts.entry(seq).and_modify(|effort| effort.awaited = None);
     }
     takes_time
 }
 
-fn warn_once(books: &mut Books, seq: Seq, Services { cx, prints, .. }: &mut Services) {
-    let Some(task) = books.results.task_of(seq).and_then(|task| books.tasks.get(task)) else { return };
-    if !std::mem::replace(&mut books.precautions.has_warned, true) {
+fn warn_once(state: &mut OwnerState, seq: Seq, Services { cx, prints, .. }: &mut Services) {
+    let Some(task) = state.results.task_of(seq).and_then(|task| state.tasks.get(task)) else { return };
+    if !std::mem::replace(&mut state.precautions.has_warned, true) {
         let warning = Warning::NoRoomToKeep { task: task.template.name.clone(), node: cx.me.node };
-        prints.warn(books.results.job, warning, cx);
+        prints.warn(state.results.job, warning, cx);
     }
 }
 
 /// Asks the next node for the effort's second copy, and returns whether there is one. If there is none and a copy is
 /// leaving, the first copy's node is asked to confirm that it has its own.
-fn ask_heir(books: &mut Books, seq: Seq, preferred: Option<NodeId>, services: &mut Services) -> bool {
+fn ask_heir(state: &mut OwnerState, seq: Seq, preferred: Option<NodeId>, services: &mut Services) -> bool {
     let Services { cx, placement, .. } = services;
-    let Some(location) = books.results.location(seq, cx) else { return false };
-    let first = books.results.stored_as(location.copy).expect("it is stored").copies[0];
-    let effort = books.precautions.efforts.get_mut(&seq).expect("it has begun");
+    let Some(location) = state.results.location(seq, cx) else { return false };
+    let first = state.results.stored_as(location.copy).expect("it is stored").copies[0];
+    let effort = state.precautions.efforts.get_mut(&seq).expect("it has begun");
     let (me, leaving) = (cx.me.node, effort.leaving);
     let preferred = preferred.filter(|&node| !placement.is_draining(node));
     let in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(4).filter(|&node| node != me);
@@ -347,7 +367,7 @@ fn ask_heir(books: &mut Books, seq: Seq, preferred: Option<NodeId>, services: &m
     effort.heir = if effort.heirs_left > 0 { fit.next() } else { None };
     let Some(heir) = effort.heir else {
         if leaving.is_some() {
-            ask_to_adopt(books, seq, first, cx);
+            ask_to_adopt(state, seq, first, cx);
         }
         return false;
     };
@@ -357,28 +377,28 @@ fn ask_heir(books: &mut Books, seq: Seq, preferred: Option<NodeId>, services: &m
     true
 }
 
-fn deadline(books: &Books, seq: Seq, now: Time) -> Time {
-    let size = books.results.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
+fn deadline(state: &OwnerState, seq: Seq, now: Time) -> Time {
+    let size = state.results.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
     now + PATIENCE + Duration::from_micros(size / SLOW_LINK_BYTES_PER_US)
 }
 
-fn review_later(books: &mut Books, seq: Seq, now: Time) {
+fn review_later(state: &mut OwnerState, seq: Seq, now: Time) {
     begin(
-        books,
+        state,
         seq,
         Effort { heir: None, heirs_left: 0, leaving: None, awaited: None, review_at: now + PATIENCE },
     );
 }
 
-fn begin(books: &mut Books, seq: Seq, effort: Effort) {
-    books.precautions.efforts.insert(seq, effort);
-    books.precautions.reviews.push(effort.review_at, seq);
+fn begin(state: &mut OwnerState, seq: Seq, effort: Effort) {
+    state.precautions.efforts.insert(seq, effort);
+    state.precautions.reviews.push(effort.review_at, seq);
 }
 
 /// Outputs that were lost before they had a second copy have not been seen, so their task simply runs again.
-fn resume(books: &mut Books, awaited: Awaited, has_value: bool, services: &mut Services) {
+fn resume(state: &mut OwnerState, awaited: Awaited, has_value: bool, services: &mut Services) {
     if let Some((task, attempt)) = awaited {
         let step = if has_value { Ok(()) } else { Err(Insecure::Unavailable(Unavailable::NoSource)) };
-        securing::on_secured(books, task, attempt, step, services);
+        securing::on_secured(state, task, attempt, step, services);
     }
 }

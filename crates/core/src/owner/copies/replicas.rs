@@ -10,20 +10,20 @@
 use crate::context::Context;
 use crate::owner::results::Results;
 use crate::owner::results::entry::{Entry, Stored};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::{Outputs, Replay, replica_node};
 use crate::services::Services;
 use crate::{Message, NodeId, Output, Seq, TaskSeq};
 
 /// A task's outputs have been accepted. Notes their replay time, and has them replicated if that is due.
 pub(in crate::owner) fn on_made(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     runner: NodeId,
     (returned, ran_us): (&[Output], u32),
     services: &mut Services,
 ) {
-    let Books { results, tasks, replication, .. } = books;
+    let OwnerState { results, tasks, replication, .. } = state;
     replication.on_ran(ran_us);
     if returned.iter().all(|output| output.stored_bytes() == 0) {
         return;
@@ -55,12 +55,12 @@ pub(in crate::owner) fn on_made(
 
 /// A rebuild's outputs have been accepted. While more lost results may yet be read, those that other recipes name too are
 /// archived like replicas. Otherwise results that share a history, and are read one by one, would each replay all of it.
-pub(in crate::owner) fn on_rebuilt(books: &mut Books, seq: TaskSeq, cx: &Context) {
-    prune_lost(books, cx);
-    if books.lost.is_empty() {
+pub(in crate::owner) fn on_rebuilt(state: &mut OwnerState, seq: TaskSeq, cx: &Context) {
+    prune_lost(state, cx);
+    if state.lost.is_empty() {
         return;
     }
-    let Books { results, tasks, .. } = books;
+    let OwnerState { results, tasks, .. } = state;
     for result in tasks.task(seq).outputs(seq) {
         let is_shared = |entry: &&mut Entry| {
             entry.output.is_some() && entry.holds == entry.task_holds && entry.retains > entry.task_holds
@@ -73,7 +73,10 @@ pub(in crate::owner) fn on_rebuilt(books: &mut Books, seq: TaskSeq, cx: &Context
 
 /// A result is rebuilt while its copies are out of reach. There may never be a verdict, so the other results on those
 /// nodes count as lost from now on.
-pub(in crate::owner) fn on_stranded(Books { results, lost, presumed_lost, .. }: &mut Books, seq: Seq) {
+pub(in crate::owner) fn on_stranded(
+    OwnerState { results, lost, presumed_lost, .. }: &mut OwnerState,
+    seq: Seq,
+) {
     for &node in results.get(seq).and_then(Entry::stored).into_iter().flat_map(|stored| &stored.copies) {
         if !presumed_lost.contains(&node) {
             presumed_lost.push(node);
@@ -87,8 +90,8 @@ pub(in crate::owner) fn on_stranded(Books { results, lost, presumed_lost, .. }: 
     }
 }
 
-/// Shortens [`Books::lost`] until it ends with a result that is still held and lost, and that nobody has asked for.
-pub(in crate::owner) fn prune_lost(Books { results, tasks, lost, .. }: &mut Books, cx: &Context) {
+/// Shortens [`OwnerState::lost`] until it ends with a result that is still held and lost, and that nobody has asked for.
+pub(in crate::owner) fn prune_lost(OwnerState { results, tasks, lost, .. }: &mut OwnerState, cx: &Context) {
     let may_yet_be_read = |seq| {
         results.get(seq).is_some_and(|entry| entry.holds > 0 && !entry.is_available(cx))
             && results.task_of(seq).is_some_and(|task| tasks.phase(task).is_none())
@@ -116,24 +119,24 @@ fn replicate(results: &mut Results, seq: Seq, node: NodeId, cx: &mut Context) {
 }
 
 /// The result has one more copy, which may be its replica.
-pub(in crate::owner) fn on_copied(books: &mut Books, seq: Seq) {
-    if books.results.get(seq).is_some_and(Entry::has_replica) {
-        shield_maker(books, seq);
+pub(in crate::owner) fn on_copied(state: &mut OwnerState, seq: Seq) {
+    if state.results.get(seq).is_some_and(Entry::has_replica) {
+        shield_maker(state, seq);
     }
 }
 
 /// Frees a superseded result's copies, and goes on to its ancestors. Returns whether there was one to look at.
-pub(in crate::owner) fn step(books: &mut Books, services: &mut Services) -> bool {
-    let Some(seq) = books.results.next_superseded() else { return false };
-    if books.results.get(seq).is_some_and(|entry| entry.output.is_some() && entry.is_superseded()) {
-        books.results.free_copies(seq, |_| true, &mut services.cx);
-        shield_maker(books, seq);
+pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
+    let Some(seq) = state.results.next_superseded() else { return false };
+    if state.results.get(seq).is_some_and(|entry| entry.output.is_some() && entry.is_superseded()) {
+        state.results.free_copies(seq, |_| true, &mut services.cx);
+        shield_maker(state, seq);
     }
     true
 }
 
-fn shield_maker(books: &mut Books, seq: Seq) {
-    if let Some(task) = books.results.task_of(seq) {
-        books.tasks.shield_if_safe(task, &mut books.results);
+fn shield_maker(state: &mut OwnerState, seq: Seq) {
+    if let Some(task) = state.results.task_of(seq) {
+        state.tasks.shield_if_safe(task, &mut state.results);
     }
 }

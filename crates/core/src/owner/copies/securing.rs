@@ -9,7 +9,7 @@ use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::exceptions;
 use crate::owner::retries::failing;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, ending, followers, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -24,28 +24,33 @@ pub(in crate::owner) enum Insecure {
 
 /// Starts to get what the owner's node needs to keep an output. Returns how many things it must wait for.
 pub(in crate::owner) fn secure(
-    books: &mut Books,
+    state: &mut OwnerState,
     ended: Ended,
     result: Seq,
     output: &Output,
     services: &mut Services,
 ) -> u32 {
     let (task, attempt) = (ended.task.seq, ended.id);
-    let borrowed = books.results.contain(result, &output.inner, services);
+    let borrowed = state.results.contain(result, &output.inner, services);
     let gate =
         Gate::Output { owner: ended.task.owner.process, task, attempt, was_withheld: ended.was_withheld };
     let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
-    let fetching = keep(books, result, Keeping::Output { task, attempt }, services);
+    let fetching = keep(state, result, Keeping::Output { task, attempt }, services);
     u32::from(listing) + u32::from(fetching)
 }
 
 /// Gets a stored value a copy on the owner's node that will not be dropped. Returns whether that takes time.
-pub(in crate::owner) fn keep(books: &mut Books, seq: Seq, keeping: Keeping, services: &mut Services) -> bool {
-    let Some(location) = books.results.location(seq, &mut services.cx) else { return false };
+pub(in crate::owner) fn keep(
+    state: &mut OwnerState,
+    seq: Seq,
+    keeping: Keeping,
+    services: &mut Services,
+) -> bool {
+    let Some(location) = state.results.location(seq, &mut services.cx) else { return false };
     let taker = Taker::Owner { copy: location.copy, keeping };
     let extent = services.store.acquire(&location, taker, &mut services.cx);
     if let Some(extent) = extent {
-        on_fetched(books, location.copy, extent, services);
+        on_fetched(state, location.copy, extent, services);
         services.store.unpin(extent);
     }
     extent.is_none()
@@ -53,111 +58,111 @@ pub(in crate::owner) fn keep(books: &mut Books, seq: Seq, keeping: Keeping, serv
 
 /// Returns whether the copy is still wanted.
 pub(in crate::owner) fn on_fetched(
-    books: &mut Books,
+    state: &mut OwnerState,
     copy: CopyId,
     extent: Extent,
     services: &mut Services,
 ) -> bool {
-    let is_wanted = books.results.stored_as(copy).is_some();
+    let is_wanted = state.results.stored_as(copy).is_some();
     if is_wanted {
-        services.store.keep(copy, extent, books.results.job);
-        copies::add_lasting(books, copy, copy.result.owner.node, &mut services.cx);
-        books.waiters.wake(copy.result.seq);
+        services.store.keep(copy, extent, state.results.job);
+        copies::add_lasting(state, copy, copy.result.owner.node, &mut services.cx);
+        state.waiters.wake(copy.result.seq);
     }
     is_wanted
 }
 
 /// The input that an attempt's outputs waited for has arrived, or will not. Without it, they are kept.
 pub(in crate::owner) fn on_input_fetched(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     attempt: AttemptId,
     has_arrived: bool,
     services: &mut Services,
 ) {
-    let Some(Phase::Securing { runner, attempt: securing, mut pending }) = books.tasks.phase(seq) else {
+    let Some(Phase::Securing { runner, attempt: securing, mut pending }) = state.tasks.phase(seq) else {
         return;
     };
     if securing != attempt {
         return;
     }
     if !has_arrived {
-        books.stand_ins.forget_spent();
-    } else if input_snapshots::substitute(books, seq, 0, services) == Prospect::Recipe {
-        return on_secured(books, seq, attempt, Ok(()), services);
+        state.input_snapshots.forget_spent();
+    } else if input_snapshots::substitute(state, seq, 0, services) == Prospect::Recipe {
+        return on_secured(state, seq, attempt, Ok(()), services);
     }
-    books.tasks.run(seq).gives_up_recipe = true;
+    state.tasks.run(seq).gives_up_recipe = true;
     let mut step = Ok(());
-    for result in books.tasks.task(seq).outputs(seq) {
-        match books.results.get(result).filter(|entry| matches!(entry.stage, Stage::Securing(_))) {
+    for result in state.tasks.task(seq).outputs(seq) {
+        match state.results.get(result).filter(|entry| matches!(entry.stage, Stage::Securing(_))) {
             Some(Entry { value: Value::Absent, .. }) => {
                 step = Err(Insecure::Unavailable(Unavailable::NoSource))
             }
             Some(_) => {
-                pending += u32::from(keep(books, result, Keeping::Output { task: seq, attempt }, services))
+                pending += u32::from(keep(state, result, Keeping::Output { task: seq, attempt }, services))
             }
             None => {}
         }
     }
-    books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
-    on_secured(books, seq, attempt, step, services);
+    state.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
+    on_secured(state, seq, attempt, step, services);
 }
 
 /// One of the things that an attempt's outputs waited for has come about, or never will.
 pub(in crate::owner) fn on_secured(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     attempt: AttemptId,
     step: Result<(), Insecure>,
     services: &mut Services,
 ) {
-    let Some(Phase::Securing { runner, attempt: securing, pending }) = books.tasks.phase(seq) else { return };
+    let Some(Phase::Securing { runner, attempt: securing, pending }) = state.tasks.phase(seq) else { return };
     if securing != attempt {
         return;
     }
     let Err(why) = step else {
         if pending > 1 {
-            books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
-        } else if books.tasks.run(seq).raised.is_some() {
-            exceptions::commit(books, seq, services);
+            state.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
+        } else if state.tasks.run(seq).raised.is_some() {
+            exceptions::commit(state, seq, services);
         } else {
             services.cx.send(runner, Message::Settled(attempt));
-            ending::commit(books, seq, services);
+            ending::commit(state, seq, services);
         }
         return;
     };
-    let raised = books.tasks.run(seq).raised.clone();
-    undo(books, seq, services);
-    starting::restart(books, seq);
+    let raised = state.tasks.run(seq).raised.clone();
+    undo(state, seq, services);
+    starting::restart(state, seq);
     match why {
         Insecure::Unavailable(Unavailable::NoSource) => {}
         Insecure::Unavailable(Unavailable::NoRoom(full)) => {
             // A task that has raised has had its last try, and its error does not depend on the room.
-            if raised.is_none() && failing::on_no_room_to_keep(books, seq, &full, services.cx.now) {
+            if raised.is_none() && failing::on_no_room_to_keep(state, seq, &full, services.cx.now) {
                 return;
             }
             let me = services.cx.me.node;
-            let failure = raised.unwrap_or_else(|| failing::failure(books, seq, me, Cause::StoreFull(full)));
-            failing::fail(books, seq, failure, services);
+            let failure = raised.unwrap_or_else(|| failing::failure(state, seq, me, Cause::StoreFull(full)));
+            failing::fail(state, seq, failure, services);
         }
-        Insecure::Freed(handle) => failing::on_too_late(books, seq, handle, services),
+        Insecure::Freed(handle) => failing::on_too_late(state, seq, handle, services),
     }
 }
 
 /// Puts back as it was each result that was being secured.
-pub(in crate::owner) fn undo(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let Some(Phase::Securing { runner, attempt, .. }) = books.tasks.phase(seq) else { return };
-    let is_rebuild = books.tasks.run(seq).is_rebuild;
-    let exception = books.tasks.run(seq).raised.take().map(|_| books.results.owner.task(seq).exception().seq);
-    for result in books.tasks.task(seq).outputs(seq).chain(exception) {
-        let Some(entry) = books.results.get_mut(result) else { continue };
+pub(in crate::owner) fn undo(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(Phase::Securing { runner, attempt, .. }) = state.tasks.phase(seq) else { return };
+    let is_rebuild = state.tasks.run(seq).is_rebuild;
+    let exception = state.tasks.run(seq).raised.take().map(|_| state.results.owner.task(seq).exception().seq);
+    for result in state.tasks.task(seq).outputs(seq).chain(exception) {
+        let Some(entry) = state.results.get_mut(result) else { continue };
         let Stage::Securing(digest) = entry.stage else { continue };
         let is_pending = !is_rebuild && entry.output.is_some();
         entry.stage = if is_pending { Stage::Pending } else { Stage::Finished(Some(digest)) };
-        books.results.drop_inner(result, services);
-        books.results.set(result, Value::Absent, &mut services.cx);
-        books.results.release(result);
+        state.results.drop_inner(result, services);
+        state.results.set(result, Value::Absent, &mut services.cx);
+        state.results.release(result);
     }
     services.cx.send(runner, Message::Settled(attempt));
-    followers::take_back(books, attempt, services);
+    followers::take_back(state, attempt, services);
 }

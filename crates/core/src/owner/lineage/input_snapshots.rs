@@ -6,25 +6,25 @@
 //! never costs more than twice the better of the two.
 
 use crate::owner::results::entry::{Entry, Stage, Stored, Value};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Taker;
 use crate::{Answer, CopyId, Location, Map, ResultId, Seq, SiteId, TaskSeq};
 
-/// Stand-ins are numbered from here, far above any number that a process will choose.
+/// Input snapshots are numbered from here, far above any number that a process will choose.
 const FIRST: u64 = 1 << 63;
 
 /// Forgetting what outputs have cost only delays the switch.
 const SPENT_LIMIT: usize = 4096;
 
-/// The input has had a stand-in. Recipes come and go, and another is free while the copy is still here.
+/// The input has had an input snapshot. Recipes come and go, and another is free while the copy is still here.
 const PAID: u64 = u64::MAX;
 
 #[derive(Clone, Debug, Default)]
-pub(in crate::owner) struct StandIns {
+pub(in crate::owner) struct InputSnapshots {
     by_copy: Map<CopyId, Seq>,
     by_seq: Map<Seq, CopyId>,
-    /// For each input, the bytes of output that have been kept for want of a stand-in, or [`PAID`].
+    /// For each input, the bytes of output that have been kept for want of an input snapshot, or [`PAID`].
     spent: Map<CopyId, u64>,
     made: u64,
 }
@@ -38,7 +38,7 @@ pub(in crate::owner) enum Prospect {
     Keep,
 }
 
-impl StandIns {
+impl InputSnapshots {
     /// An input could not be fetched, so it must be paid for again before anything waits for it.
     pub fn forget_spent(&mut self) {
         self.spent.clear();
@@ -56,19 +56,19 @@ impl StandIns {
     }
 }
 
-/// Puts stand-ins in place of all a task's borrowed inputs, if that is the cheaper way and can be done now.
+/// Puts input snapshots in place of all a task's borrowed inputs, if that is the cheaper way and can be done now.
 /// The task must have read nothing but its inputs.
 pub(in crate::owner) fn substitute(
-    books: &mut Books,
+    state: &mut OwnerState,
     task: TaskSeq,
     output_bytes: u64,
     services: &mut Services,
 ) -> Prospect {
-    let Some(borrowed) = answers(books, task) else { return Prospect::Keep };
+    let Some(borrowed) = answers(state, task) else { return Prospect::Keep };
     let (share, mut prospect) = (output_bytes / borrowed.len().max(1) as u64, Prospect::Recipe);
     for answer in borrowed.values() {
         let Answer::Stored(location) = answer else { continue };
-        prospect = match (prospect, pay_for(books, location, share, services)) {
+        prospect = match (prospect, pay_for(state, location, share, services)) {
             (Prospect::Keep, _) | (_, Prospect::Keep) => Prospect::Keep,
             (Prospect::Recipe, other) | (other, _) => other,
         };
@@ -76,20 +76,20 @@ pub(in crate::owner) fn substitute(
     if prospect != Prospect::Recipe {
         return prospect;
     }
-    let site = books.tasks.task(task).site;
-    let stand_ins: Map<_, _> = borrowed
+    let site = state.tasks.task(task).site;
+    let input_snapshots: Map<_, _> = borrowed
         .into_iter()
-        .map(|(input, answer)| (input, stand_in(books, answer, site, services)))
+        .map(|(input, answer)| (input, input_snapshot(state, answer, site, services)))
         .collect();
-    books.tasks.substitute(task, &stand_ins, &mut books.results);
-    stand_ins.into_values().for_each(|seq| books.results.release(seq));
+    state.tasks.substitute(task, &input_snapshots, &mut state.results);
+    input_snapshots.into_values().for_each(|seq| state.results.release(seq));
     Prospect::Recipe
 }
 
 /// What each borrowed input was. `None` if the task has since been sent back to ask again.
-fn answers(books: &Books, task: TaskSeq) -> Option<Map<ResultId, Answer>> {
-    let task = books.tasks.get(task)?;
-    let borrowed = task.inputs().iter().filter(|&&input| books.results.own(input).is_none());
+fn answers(state: &OwnerState, task: TaskSeq) -> Option<Map<ResultId, Answer>> {
+    let task = state.tasks.get(task)?;
+    let borrowed = task.inputs().iter().filter(|&&input| state.results.own(input).is_none());
     let answers = borrowed.map(|&input| match task.run.as_ref()?.borrowed.get(&input)? {
         Some(answer @ (Answer::Inline(_) | Answer::Stored(_))) => Some((input, answer.clone())),
         _ => None,
@@ -98,10 +98,10 @@ fn answers(books: &Books, task: TaskSeq) -> Option<Map<ResultId, Answer>> {
 }
 
 /// Charges an input for an output, and fetches it once it has been paid for.
-fn pay_for(books: &mut Books, location: &Location, charge: u64, services: &mut Services) -> Prospect {
-    let StandIns { by_copy, spent, .. } = &mut books.stand_ins;
+fn pay_for(state: &mut OwnerState, location: &Location, charge: u64, services: &mut Services) -> Prospect {
+    let InputSnapshots { by_copy, spent, .. } = &mut state.input_snapshots;
     if let Some(&seq) = by_copy.get(&location.copy) {
-        return books.results.get(seq).and_then(Entry::stored).map_or(Prospect::Keep, |_| Prospect::Recipe);
+        return state.results.get(seq).and_then(Entry::stored).map_or(Prospect::Keep, |_| Prospect::Recipe);
     }
     if spent.len() >= SPENT_LIMIT {
         spent.clear();
@@ -120,28 +120,28 @@ fn pay_for(books: &mut Books, location: &Location, charge: u64, services: &mut S
     Prospect::Recipe
 }
 
-/// The stand-in for an input that is at hand, with one more hold.
-fn stand_in(books: &mut Books, answer: Answer, site: SiteId, services: &mut Services) -> Seq {
+/// The input snapshot for an input that is at hand, with one more hold.
+fn input_snapshot(state: &mut OwnerState, answer: Answer, site: SiteId, services: &mut Services) -> Seq {
     if let Answer::Stored(location) = &answer
-        && let Some(&seq) = books.stand_ins.by_copy.get(&location.copy)
+        && let Some(&seq) = state.input_snapshots.by_copy.get(&location.copy)
     {
-        books.results.hold(seq);
+        state.results.hold(seq);
         return seq;
     }
-    let seq = Seq(FIRST + books.stand_ins.made);
-    books.stand_ins.made += 1;
+    let seq = Seq(FIRST + state.input_snapshots.made);
+    state.input_snapshots.made += 1;
     let value = match answer {
         Answer::Inline(bytes) => Value::Inline(bytes),
         Answer::Stored(Location { copy, size, .. }) => {
-            services.store.duplicate(copy, books.results.copy(seq, copy.checksum), books.results.job);
-            books.stand_ins.spent.insert(copy, PAID);
-            books.stand_ins.by_copy.insert(copy, seq);
-            books.stand_ins.by_seq.insert(seq, copy);
+            services.store.duplicate(copy, state.results.copy(seq, copy.checksum), state.results.job);
+            state.input_snapshots.spent.insert(copy, PAID);
+            state.input_snapshots.by_copy.insert(copy, seq);
+            state.input_snapshots.by_seq.insert(seq, copy);
             Value::Stored(Stored::kept_on(services.cx.me.node, copy.checksum, size))
         }
         other => unreachable!("{other:?} is not a value"),
     };
-    books.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, site) });
-    books.results.set(seq, value, &mut services.cx);
+    state.results.insert(seq, Entry { stage: Stage::Finished(None), ..Entry::new(None, site) });
+    state.results.set(seq, value, &mut services.cx);
     seq
 }

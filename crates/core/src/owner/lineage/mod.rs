@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use super::copies::securing;
 use super::results::entry::Entry;
-use super::state::Books;
+use super::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Keeping;
 use crate::{CopyId, Seq, TaskSeq, Time};
@@ -64,12 +64,12 @@ pub(super) struct Weight {
     pub kept_bytes: u32,
 }
 
-pub(super) fn weigh(books: &Books, seq: TaskSeq) -> Weight {
-    let task = books.tasks.get(seq).expect("it has a run");
+pub(super) fn weigh(state: &OwnerState, seq: TaskSeq) -> Weight {
+    let task = state.tasks.get(seq).expect("it has a run");
     let ancestors =
-        task.handles().iter().filter_map(|&handle| Some((handle.seq, books.results.own(handle)?)));
+        task.handles().iter().filter_map(|&handle| Some((handle.seq, state.results.own(handle)?)));
     let inherited: u64 = ancestors.clone().map(|(_, it)| u64::from(it.lineage_bytes / it.retains)).sum();
-    let kept = books.results.kept_share(ancestors.map(|(seq, _)| seq), task.is_doubted());
+    let kept = state.results.kept_share(ancestors.map(|(seq, _)| seq), task.is_doubted());
     let for_each_result =
         |bytes: u64| (bytes / u64::from(task.template.returns)).try_into().unwrap_or(u32::MAX);
     Weight { recipe_bytes: for_each_result(task.bytes() + inherited), kept_bytes: for_each_result(kept) }
@@ -77,64 +77,64 @@ pub(super) fn weigh(books: &Books, seq: TaskSeq) -> Weight {
 
 /// Cuts a new result that has a long history. A running total is never held long enough for the scan to
 /// find it, and this also bounds how much one rebuild can replay.
-pub(super) fn on_ready(books: &mut Books, seq: Seq, services: &mut Services) {
-    let long = books.lineage.budget_bytes / if excess(books) > 0 { 1024 } else { 4 };
-    let retains_too_much = retains_too_much(books, services);
-    let entry = books.results.entry(seq);
+pub(super) fn on_ready(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let long = state.lineage.budget_bytes / if excess(state) > 0 { 1024 } else { 4 };
+    let retains_too_much = retains_too_much(state, services);
+    let entry = state.results.entry(seq);
     let lineage_bytes = u64::from(entry.lineage_bytes);
     let is_long = lineage_bytes >= long && entry.stored().is_some_and(|stored| stored.size <= lineage_bytes);
     if (retains_too_much && frees_kept_values(entry))
         || (is_long && !services.store.is_disk_full(&services.cx))
     {
-        cut(books, seq, services);
+        cut(state, seq, services);
     }
 }
 
 /// While a budget is exceeded, goes round the held results, and cuts or packs their histories.
-pub(super) fn scan(books: &mut Books, end: Seq, services: &mut Services) {
-    let (excess, retains_too_much) = (excess(books), retains_too_much(books, services));
+pub(super) fn scan(state: &mut OwnerState, end: Seq, services: &mut Services) {
+    let (excess, retains_too_much) = (excess(state), retains_too_much(state, services));
     // Nobody may ever load a name, whereas this refusal would end a job. Until then promise 2 comes first.
     if retains_too_much && services.store.is_full_of_copies(&services.cx) {
-        books.results.give_up_names(services.store.budget_bytes() / 8, services.cx.now);
+        state.results.give_up_names(services.store.budget_bytes() / 8, services.cx.now);
     }
     // Moving recipes to a full disk would gain nothing. Freeing kept values is what makes room there.
     let must_relieve = |services: &Services| excess > 0 && !services.store.is_disk_full(&services.cx);
     let mut work = 0;
     while work < SCAN_PER_TICK && (retains_too_much || must_relieve(services)) {
-        let Some(seq) = books.results.next_from(books.lineage.hand).filter(|seq| *seq < end) else {
-            books.lineage.hand = Seq(0);
+        let Some(seq) = state.results.next_from(state.lineage.hand).filter(|seq| *seq < end) else {
+            state.lineage.hand = Seq(0);
             return;
         };
         if retains_too_much {
-            work += weigh_again(books, seq);
+            work += weigh_again(state, seq);
         }
-        let entry = books.results.entry(seq);
+        let entry = state.results.entry(seq);
         let done = if retains_too_much && entry.holds > 0 && frees_kept_values(entry) {
-            cut(books, seq, services).then_some(0)
+            cut(state, seq, services).then_some(0)
         } else if must_relieve(services) {
-            relieve(books, seq, excess, services)
+            relieve(state, seq, excess, services)
         } else {
             Some(0)
         };
         let Some(done) = done else { return };
         work += 1 + done;
-        books.lineage.hand = seq.nth(1);
+        state.lineage.hand = seq.nth(1);
     }
 }
 
 /// Readers that have gone took their shares of a result's kept values with them, and those now fall to the readers that remain.
 /// The scan comes to ancestors first, so one round corrects a whole history. Returns how many handles it went through.
-fn weigh_again(books: &mut Books, seq: Seq) -> usize {
+fn weigh_again(state: &mut OwnerState, seq: Seq) -> usize {
     // One that has been cut, or whose cut has failed, weighs nothing and must not be cut again.
-    let has_weight = books.results.entry(seq).kept_bytes > 0;
-    let Some(task) = books.results.task_of(seq).filter(|_| has_weight) else { return 0 };
-    books.results.entry(seq).kept_bytes = weigh(books, task).kept_bytes;
-    books.tasks.task(task).handles().len()
+    let has_weight = state.results.entry(seq).kept_bytes > 0;
+    let Some(task) = state.results.task_of(seq).filter(|_| has_weight) else { return 0 };
+    state.results.entry(seq).kept_bytes = weigh(state, task).kept_bytes;
+    state.tasks.task(task).handles().len()
 }
 
 /// The budget is well within the store's, so that the values fit there if the disk is small.
-pub(super) fn retains_too_much(books: &Books, services: &Services) -> bool {
-    books.results.retained_bytes() > (books.lineage.budget_bytes / 4).min(services.store.budget_bytes() / 8)
+pub(super) fn retains_too_much(state: &OwnerState, services: &Services) -> bool {
+    state.results.retained_bytes() > (state.lineage.budget_bytes / 4).min(services.store.budget_bytes() / 8)
 }
 
 /// Whether a cut would free at least twice what it keeps. At any less, one cut in a chain would justify the next.
@@ -144,72 +144,78 @@ fn frees_kept_values(entry: &Entry) -> bool {
 
 /// Frees a result's history in the cheapest way, if any is cheap enough. Returns how many recipes and handles
 /// it went through, or `None` if it must wait for other cuts.
-fn relieve(books: &mut Books, seq: Seq, excess: u64, services: &mut Services) -> Option<usize> {
-    let entry = books.results.entry(seq);
+fn relieve(state: &mut OwnerState, seq: Seq, excess: u64, services: &mut Services) -> Option<usize> {
+    let entry = state.results.entry(seq);
     // A pack stops at a replica or a doubted value, so the history behind that needs a pack of its own. But only a held result is cut.
     let (is_held, stops_packs) = (entry.holds > 0, entry.is_replicated() || entry.needs_precaution());
     let size = entry.stored().filter(|_| is_held).map(|stored| stored.size);
     let lineage_bytes = u64::from(entry.lineage_bytes);
     // With no history, it would save less than it costs to remember a copy on disk.
-    let least = 2 * books.tasks.mean_bytes();
+    let least = 2 * state.tasks.mean_bytes();
     let is_wanted = (is_held || stops_packs) && lineage_bytes >= least;
-    let Some(task) = books.results.task_of(seq).filter(|_| is_wanted) else { return Some(0) };
+    let Some(task) = state.results.task_of(seq).filter(|_| is_wanted) else { return Some(0) };
     if size.is_some_and(|size| size <= lineage_bytes) {
-        return cut(books, seq, services).then_some(0);
+        return cut(state, seq, services).then_some(0);
     }
-    let handles = books.tasks.task(task).handles().len();
-    let Packed { recipes, shared_bytes } = spilled_lineage::pack(books, task, services);
+    let handles = state.tasks.task(task).handles().len();
+    let Packed { recipes, shared_bytes } = spilled_lineage::pack(state, task, services);
     if recipes > 0 {
-        books.results.entry(seq).lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX);
+        state.results.entry(seq).lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX);
         return Some(recipes + handles);
     }
     // Only a cut can free a shared history. The further over budget, the larger a value it takes.
     let limit = shared_bytes.saturating_mul(1 << (2 * (excess - 1)).min(24));
     let is_cheap = shared_bytes >= least && size.is_some_and(|size| size <= limit);
-    (!is_cheap || cut(books, seq, services)).then_some(handles)
+    (!is_cheap || cut(state, seq, services)).then_some(handles)
 }
 
 /// The copy has arrived, or never will.
-pub(super) fn on_fetched(books: &mut Books, copy: CopyId, size: u64, is_kept: bool, services: &mut Services) {
+pub(super) fn on_fetched(
+    state: &mut OwnerState,
+    copy: CopyId,
+    size: u64,
+    is_kept: bool,
+    services: &mut Services,
+) {
     let seq = copy.result.seq;
-    books.lineage.cuts -= 1;
-    books.lineage.cutting_bytes -= size;
+    state.lineage.cuts -= 1;
+    state.lineage.cutting_bytes -= size;
     if let Some(task) =
-        books.results.task_of(seq).filter(|_| is_kept && books.results.entry(seq).is_finished())
+        state.results.task_of(seq).filter(|_| is_kept && state.results.entry(seq).is_finished())
     {
-        books.results.entry(seq).output = None;
-        books.tasks.lose_dependent(task, &mut books.results);
+        state.results.entry(seq).output = None;
+        state.tasks.lose_dependent(task, &mut state.results);
         services.store.park(copy, &mut services.cx);
     }
-    if books.lineage.held.remove(&seq).is_some() {
-        books.results.release(seq);
+    if state.lineage.held.remove(&seq).is_some() {
+        state.results.release(seq);
     }
 }
 
 /// Lets go of the results whose cuts are overdue. Such a cut still succeeds if something else holds the result.
-pub(super) fn expire(books: &mut Books, now: Time) {
-    books.lineage.held.retain(|&seq, until| {
+pub(super) fn expire(state: &mut OwnerState, now: Time) {
+    state.lineage.held.retain(|&seq, until| {
         if *until <= now {
-            books.results.release(seq);
+            state.results.release(seq);
         }
         *until > now
     });
 }
 
 /// By how many quarters of the budget the recipes of unheld results exceed it, rounded up.
-fn excess(books: &Books) -> u64 {
-    let recipes = books.results.unheld().saturating_sub(books.packs.len());
-    let history_bytes = recipes as u64 * books.tasks.mean_bytes();
-    (4 * history_bytes.saturating_sub(books.lineage.budget_bytes)).div_ceil(books.lineage.budget_bytes)
+fn excess(state: &OwnerState) -> u64 {
+    let recipes = state.results.unheld().saturating_sub(state.spilled_lineage.len());
+    let history_bytes = recipes as u64 * state.tasks.mean_bytes();
+    (4 * history_bytes.saturating_sub(state.lineage.budget_bytes)).div_ceil(state.lineage.budget_bytes)
 }
 
 /// Returns false if no more can be cut for now.
-fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
-    let Lineage { cuts, cutting_bytes, .. } = books.lineage;
+fn cut(state: &mut OwnerState, seq: Seq, services: &mut Services) -> bool {
+    let Lineage { cuts, cutting_bytes, .. } = state.lineage;
     if cuts >= CUTS_IN_FLIGHT || cutting_bytes >= BYTES_IN_FLIGHT {
         return false;
     }
-    let entry = books.results.entry(seq);
+    let entry = state.results.entry(seq);
     let has_recipe = entry.output.is_some() && entry.is_available(&services.cx);
     let Some((checksum, size)) = entry.stored().filter(|_| has_recipe).map(|it| (it.checksum, it.size))
     else {
@@ -217,13 +223,13 @@ fn cut(books: &mut Books, seq: Seq, services: &mut Services) -> bool {
     };
     // Its descendants are weighed as if this had already worked. If it fails, a later one is cut instead.
     (entry.lineage_bytes, entry.kept_bytes) = (0, 0);
-    if books.lineage.held.insert(seq, services.cx.now + CUT_HOLDS_FOR).is_none() {
-        books.results.hold(seq);
+    if state.lineage.held.insert(seq, services.cx.now + CUT_HOLDS_FOR).is_none() {
+        state.results.hold(seq);
     }
-    books.lineage.cuts += 1;
-    books.lineage.cutting_bytes += size;
-    if !securing::keep(books, seq, Keeping::Cut { size }, services) {
-        on_fetched(books, books.results.copy(seq, checksum), size, true, services);
+    state.lineage.cuts += 1;
+    state.lineage.cutting_bytes += size;
+    if !securing::keep(state, seq, Keeping::Cut { size }, services) {
+        on_fetched(state, state.results.copy(seq, checksum), size, true, services);
     }
     true
 }

@@ -5,14 +5,14 @@
 //! task only carried is not waited for, since its rebuild might never end.
 
 use crate::owner::results::entry::{Entry, Stage};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::{ResultId, Set, TaskSeq};
 
 /// Puts into the recipe what the first run has read, if all of the task's handles are its owner's.
-pub(in crate::owner) fn record(books: &mut Books, seq: TaskSeq, read: &[ResultId]) {
-    let task = books.tasks.get(seq).expect("it has a run");
+pub(in crate::owner) fn record(state: &mut OwnerState, seq: TaskSeq, read: &[ResultId]) {
+    let task = state.tasks.get(seq).expect("it has a run");
     // The runner says which handles the task took up, and may be wrong.
-    if task.handles().iter().any(|&handle| books.results.own(handle).is_none()) {
+    if task.handles().iter().any(|&handle| state.results.own(handle).is_none()) {
         return;
     }
     let read: Set<_> = read.iter().copied().collect();
@@ -23,9 +23,9 @@ pub(in crate::owner) fn record(books: &mut Books, seq: TaskSeq, read: &[ResultId
     let inputs: Set<_> = task.inputs().iter().copied().collect();
     while let Some(handle) = frontier.pop() {
         let is_opened = (read.contains(&handle) || inputs.contains(&handle)) && seen.insert(handle);
-        let Some(entry) = books.results.own(handle).filter(|_| is_opened) else { continue };
+        let Some(entry) = state.results.own(handle).filter(|_| is_opened) else { continue };
         let inside = entry.inner.iter().flat_map(|inner| &inner.own);
-        frontier.extend(inside.map(|&own| books.results.owner.result(own)));
+        frontier.extend(inside.map(|&own| state.results.owner.result(own)));
         if may_be_lost(entry) && handle.seq < seq.first_output() && !inputs.contains(&handle) {
             needed.push(handle);
         }
@@ -33,6 +33,6 @@ pub(in crate::owner) fn record(books: &mut Books, seq: TaskSeq, read: &[ResultId
     needed.sort_unstable();
     let others = task.handles()[task.inputs().len()..].iter().filter(|it| needed.binary_search(it).is_err());
     let carried = needed.iter().chain(others).copied().collect();
-    books.tasks.replace_handles(seq, task.inputs().to_vec(), carried, &mut books.results);
-    books.tasks.set_nested_reads(seq, needed.len() as u32);
+    state.tasks.replace_handles(seq, task.inputs().to_vec(), carried, &mut state.results);
+    state.tasks.set_nested_reads(seq, needed.len() as u32);
 }

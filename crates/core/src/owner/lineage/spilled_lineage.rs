@@ -12,13 +12,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::pacing::FirstRun;
 use crate::owner::results::entry::{Entry, Stage, Stored, Value};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::PlatformId;
 use crate::services::Services;
 use crate::signal::Taker;
 use crate::{Blob, Call, Checksum, CopyId, Digest, Effect, Map, ResultId, Seq, TaskSeq, Template};
 
-/// Packs are numbered from here, far above any stand-in.
+/// Packs are numbered from here, far above any input snapshot.
 const FIRST: u64 = 3 << 62;
 
 /// Fewer recipes take no more memory than their pack would.
@@ -28,7 +28,7 @@ const LEAST_RECIPES: usize = 3;
 const MOST_RECIPES: usize = 4096;
 
 #[derive(Clone, Debug, Default)]
-pub(in crate::owner) struct Packs {
+pub(in crate::owner) struct SpilledLineage {
     all: Map<Seq, Pack>,
     made: u64,
 }
@@ -69,7 +69,7 @@ pub(in crate::owner) struct Packed {
     pub shared_bytes: u64,
 }
 
-impl Packs {
+impl SpilledLineage {
     /// An entry has gone.
     pub fn forget(&mut self, seq: Seq) {
         if is_pack(seq) {
@@ -86,22 +86,22 @@ pub(in crate::owner) fn is_pack(seq: Seq) -> bool {
     seq.0 >= FIRST
 }
 
-/// Packs as much of a finished task's history as is its own, if that is worth it.
-pub(in crate::owner) fn pack(books: &mut Books, task: TaskSeq, services: &mut Services) -> Packed {
-    let Some((history, frontier)) = trace(books, task) else { return Packed::default() };
-    let shared = frontier.iter().map(|handle| books.results.own(*handle).expect("it was traced"));
+/// SpilledLineage as much of a finished task's history as is its own, if that is worth it.
+pub(in crate::owner) fn pack(state: &mut OwnerState, task: TaskSeq, services: &mut Services) -> Packed {
+    let Some((history, frontier)) = trace(state, task) else { return Packed::default() };
+    let shared = frontier.iter().map(|handle| state.results.own(*handle).expect("it was traced"));
     let shared = shared.filter(|entry| {
         entry.holds == 0
             && (matches!(entry.value, Value::Absent) || entry.is_replicated() || entry.needs_precaution())
     });
     let shared_bytes = shared.map(|entry| u64::from(entry.lineage_bytes / entry.retains)).sum();
     let recipes = history.recipes.len();
-    let is_packed = recipes >= LEAST_RECIPES && write(books, task, history, frontier, services).is_some();
+    let is_packed = recipes >= LEAST_RECIPES && write(state, task, history, frontier, services).is_some();
     Packed { recipes: if is_packed { recipes } else { 0 }, shared_bytes }
 }
 
 fn write(
-    books: &mut Books,
+    state: &mut OwnerState,
     task: TaskSeq,
     history: History,
     frontier: Vec<ResultId>,
@@ -111,14 +111,14 @@ fn write(
     let (checksum, size) = (Checksum(xxh3_64(&bytes)), bytes.len() as u64);
     let extent = services.store.write(bytes.into(), &mut services.cx).ok()?;
 
-    let Books { results, tasks, packs, .. } = books;
-    let seq = Seq(FIRST + packs.made);
-    packs.made += 1;
+    let OwnerState { results, tasks, spilled_lineage, .. } = state;
+    let seq = Seq(FIRST + spilled_lineage.made);
+    spilled_lineage.made += 1;
     let template = |recipe: &Recipe| {
         (recipe.call.template, &tasks.get(recipe.call.seq).expect("it was traced").template)
     };
     let templates: Map<_, _> = history.recipes.iter().map(template).collect();
-    packs.all.insert(seq, Pack { task, templates: templates.into_values().cloned().collect() });
+    spilled_lineage.all.insert(seq, Pack { task, templates: templates.into_values().cloned().collect() });
 
     let copy = results.copy(seq, checksum);
     services.store.insert_kept(copy, extent, results.job);
@@ -133,7 +133,7 @@ fn write(
 }
 
 /// The recipes that nothing but this task descends from, and their frontier.
-fn trace(Books { results, tasks, .. }: &Books, task: TaskSeq) -> Option<(History, Vec<ResultId>)> {
+fn trace(OwnerState { results, tasks, .. }: &OwnerState, task: TaskSeq) -> Option<(History, Vec<ResultId>)> {
     let Call { inputs, carried, .. } = tasks.get(task).filter(|task| !task.is_covering())?.call(task);
     let mut named = [inputs.as_slice(), &carried].concat();
     let (mut recipes, mut frontier) = (Vec::new(), Map::<ResultId, u32>::default());
@@ -159,8 +159,8 @@ fn trace(Books { results, tasks, .. }: &Books, task: TaskSeq) -> Option<(History
 }
 
 /// Starts to read a pack that a task is waiting for. It is checked first, like any copy on disk.
-pub(in crate::owner) fn fetch(books: &mut Books, seq: Seq, services: &mut Services) {
-    let Some(location) = books.results.location(seq, &mut services.cx) else { return };
+pub(in crate::owner) fn fetch(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let Some(location) = state.results.location(seq, &mut services.cx) else { return };
     if let Some(extent) = services.store.acquire(&location, Taker::Unpacker(location.copy), &mut services.cx)
     {
         services.cx.effects.push(Effect::Read(location.copy, extent));
@@ -170,25 +170,25 @@ pub(in crate::owner) fn fetch(books: &mut Books, seq: Seq, services: &mut Servic
 /// A pack has been read, or could not be. One bad read proves nothing, so the store checks the pack, and it is
 /// fetched again. If the store drops it, its task fails as for any input that is lost.
 pub(in crate::owner) fn on_read(
-    books: &mut Books,
+    state: &mut OwnerState,
     copy: CopyId,
     bytes: Option<Blob>,
     services: &mut Services,
 ) {
     let seq = copy.result.seq;
     let is_awaited = |pack: &&Pack| {
-        books.tasks.get(pack.task).is_some_and(|task| task.run.is_some() && task.inputs() == [copy.result])
+        state.tasks.get(pack.task).is_some_and(|task| task.run.is_some() && task.inputs() == [copy.result])
     };
-    let Some(pack) = books.packs.all.get(&seq).filter(is_awaited).cloned() else { return };
+    let Some(pack) = state.spilled_lineage.all.get(&seq).filter(is_awaited).cloned() else { return };
     let intact = bytes.filter(|bytes| Checksum(xxh3_64(bytes)) == copy.checksum);
     match intact.map(|bytes| postcard::from_bytes(&bytes).expect("this node wrote it")) {
-        Some(history) => unpack(books, &pack, history),
+        Some(history) => unpack(state, &pack, history),
         None => services.store.doubt(copy, &mut services.cx),
     }
-    books.waiters.wake(seq);
+    state.waiters.wake(seq);
 }
 
-fn unpack(Books { results, tasks, .. }: &mut Books, pack: &Pack, history: History) {
+fn unpack(OwnerState { results, tasks, .. }: &mut OwnerState, pack: &Pack, history: History) {
     for recipe in history.recipes.into_iter().rev() {
         let Recipe { call, depth, made_on, first_run, nested_reads, result, digest, is_seen } = recipe;
         // It may have been packed so lately that it has not gone yet.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stage};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::PlatformId;
 use crate::services::Services;
 use crate::{Ancestry, Cause, Failure, NodeId, Output, ProcessId, Reach, Seq, TaskSeq, Template};
@@ -32,42 +32,47 @@ pub(in crate::owner) fn contradicts(
 }
 
 /// Has a new rebuild prefer the kind of platform that made the value.
-pub(in crate::owner) fn prefer_own_platform(books: &mut Books, seq: TaskSeq, services: &Services) {
-    let made_on = books.tasks.task(seq).made_on;
-    prefer(books, seq, made_on, services);
+pub(in crate::owner) fn prefer_own_platform(state: &mut OwnerState, seq: TaskSeq, services: &Services) {
+    let made_on = state.tasks.task(seq).made_on;
+    prefer(state, seq, made_on, services);
 }
 
 /// Has a new task that descends from a rebuild prefer its parent's kind of platform.
-pub(in crate::owner) fn inherit(books: &mut Books, seq: TaskSeq, ancestry: &Ancestry, services: &Services) {
+pub(in crate::owner) fn inherit(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    ancestry: &Ancestry,
+    services: &Services,
+) {
     if ancestry.is_rebuild {
-        prefer(books, seq, services.placement.policy.platforms().of(services.cx.me.node), services);
-        if books.tasks.task(seq).constraints().is_some_and(|it| it.platform.is_some()) {
-            books.tasks.run(seq).constrain().insists_on_platform = true;
+        prefer(state, seq, services.placement.policy.platforms().of(services.cx.me.node), services);
+        if state.tasks.task(seq).constraints().is_some_and(|it| it.platform.is_some()) {
+            state.tasks.run(seq).constrain().insists_on_platform = true;
         }
     }
 }
 
-fn prefer(books: &mut Books, seq: TaskSeq, kind: Option<PlatformId>, services: &Services) {
+fn prefer(state: &mut OwnerState, seq: TaskSeq, kind: Option<PlatformId>, services: &Services) {
     if let Some(kind) = kind.filter(|&kind| services.placement.policy.platforms().is_a_choice(kind)) {
-        books.tasks.run(seq).constrain().platform = Some(kind);
+        state.tasks.run(seq).constrain().platform = Some(kind);
     }
 }
 
 /// Notes whether a worker's task has given it outputs that may depend on another kind of platform than the worker's.
 pub(in crate::owner) fn note_platform(
-    books: &mut Books,
+    state: &mut OwnerState,
     runner: NodeId,
     outputs: &[Output],
     reach: Reach,
     services: &Services,
 ) {
-    let (owner, platforms) = (books.results.owner, services.placement.policy.platforms());
+    let (owner, platforms) = (state.results.owner, services.placement.policy.platforms());
     if owner.process != ProcessId::DRIVER
         && let Some(own) = platforms.of(owner.node)
     {
         // A handle may lead to a value from any node, and `Names` is reported in place of any other reach.
         let is_unknown = reach == Reach::Names || outputs.iter().any(|output| !output.inner.is_empty());
-        books.has_used_other_platforms |= platforms.of(runner) != Some(own)
+        state.has_used_other_platforms |= platforms.of(runner) != Some(own)
             || reach == Reach::OtherPlatforms
             || (is_unknown && platforms.is_a_choice(own));
     }
@@ -76,17 +81,17 @@ pub(in crate::owner) fn note_platform(
 /// Rules out the runner's kind of platform if that may be why these outputs differ. Returns whether the task should
 /// then be tried on another kind.
 pub(in crate::owner) fn try_another_platform(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     runner: NodeId,
     outputs: &[Output],
     services: &Services,
 ) -> bool {
-    let (task, policy) = (books.tasks.task(seq), &services.placement.policy);
+    let (task, policy) = (state.tasks.task(seq), &services.placement.policy);
     let Some(made_on) = task.made_on else { return false };
     let Some(ran_on) = policy.platforms().of(runner).filter(|&kind| kind != made_on) else { return false };
     let differs = outputs.iter().enumerate().any(|(index, output)| {
-        let entry = books.results.get(seq.output(index));
+        let entry = state.results.get(seq.output(index));
         entry.is_some_and(|entry| contradicts(entry, output, &task.template, &services.cx))
     });
     if !differs {
@@ -99,7 +104,7 @@ pub(in crate::owner) fn try_another_platform(
 }
 
 pub(in crate::owner) fn failure(
-    books: &Books,
+    state: &OwnerState,
     seq: TaskSeq,
     result: Seq,
     runner: NodeId,
@@ -107,7 +112,7 @@ pub(in crate::owner) fn failure(
     services: &Services,
 ) -> Arc<Failure> {
     let (task, platforms) =
-        (books.tasks.get(seq).expect("it has a run"), services.placement.policy.platforms());
+        (state.tasks.get(seq).expect("it has a run"), services.placement.policy.platforms());
     let cause = match task.made_on.zip(platforms.of(runner)) {
         Some((made_on, ran_on)) if made_on != ran_on => Cause::UnlikePlatform {
             made_on: platforms.describe(made_on).clone(),
@@ -115,7 +120,7 @@ pub(in crate::owner) fn failure(
         },
         _ => Cause::Nondeterministic { opaque_type: output.opaque_type.clone() },
     };
-    let (result, task) = (books.results.owner.result(result), Some(task.template.name.clone()));
+    let (result, task) = (state.results.owner.result(result), Some(task.template.name.clone()));
     // If its own tasks had to use another kind, it may match once theirs is back.
     let is_provisional = matches!(cause, Cause::UnlikePlatform { .. }) || reach == Reach::OtherPlatforms;
     Arc::new(Failure { result, task, node: runner, cause, is_provisional, is_shelved: false })

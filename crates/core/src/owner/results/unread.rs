@@ -9,7 +9,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use crate::context::Context;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::{Cause, Failure, JobId, Message, ResultId, Seq, TaskSeq, Warning};
 
@@ -72,12 +72,12 @@ impl Tracked {
 
 /// A task's run is about to end with this failure.
 pub(in crate::owner) fn on_failed(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     failure: &Arc<Failure>,
     services: &mut Services,
 ) {
-    let Books { results, tasks, unread, .. } = books;
+    let OwnerState { results, tasks, unread, .. } = state;
     let run = tasks.run(seq);
     // A rebuild runs only because somebody is reading.
     if run.is_rebuild || failure.cause == Cause::Cancelled {
@@ -94,27 +94,32 @@ pub(in crate::owner) fn on_failed(
 
 /// A task fails because an input has. Its own results now answer for all its inputs: otherwise a program that
 /// reads the error of a sum would still be warned of each of the other terms that failed.
-pub(in crate::owner) fn on_inherited(books: &mut Books, seq: TaskSeq, failure: &Failure, cx: &mut Context) {
+pub(in crate::owner) fn on_inherited(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    failure: &Failure,
+    cx: &mut Context,
+) {
     if failure.cause == Cause::Cancelled {
         return;
     }
-    let (owner, inputs) = (books.results.owner, books.tasks.task(seq).inputs().to_vec());
+    let (owner, inputs) = (state.results.owner, state.tasks.task(seq).inputs().to_vec());
     let (own, borrowed): (Vec<_>, _) = inputs.into_iter().partition(|input| input.owner == owner);
     for input in own {
-        if books.unread.carriers.get(&input.seq) != Some(&failure.result) {
-            acknowledge(books, input.seq);
+        if state.unread.carriers.get(&input.seq) != Some(&failure.result) {
+            acknowledge(state, input.seq);
         }
     }
     send_acknowledgements(borrowed, cx);
 }
 
 /// The result's failure needs no report, whether it has happened or is yet to.
-pub(in crate::owner) fn acknowledge(books: &mut Books, result: Seq) {
-    if let Some(origin) = books.unread.carriers.get(&result) {
-        books.unread.failures.get_mut(origin).expect("it has a carrier").is_acknowledged = true;
-    } else if let Some(task) = books.results.task_of(result).filter(|&task| books.tasks.phase(task).is_some())
+pub(in crate::owner) fn acknowledge(state: &mut OwnerState, result: Seq) {
+    if let Some(origin) = state.unread.carriers.get(&result) {
+        state.unread.failures.get_mut(origin).expect("it has a carrier").is_acknowledged = true;
+    } else if let Some(task) = state.results.task_of(result).filter(|&task| state.tasks.phase(task).is_some())
     {
-        books.tasks.run(task).is_acknowledged = true;
+        state.tasks.run(task).is_acknowledged = true;
     }
 }
 

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, repeats, starting};
 use crate::services::Services;
 use crate::timing::{HICCUP, ORPHAN_GRACE};
@@ -65,18 +65,18 @@ impl EarlierTries {
     }
 }
 
-pub(in crate::owner) fn on_raised(books: &mut Books, seq: TaskSeq, services: &Services) {
-    let until = services.cx.now + repeats::patience(books, seq, &services.placement.policy);
-    let children = books.earlier_tries.0.entry(seq).or_default();
+pub(in crate::owner) fn on_raised(state: &mut OwnerState, seq: TaskSeq, services: &Services) {
+    let until = services.cx.now + repeats::patience(state, seq, &services.placement.policy);
+    let children = state.earlier_tries.0.entry(seq).or_default();
     children.awaited_until.get_or_insert(until);
     children.rests_until = Some(services.cx.now + REST);
-    books.tasks.run(seq).phase = Phase::Resting;
+    state.tasks.run(seq).phase = Phase::Resting;
 }
 
 /// Runs again the tasks that need rest no longer. That uses up no retry.
-pub(in crate::owner) fn tick(books: &mut Books, now: Time) {
+pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
     let mut due = Vec::new();
-    for (&seq, children) in &mut books.earlier_tries.0 {
+    for (&seq, children) in &mut state.earlier_tries.0 {
         let have_ended = children.branches.is_empty() && children.orphans_until <= now;
         if children.rests_until.take_if(|until| have_ended || *until <= now).is_some() {
             children.has_had_branch = !children.branches.is_empty() && Some(now) < children.awaited_until;
@@ -84,8 +84,8 @@ pub(in crate::owner) fn tick(books: &mut Books, now: Time) {
         }
     }
     for seq in due {
-        if books.tasks.phase(seq) == Some(Phase::Resting) {
-            starting::restart(books, seq);
+        if state.tasks.phase(seq) == Some(Phase::Resting) {
+            starting::restart(state, seq);
         }
     }
 }

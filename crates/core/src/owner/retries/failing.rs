@@ -9,7 +9,7 @@ use crate::owner::copies::{precautions, securing};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::{exceptions, unread};
 use crate::owner::retries;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::ending::{self, RunEnd};
 use crate::owner::tasks::{Phase, stalling, starting};
 use crate::services::Services;
@@ -44,7 +44,7 @@ const TOO_LATE_LIMIT: u8 = 3;
 
 /// Counts the setback, and returns the task's failure if this was its last chance.
 pub(in crate::owner) fn on_setback(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     runner: NodeId,
     outcome: Outcome,
@@ -52,22 +52,22 @@ pub(in crate::owner) fn on_setback(
 ) -> Option<Arc<Failure>> {
     // That is no fault of the task's or of its node's, so it counts against neither.
     if let Outcome::Raised { summary, is_provisional: true, .. } = &outcome
-        && !books.tasks.run(seq).is_rebuild
+        && !state.tasks.run(seq).is_rebuild
     {
         let mut failure =
-            failure(books, seq, runner, Cause::Raised { summary: summary.clone(), exception: None });
+            failure(state, seq, runner, Cause::Raised { summary: summary.clone(), exception: None });
         Arc::make_mut(&mut failure).is_provisional = true;
         return Some(failure);
     }
-    let failure = count(books, seq, runner, outcome, services);
-    if failure.is_none() && books.tasks.phase(seq).is_some() {
-        retries::keep_last_try(books, seq, services);
+    let failure = count(state, seq, runner, outcome, services);
+    if failure.is_none() && state.tasks.phase(seq).is_some() {
+        retries::keep_last_try(state, seq, services);
     }
     failure
 }
 
 fn count(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     runner: NodeId,
     outcome: Outcome,
@@ -75,13 +75,13 @@ fn count(
 ) -> Option<Arc<Failure>> {
     let symptom = match outcome {
         Outcome::Raised { retry, .. } => {
-            (retry || books.tasks.run(seq).is_rebuild).then_some(Symptom::Raised)
+            (retry || state.tasks.run(seq).is_rebuild).then_some(Symptom::Raised)
         }
         Outcome::WorkerDied(exit) => Some(Symptom::WorkerDied(exit)),
         Outcome::NoWorker(exit) => Some(Symptom::NoWorker(exit)),
         _ => None,
     };
-    if symptom.is_some_and(|symptom| retries::on_failed(books, seq, runner, symptom, services)) {
+    if symptom.is_some_and(|symptom| retries::on_failed(state, seq, runner, symptom, services)) {
         return None;
     }
     // A pause must cost only time. It counts against the node, but not against the task.
@@ -93,40 +93,40 @@ fn count(
         outcome,
         Outcome::Raised { exception: Some(_), .. } | Outcome::WorkerDied(Exit::TimedOut { .. })
     );
-    let template = &books.tasks.task(seq).template;
+    let template = &state.tasks.task(seq).template;
     if let Outcome::NoRoom(StoreFull { size, capacity, .. }) = outcome
         && size > capacity
         && services.placement.policy.has_store_for(template, size)
     {
-        books.tasks.run(seq).constrain().store_bytes = size;
+        state.tasks.run(seq).constrain().store_bytes = size;
         return None;
     }
     let max_retries = template.max_retries;
     if matches!(outcome, Outcome::NoRoom(StoreFull { size, capacity, .. }) if size <= capacity)
-        && !retries::avoid(books, seq, runner, services.cx.now)
-        && books.tasks.run(seq).setbacks.as_ref().is_some_and(|it| it.nodes_tried() <= NO_ROOM_NODES)
+        && !retries::avoid(state, seq, runner, services.cx.now)
+        && state.tasks.run(seq).setbacks.as_ref().is_some_and(|it| it.nodes_tried() <= NO_ROOM_NODES)
     {
         return None;
     }
     if let Outcome::NoRoom(full) = &outcome
         && (full.is_disk_at_fault
             || full.awaits_owners
-            || (full.size <= full.capacity && precautions::is_awaiting_copy_from(books, runner)))
+            || (full.size <= full.capacity && precautions::is_awaiting_copy_from(state, runner)))
     {
         let now = services.cx.now;
-        if full.is_disk_at_fault && books.tasks.run(seq).passing_shortage_since.is_none() {
-            services.prints.warn(books.results.job, Warning::DiskAtFault { node: runner }, &mut services.cx);
+        if full.is_disk_at_fault && state.tasks.run(seq).passing_shortage_since.is_none() {
+            services.prints.warn(state.results.job, Warning::DiskAtFault { node: runner }, &mut services.cx);
         }
-        if now - *books.tasks.run(seq).passing_shortage_since.get_or_insert(now) < DISK_OUTAGE_LIMIT {
-            rest(books, seq, 1 + REST_DOUBLINGS, now);
+        if now - *state.tasks.run(seq).passing_shortage_since.get_or_insert(now) < DISK_OUTAGE_LIMIT {
+            rest(state, seq, 1 + REST_DOUBLINGS, now);
             return None;
         }
     }
     if matches!(outcome, Outcome::FilesChanged(FilesChanged { is_node_at_fault: true, .. })) {
-        retries::avoid(books, seq, runner, services.cx.now);
+        retries::avoid(state, seq, runner, services.cx.now);
     }
     let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
-    let run = books.tasks.run(seq);
+    let run = state.tasks.run(seq);
     let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
     let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
     let times = run.failures + 1;
@@ -148,7 +148,7 @@ fn count(
             (Cause::Raised { summary, exception: None }, &mut run.times_files_changed, limit.max(max_retries))
         }
         Outcome::TooLate(handle) => {
-            on_too_late(books, seq, handle, services);
+            on_too_late(state, seq, handle, services);
             return None;
         }
         Outcome::InputMissing => {
@@ -159,103 +159,103 @@ fn count(
     };
     *count += 1;
     let (count, uses_retry) = (*count, run.failures == times);
-    let failure = (count > limit).then(|| failure(books, seq, runner, cause));
+    let failure = (count > limit).then(|| failure(state, seq, runner, cause));
     if uses_retry {
-        retries::on_counted(books, seq, runner);
+        retries::on_counted(state, seq, runner);
     }
     if count == limit {
-        retries::on_last_try(books, seq);
+        retries::on_last_try(state, seq);
     }
     if must_rest && count <= limit {
-        rest(books, seq, count, services.cx.now);
+        rest(state, seq, count, services.cx.now);
     }
-    if uses_retry && can_defer { retries::defer(books, seq, failure?, services) } else { failure }
+    if uses_retry && can_defer { retries::defer(state, seq, failure?, services) } else { failure }
 }
 
 /// Keeps a task from spending its tries in an instant, after its `times`th setback of a kind that may pass.
-fn rest(books: &mut Books, seq: TaskSeq, times: u32, now: Time) {
-    books.tasks.run(seq).phase = Phase::Resting;
-    books.resting.push(now + DISK_REST * (1 << (times - 1).min(REST_DOUBLINGS)), seq);
+fn rest(state: &mut OwnerState, seq: TaskSeq, times: u32, now: Time) {
+    state.tasks.run(seq).phase = Phase::Resting;
+    state.resting.push(now + DISK_REST * (1 << (times - 1).min(REST_DOUBLINGS)), seq);
 }
 
 /// The owner's node has no room to keep the task's outputs. Returns whether the task will try again.
 pub(in crate::owner) fn on_no_room_to_keep(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     full: &StoreFull,
     now: Time,
 ) -> bool {
-    let times = &mut books.tasks.run(seq).times_no_room;
+    let times = &mut state.tasks.run(seq).times_no_room;
     *times += 1;
     let times = *times;
     let may_pass = full.size <= full.capacity && times <= NO_ROOM_RETRIES;
     if may_pass {
-        rest(books, seq, times, now);
+        rest(state, seq, times, now);
     }
     may_pass
 }
 
 pub(in crate::owner) fn on_too_late(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     handle: ResultId,
     services: &mut Services,
 ) {
-    let run = books.tasks.run(seq);
+    let run = state.tasks.run(seq);
     // The owner may have refused the worker only because it has yet to hear that the handle came from a name.
     run.times_too_late += u8::from(!services.borrows.unconfirmed().contains(&handle));
     if run.times_too_late > TOO_LATE_LIMIT {
-        fail(books, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
+        fail(state, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
     }
 }
 
 /// Ends a run with no value, or stalls it. The failure with which a first run ends is its results' for good.
 pub(in crate::owner) fn fail(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     mut failure: Arc<Failure>,
     services: &mut Services,
 ) {
-    if stalling::stall(books, seq, &failure, services) {
+    if stalling::stall(state, seq, &failure, services) {
         return;
     }
-    if failure.is_provisional && !books.tasks.run(seq).is_rebuild {
+    if failure.is_provisional && !state.tasks.run(seq).is_rebuild {
         Arc::make_mut(&mut failure).is_provisional = false;
     }
-    stop(books, seq, failure, Stop::IfQueued, services);
+    stop(state, seq, failure, Stop::IfQueued, services);
 }
 
 /// Ends a run with the failure of one of its inputs.
 pub(in crate::owner) fn inherit(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     failure: Arc<Failure>,
     services: &mut Services,
 ) {
     // A task that stalls again has answered for its inputs already.
-    if !failure.is_provisional || books.tasks.run(seq).stall.is_none() {
-        unread::on_inherited(books, seq, &failure, &mut services.cx);
+    if !failure.is_provisional || state.tasks.run(seq).stall.is_none() {
+        unread::on_inherited(state, seq, &failure, &mut services.cx);
     }
-    fail(books, seq, failure, services);
+    fail(state, seq, failure, services);
 }
 
 /// Cancels the task that makes a result. Does nothing if it has finished, even if it is being rebuilt.
 pub(in crate::owner) fn cancel(
-    books: &mut Books,
+    state: &mut OwnerState,
     result: Seq,
     cancellation: Cancellation,
     services: &mut Services,
 ) {
-    unread::acknowledge(books, result);
+    unread::acknowledge(state, result);
     let how = Stop::Cancel(cancellation);
-    let seq = match books.results.get(result).filter(|entry| entry.is_finished()).map(|entry| &entry.value) {
+    let seq = match state.results.get(result).filter(|entry| entry.is_finished()).map(|entry| &entry.value) {
         // It no longer depends on its task, but a cancellation says which that was.
-        Some(Value::Failed(failure)) if failure.result.owner == books.results.owner => {
+        Some(Value::Failed(failure)) if failure.result.owner == state.results.owner => {
             TaskSeq::of_first_output(failure.result.seq)
         }
-        _ => books.results.task_of(result).unwrap_or(TaskSeq::of_first_output(result)),
+        _ => state.results.task_of(result).unwrap_or(TaskSeq::of_first_output(result)),
     };
-    let Some(task) = books
+    let Some(task) = state
         .tasks
         .get(seq)
         .filter(|task| (seq.first_output()..seq.output(task.template.returns as usize)).contains(&result))
@@ -265,15 +265,15 @@ pub(in crate::owner) fn cancel(
     match &task.run {
         Some(run) if run.is_rebuild => {}
         Some(_) => {
-            let failure = failure(books, seq, services.cx.me.node, Cause::Cancelled);
-            stop(books, seq, failure, how, services);
+            let failure = failure(state, seq, services.cx.me.node, Cause::Cancelled);
+            stop(state, seq, failure, how, services);
             if cancellation.recursive {
-                services.cx.signal(Signal::CancelBranches(books.results.owner.task(seq), cancellation));
+                services.cx.signal(Signal::CancelBranches(state.results.owner.task(seq), cancellation));
             }
         }
         // It may have been cancelled already, and have taken no notice.
         None if cancellation.force && task.is_covering() => {
-            let task = books.results.owner.task(seq);
+            let task = state.results.owner.task(seq);
             for (node, attempt, _) in services.placement.attempts().filter(|&(.., of)| of == task) {
                 services.cx.send(node, Message::Stop { attempt, how });
             }
@@ -282,95 +282,100 @@ pub(in crate::owner) fn cancel(
     }
 }
 
-fn stop(books: &mut Books, seq: TaskSeq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
-    securing::undo(books, seq, services);
-    unread::on_failed(books, seq, &failure, services);
-    for result in books.tasks.task(seq).outputs(seq) {
-        match books.results.get_mut(result) {
+fn stop(state: &mut OwnerState, seq: TaskSeq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
+    securing::undo(state, seq, services);
+    unread::on_failed(state, seq, &failure, services);
+    for result in state.tasks.task(seq).outputs(seq) {
+        match state.results.get_mut(result) {
             Some(entry) if entry.stage == Stage::Pending => {
                 (entry.stage, entry.value, entry.output) =
                     (Stage::Finished(None), Value::Failed(failure.clone()), None);
-                exceptions::attach(books, result, &failure, services);
-                books.tasks.lose_dependent(seq, &mut books.results);
-                books.waiters.wake(result);
+                exceptions::attach(state, result, &failure, services);
+                state.tasks.lose_dependent(seq, &mut state.results);
+                state.waiters.wake(result);
             }
             Some(entry) if entry.output.is_some() && !entry.is_available(&services.cx) => {
-                fail_rebuild(books, result, &failure, services);
+                fail_rebuild(state, result, &failure, services);
             }
             _ => {}
         }
     }
-    exceptions::cover(books, seq, &failure, services);
-    services.cx.note_task(books.results.owner.task(seq), Happening::Failed);
-    ending::end_run(books, seq, RunEnd::Failed(how), services);
+    exceptions::cover(state, seq, &failure, services);
+    services.cx.note_task(state.results.owner.task(seq), Happening::Failed);
+    ending::end_run(state, seq, RunEnd::Failed(how), services);
 }
 
 /// A copy on a suspect or a hung disk may yet come back, so its readers wait. Unless the value differed, the rebuild is tried
 /// again meanwhile. With no such copy, readers get the error, and later ones try again.
 pub(in crate::owner) fn fail_rebuild(
-    books: &mut Books,
+    state: &mut OwnerState,
     result: Seq,
     failure: &Arc<Failure>,
     services: &Services,
 ) {
-    let entry = books.results.entry(result);
+    let entry = state.results.entry(result);
     let has_differed = matches!(failure.cause, Cause::Nondeterministic { .. }) && !failure.is_provisional;
     match entry.stored_mut() {
         Some(stored) => stored.is_irreplaceable = true,
         None => entry.value = Value::Failed(failure.clone()),
     }
     if entry.stored().is_none() || !has_differed {
-        books.failed_rebuilds.push(services.cx.now + REBUILD_FAILURE_LASTS, result);
+        state.failed_rebuilds.push(services.cx.now + REBUILD_FAILURE_LASTS, result);
     }
-    books.waiters.wake(result);
+    state.waiters.wake(result);
 }
 
 /// Lets the tasks that have rested, and the results whose rebuilds failed long enough ago, be tried again.
-pub(in crate::owner) fn expire(books: &mut Books, now: Time) {
-    while let Some(seq) = books.resting.pop_due(now) {
-        if books.tasks.phase(seq) == Some(Phase::Resting) {
-            starting::restart(books, seq);
+pub(in crate::owner) fn expire(state: &mut OwnerState, now: Time) {
+    while let Some(seq) = state.resting.pop_due(now) {
+        if state.tasks.phase(seq) == Some(Phase::Resting) {
+            starting::restart(state, seq);
         }
     }
-    while let Some(seq) = books.failed_rebuilds.pop_due(now) {
-        forget_failure(books, seq, |_| true);
-        if let Some(stored) = books.results.get_mut(seq).and_then(Entry::stored_mut) {
+    while let Some(seq) = state.failed_rebuilds.pop_due(now) {
+        forget_failure(state, seq, |_| true);
+        if let Some(stored) = state.results.get_mut(seq).and_then(Entry::stored_mut) {
             stored.is_irreplaceable = false;
-            books.waiters.wake(seq);
+            state.waiters.wake(seq);
         }
     }
 }
 
 /// The rebuilds that failed for want of a node need not wait to try a new one.
-pub(in crate::owner) fn on_joined(books: &mut Books) {
-    for seq in books.failed_rebuilds.iter().copied().collect::<Vec<_>>() {
-        forget_failure(books, seq, |cause| {
+pub(in crate::owner) fn on_joined(state: &mut OwnerState) {
+    for seq in state.failed_rebuilds.iter().copied().collect::<Vec<_>>() {
+        forget_failure(state, seq, |cause| {
             matches!(cause, Cause::UnlikePlatform { .. } | Cause::NoWorker(_))
         });
     }
 }
 
-fn forget_failure(books: &mut Books, seq: Seq, is_over: impl Fn(&Cause) -> bool) {
-    if let Some(entry) = books.results.get_mut(seq)
+fn forget_failure(state: &mut OwnerState, seq: Seq, is_over: impl Fn(&Cause) -> bool) {
+    if let Some(entry) = state.results.get_mut(seq)
         && matches!(&entry.value, Value::Failed(failure) if is_over(&failure.cause))
     {
         entry.value = Value::Absent;
-        books.waiters.wake(seq);
+        state.waiters.wake(seq);
     }
 }
 
-pub(in crate::owner) fn failure(books: &mut Books, seq: TaskSeq, node: NodeId, cause: Cause) -> Arc<Failure> {
+pub(in crate::owner) fn failure(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    node: NodeId,
+    cause: Cause,
+) -> Arc<Failure> {
     let is_provisional = match cause {
         Cause::NoWorker(_) => true,
         // A rebuild has run once without trouble, so what stops it now is probably not in the task.
         Cause::Raised { .. } | Cause::WorkerDied { .. } | Cause::StoreFull(_) => {
-            books.tasks.run(seq).is_rebuild
+            state.tasks.run(seq).is_rebuild
         }
         _ => false,
     };
-    let task = Some(books.tasks.task(seq).template.name.clone());
+    let task = Some(state.tasks.task(seq).template.name.clone());
     Arc::new(Failure {
-        result: books.results.owner.task(seq).first_output(),
+        result: state.results.owner.task(seq).first_output(),
         task,
         node,
         cause,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::Phase;
 use crate::services::Services;
 use crate::timing::STALL_PATIENCE;
@@ -15,19 +15,19 @@ use crate::{AttemptId, Message, NodeId, Stop, TaskSeq};
 const LIMIT_GROWTH: u32 = 30;
 
 pub(in crate::owner) fn on_stalled(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     runner: NodeId,
     attempt: AttemptId,
     for_ms: u32,
     Services { cx, placement, .. }: &mut Services,
 ) {
-    if books.tasks.phase(seq) != Some(Phase::Placed(runner, attempt))
+    if state.tasks.phase(seq) != Some(Phase::Placed(runner, attempt))
         || cx.suspicion.is_fleet_overloaded(cx.now)
     {
         return;
     }
-    let (template, run) = (books.tasks.task(seq).template.clone(), books.tasks.run(seq));
+    let (template, run) = (state.tasks.task(seq).template.clone(), state.tasks.run(seq));
     let mut stalled_on = run.constraints.as_ref().map(|it| it.stalled_on.clone()).unwrap_or_default();
     let growth = LIMIT_GROWTH.saturating_pow(stalled_on.len() as u32);
     let limit = STALL_PATIENCE.saturating_mul(growth).max(placement.policy.far_too_long(&template));

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use super::copies::securing;
 use super::results::exceptions;
-use super::state::Books;
+use super::state::OwnerState;
 use super::tasks::{Phase, starting};
 use crate::policy::{Constraints, Prospect};
 use crate::services::Services;
@@ -54,14 +54,14 @@ pub(super) struct Setbacks {
 }
 
 /// Has the task avoid a node that has failed it. Returns whether it had failed there before.
-pub(super) fn avoid(books: &mut Books, seq: TaskSeq, runner: NodeId, now: Time) -> bool {
-    let run = books.tasks.run(seq);
+pub(super) fn avoid(state: &mut OwnerState, seq: TaskSeq, runner: NodeId, now: Time) -> bool {
+    let run = state.tasks.run(seq);
     let setbacks = run.setbacks.get_or_insert_default();
     let is_repeat = setbacks.by_node.contains_key(&runner);
     setbacks.by_node.entry(runner).or_default();
     setbacks.latest = now;
     if !std::mem::replace(&mut setbacks.is_under_review, true) {
-        books.retries.push(now + REVIEW_EVERY, seq);
+        state.retries.push(now + REVIEW_EVERY, seq);
     }
     run.constrain().avoid = setbacks.by_node.keys().copied().collect();
     is_repeat
@@ -75,14 +75,14 @@ impl Setbacks {
 
 /// Records a failure of the task's current attempt. Returns whether the node was at fault, so that it does not count.
 pub(super) fn on_failed(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     runner: NodeId,
     symptom: Symptom,
     services: &mut Services,
 ) -> bool {
-    let (template, now) = (books.tasks.task(seq).template.clone(), services.cx.now);
-    let is_repeat = avoid(books, seq, runner, now);
+    let (template, now) = (state.tasks.task(seq).template.clone(), services.cx.now);
+    let is_repeat = avoid(state, seq, runner, now);
     // While the fleet is overloaded, slowness is no evidence against a node.
     if !(matches!(symptom, Symptom::WorkerDied(Exit::TimedOut { .. }))
         && services.cx.suspicion.is_fleet_overloaded(now))
@@ -90,33 +90,33 @@ pub(super) fn on_failed(
         services.placement.policy.on_failed(runner, &template, (symptom, is_repeat), now);
     }
 
-    let may_retry = books.tasks.run(seq).is_rebuild || template.max_retries != Some(0);
+    let may_retry = state.tasks.run(seq).is_rebuild || template.max_retries != Some(0);
     let is_at_fault = matches!(symptom, Symptom::NoWorker(_))
         || (may_retry && services.placement.policy.fails_tasks(runner, template.job.id));
-    refund(books, seq, services);
-    let constraints = books.tasks.run(seq).constrain();
+    refund(state, seq, services);
+    let constraints = state.tasks.run(seq).constrain();
     is_at_fault
         && services.placement.can_do_better(&template, constraints, Some((runner, symptom)), &mut services.cx)
 }
 
 /// The failure has used one of the task's retries.
-pub(super) fn on_counted(books: &mut Books, seq: TaskSeq, runner: NodeId) {
-    if let Some(setbacks) = &mut books.tasks.run(seq).setbacks {
+pub(super) fn on_counted(state: &mut OwnerState, seq: TaskSeq, runner: NodeId) {
+    if let Some(setbacks) = &mut state.tasks.run(seq).setbacks {
         *setbacks.by_node.entry(runner).or_default() += 1;
     }
 }
 
 /// One more failure like the last would end the task.
-pub(super) fn on_last_try(books: &mut Books, seq: TaskSeq) {
-    if let Some(setbacks) = &mut books.tasks.run(seq).setbacks {
+pub(super) fn on_last_try(state: &mut OwnerState, seq: TaskSeq) {
+    if let Some(setbacks) = &mut state.tasks.run(seq).setbacks {
         setbacks.is_last_try = true;
     }
 }
 
 /// Bars the nodes that have failed the task from its last try, or lifts the bar. Returns whether that is a change.
-pub(super) fn keep_last_try(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
+pub(super) fn keep_last_try(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
     let Services { placement, cx, .. } = services;
-    let task = books.tasks.task(seq);
+    let task = state.tasks.task(seq);
     let (template, run) = (&task.template, task.run.as_mut().expect("it has a run"));
     let Some(setbacks) = &mut run.setbacks else { return false };
     let constraints = run.constraints.as_deref().unwrap_or(Constraints::NONE);
@@ -148,10 +148,10 @@ pub(super) fn keep_last_try(books: &mut Books, seq: TaskSeq, services: &mut Serv
     is_change
 }
 
-pub(super) fn on_returned(books: &Books, seq: TaskSeq, runner: NodeId, services: &mut Services) {
+pub(super) fn on_returned(state: &OwnerState, seq: TaskSeq, runner: NodeId, services: &mut Services) {
     let policy = &mut services.placement.policy;
     if policy.has_seen_failures()
-        && let Some(task) = books.tasks.get(seq)
+        && let Some(task) = state.tasks.get(seq)
         && let Some(run) = &task.run
     {
         let failed_on = run.setbacks.as_ref().map(|it| it.by_node.keys()).unwrap_or_default();
@@ -161,61 +161,61 @@ pub(super) fn on_returned(books: &Books, seq: TaskSeq, runner: NodeId, services:
 
 /// The task has no retry left. Returns the failure if that is final, and otherwise keeps it for now.
 pub(super) fn defer(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     failure: Arc<Failure>,
     services: &Services,
 ) -> Option<Arc<Failure>> {
-    if !may_get_refund(books, seq, services) {
+    if !may_get_refund(state, seq, services) {
         return Some(failure);
     }
-    let run = books.tasks.run(seq);
+    let run = state.tasks.run(seq);
     run.phase = Phase::Resting;
     run.setbacks.as_mut().expect("it has failed").deferred = Some((run.phase, Some(failure)));
     None
 }
 
 /// The same, for a task whose exception has just been secured. Returns whether it stays as it is for now.
-pub(super) fn defer_exception(books: &mut Books, seq: TaskSeq, services: &Services) -> bool {
+pub(super) fn defer_exception(state: &mut OwnerState, seq: TaskSeq, services: &Services) -> bool {
     let is_deferred =
-        books.tasks.task(seq).template.max_retries.is_some_and(|most| books.tasks.run(seq).failures > most)
-            && may_get_refund(books, seq, services);
-    let run = books.tasks.run(seq);
+        state.tasks.task(seq).template.max_retries.is_some_and(|most| state.tasks.run(seq).failures > most)
+            && may_get_refund(state, seq, services);
+    let run = state.tasks.run(seq);
     if let Some(setbacks) = run.setbacks.as_mut().filter(|_| is_deferred) {
         setbacks.deferred = Some((run.phase, None));
     }
     is_deferred
 }
 
-pub(super) fn tick(books: &mut Books, services: &mut Services) {
-    while let Some(seq) = books.retries.pop_due(services.cx.now) {
-        if review(books, seq, services) {
-            books.retries.push(services.cx.now + REVIEW_EVERY, seq);
+pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
+    while let Some(seq) = state.retries.pop_due(services.cx.now) {
+        if review(state, seq, services) {
+            state.retries.push(services.cx.now + REVIEW_EVERY, seq);
         }
     }
 }
 
 /// Returns whether the task should be looked at again.
-fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
-    let Some(task) = books.tasks.get(seq) else { return false };
+fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
+    let Some(task) = state.tasks.get(seq) else { return false };
     let Some(setbacks) = task.run.as_ref().and_then(|run| run.setbacks.as_ref()) else { return false };
     if let Some((_, failure)) = setbacks.deferred.clone().filter(|(phase, _)| task.phase() == Some(*phase)) {
-        if refund(books, seq, services) {
-            securing::undo(books, seq, services);
-            keep_last_try(books, seq, services);
-            starting::restart(books, seq);
-        } else if !may_get_refund(books, seq, services) {
+        if refund(state, seq, services) {
+            securing::undo(state, seq, services);
+            keep_last_try(state, seq, services);
+            starting::restart(state, seq);
+        } else if !may_get_refund(state, seq, services) {
             match failure {
-                Some(failure) => failing::fail(books, seq, failure, services),
-                None => exceptions::announce(books, seq, services),
+                Some(failure) => failing::fail(state, seq, failure, services),
+                None => exceptions::announce(state, seq, services),
             }
         }
         return true;
     }
-    if keep_last_try(books, seq, services) {
-        starting::on_constraints_eased(books, seq, services);
+    if keep_last_try(state, seq, services) {
+        starting::on_constraints_eased(state, seq, services);
     }
-    let task = books.tasks.get(seq).expect("it has a run");
+    let task = state.tasks.get(seq).expect("it has a run");
     if task.constraints().is_some_and(|it| !it.barred.is_empty()) {
         return true;
     }
@@ -224,7 +224,7 @@ fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
     let factor = if setbacks.is_last_try { LAST_TRY_FACTOR } else { 1 };
     let is_patient = services.cx.now - setbacks.latest < patience(streak).saturating_mul(factor);
     if !is_patient {
-        stop_avoiding(books, seq, services);
+        stop_avoiding(state, seq, services);
     }
     is_patient
 }
@@ -234,17 +234,17 @@ fn patience(streak: u32) -> Duration {
     PATIENCE.saturating_mul(streak.max(1).saturating_pow(2))
 }
 
-fn stop_avoiding(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let run = books.tasks.run(seq);
+fn stop_avoiding(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let run = state.tasks.run(seq);
     run.setbacks.as_mut().expect("it has failed").is_under_review = false;
     run.constrain().avoid.clear();
     run.constraints.take_if(|left| **left == *Constraints::NONE);
-    starting::on_constraints_eased(books, seq, services);
+    starting::on_constraints_eased(state, seq, services);
 }
 
 /// Gives back the retries that were used on nodes which are now known to be at fault. Returns whether there were any.
-fn refund(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
-    let task = books.tasks.task(seq);
+fn refund(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
+    let task = state.tasks.task(seq);
     let (template, run) = (&task.template, task.run.as_mut().expect("it has a run"));
     let setbacks = run.setbacks.as_mut().expect("it has failed");
     let Services { placement, cx, .. } = services;
@@ -263,8 +263,8 @@ fn refund(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
 }
 
 /// Whether other tasks are failing too on a node where this one has, and their retries may yet show that to be at fault.
-fn may_get_refund(books: &Books, seq: TaskSeq, services: &Services) -> bool {
-    let task = books.tasks.get(seq).expect("it has a run");
+fn may_get_refund(state: &OwnerState, seq: TaskSeq, services: &Services) -> bool {
+    let task = state.tasks.get(seq).expect("it has a run");
     let run = task.run.as_ref().expect("it has a run");
     let (policy, job) = (&services.placement.policy, task.template.job.id);
     run.setbacks.as_ref().filter(|_| run.failures > 1).is_some_and(|setbacks| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::failing;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Run, starting};
 use crate::policy::{Prospect, Ruling, Strike, Strikes};
 use crate::services::Services;
@@ -23,13 +23,13 @@ const KEEP_APART_FOR: Duration = Duration::from_secs(10);
 const KEEP_APART_ON_HEARSAY_FOR: Duration = Duration::from_secs(4);
 
 pub(in crate::owner) fn inherit(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     ancestry: &Ancestry,
     services: &mut Services,
 ) {
     let strikes = Strikes::inherit(&ancestry.lost_nodes, &mut services.placement.outages, services.cx.now);
-    books.tasks.run(seq).strikes = strikes.map(Box::new);
+    state.tasks.run(seq).strikes = strikes.map(Box::new);
     ancestry.lost_nodes.iter().for_each(|&node| services.cx.expect(node));
 }
 
@@ -45,9 +45,9 @@ pub(in crate::owner) fn ancestry(run: &Run) -> Option<Arc<Ancestry>> {
 }
 
 /// A node with an attempt of the task has fallen silent, or has had its verdict.
-pub(in crate::owner) fn on_strike(books: &mut Books, seq: TaskSeq, strike: Strike) {
-    let (Some(phase), Some(attempt)) = (books.tasks.phase(seq), strike.attempt) else { return };
-    let run = books.tasks.run(seq);
+pub(in crate::owner) fn on_strike(state: &mut OwnerState, seq: TaskSeq, strike: Strike) {
+    let (Some(phase), Some(attempt)) = (state.tasks.phase(seq), strike.attempt) else { return };
+    let run = state.tasks.run(seq);
     // An attempt of an earlier run may still be out.
     if !run.attempts.contains(&(strike.node, attempt)) {
         return;
@@ -56,20 +56,25 @@ pub(in crate::owner) fn on_strike(books: &mut Books, seq: TaskSeq, strike: Strik
     strikes.add(strike);
     // An attempt is otherwise given up only when another node is well, and the task may have left none.
     if phase == Phase::Ready || (phase == Phase::Placed(strike.node, attempt) && strikes.call_for_hold()) {
-        starting::restart(books, seq);
+        starting::restart(state, seq);
     }
 }
 
-pub(in crate::owner) fn on_ended(books: &mut Books, seq: TaskSeq, attempt: AttemptId, outcome: &Outcome) {
-    if let Some(strikes) = &mut books.tasks.run(seq).strikes {
+pub(in crate::owner) fn on_ended(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    attempt: AttemptId,
+    outcome: &Outcome,
+) {
+    if let Some(strikes) = &mut state.tasks.run(seq).strikes {
         strikes.on_ended(attempt, matches!(outcome, Outcome::WorkerDied(_) | Outcome::Raised { .. }));
     }
 }
 
 /// Whether a waiting task may go on. If not, it has been failed or held back.
-pub(in crate::owner) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
-    let (owner, now) = (books.results.owner, services.cx.now);
-    let task = books.tasks.task(seq);
+pub(in crate::owner) fn may_run(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
+    let (owner, now) = (state.results.owner, services.cx.now);
+    let task = state.tasks.task(seq);
     let (needs, run) = (&task.template.needs, task.run.as_mut().expect("it has a run"));
     let Some(strikes) = &mut run.strikes else { return true };
     if strikes.is_supervised() {
@@ -95,13 +100,13 @@ pub(in crate::owner) fn may_run(books: &mut Books, seq: TaskSeq, services: &mut 
         }
         Some(Ruling::HoldBack) => {
             run.phase = Phase::Resting;
-            books.resting.push(now + PING_AFTER, seq);
+            state.resting.push(now + PING_AFTER, seq);
             return false;
         }
         Some(Ruling::Fail(nodes)) => {
             let last = *nodes.last().expect("it has strikes");
-            let failure = failing::failure(books, seq, last, Cause::NodesCrashed(nodes));
-            failing::fail(books, seq, failure, services);
+            let failure = failing::failure(state, seq, last, Cause::NodesCrashed(nodes));
+            failing::fail(state, seq, failure, services);
             return false;
         }
     }
@@ -114,24 +119,24 @@ fn ancestors(run: &Run, owner: OwnerId) -> BTreeSet<NodeId> {
 }
 
 /// The task has begun to wait for a node.
-pub(in crate::owner) fn on_ready(books: &mut Books, seq: TaskSeq, now: Time) {
-    let run = books.tasks.run(seq);
+pub(in crate::owner) fn on_ready(state: &mut OwnerState, seq: TaskSeq, now: Time) {
+    let run = state.tasks.run(seq);
     if let Some(strikes) = run.strikes.as_mut().filter(|strikes| strikes.apart_until.is_none()) {
         if strikes.only_inherited().is_some() {
-            books.apart_on_hearsay.push(now + KEEP_APART_ON_HEARSAY_FOR, seq);
+            state.apart_on_hearsay.push(now + KEEP_APART_ON_HEARSAY_FOR, seq);
         }
-        books.apart.push(*strikes.apart_until.insert(now + KEEP_APART_FOR), seq);
+        state.apart.push(*strikes.apart_until.insert(now + KEEP_APART_FOR), seq);
     }
 }
 
 /// Lets the tasks that have waited long enough use their ancestors' nodes.
-pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
+pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
     let now = services.cx.now;
-    while let Some(seq) = books.apart.pop_due(now).or_else(|| books.apart_on_hearsay.pop_due(now)) {
-        if books.tasks.get(seq).and_then(|task| task.constraints()).is_none_or(|it| it.ancestors.is_empty()) {
+    while let Some(seq) = state.apart.pop_due(now).or_else(|| state.apart_on_hearsay.pop_due(now)) {
+        if state.tasks.get(seq).and_then(|task| task.constraints()).is_none_or(|it| it.ancestors.is_empty()) {
             continue;
         }
-        let Some(strikes) = &mut books.tasks.run(seq).strikes else { continue };
+        let Some(strikes) = &mut state.tasks.run(seq).strikes else { continue };
         let cx = &services.cx;
         let is_answering = |&node: &NodeId| {
             node == cx.me.node || (cx.roster.peer(node).is_some() && !cx.suspicion.is_late(node, now))
@@ -140,19 +145,19 @@ pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
             strikes.apart_until = Some(now);
         }
         let Some(until) = strikes.apart_until.filter(|&until| until <= now) else { continue };
-        if now - until < EXPECTED_BACK_FOR && has_another_node(books, seq, services) {
-            books.apart.push(now + PING_AFTER, seq);
+        if now - until < EXPECTED_BACK_FOR && has_another_node(state, seq, services) {
+            state.apart.push(now + PING_AFTER, seq);
         } else {
-            books.tasks.run(seq).constrain().ancestors.clear();
-            starting::on_constraints_eased(books, seq, services);
+            state.tasks.run(seq).constrain().ancestors.clear();
+            starting::on_constraints_eased(state, seq, services);
         }
     }
 }
 
 /// Whether the task is under suspicion, and some other node is live or expected back. If it
 /// took an ancestor's node next, its count would be lost, and the nodes that it had cost would be that ancestor's excuse.
-fn has_another_node(books: &Books, seq: TaskSeq, services: &Services) -> bool {
-    let task = books.tasks.get(seq).expect("it has a run");
+fn has_another_node(state: &OwnerState, seq: TaskSeq, services: &Services) -> bool {
+    let task = state.tasks.get(seq).expect("it has a run");
     task.constraints().filter(|it| it.prefers_idle_node).is_some_and(|constraints| {
         // Its last try may be kept for an ancestor's node, and each rule would then wait for the other.
         let is_closed = |node| constraints.ancestors.contains(&node) || constraints.barred.contains(&node);

@@ -5,7 +5,7 @@
 
 use super::{Phase, Run};
 use crate::owner::results::entry::Entry;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::{Seq, Set, TaskSeq};
 
 /// A chain may bring this many ready tasks to the front of their queues, in all.
@@ -31,36 +31,36 @@ impl Urgency {
 }
 
 /// Judges a task that has just been submitted. Returns the ready tasks that need a new place in their queues.
-pub(in crate::owner) fn judge(books: &mut Books, seq: TaskSeq) -> Vec<TaskSeq> {
+pub(in crate::owner) fn judge(state: &mut OwnerState, seq: TaskSeq) -> Vec<TaskSeq> {
     let (mut longest, mut has_few_readers, mut is_after_critical) = (0, true, true);
-    for (_, entry, run) in awaited(books, seq) {
+    for (_, entry, run) in awaited(state, seq) {
         longest = run.chain_length.max(longest);
         has_few_readers &= entry.retains <= MOST_READERS;
         is_after_critical &= run.urgency.is_critical();
     }
     let length = longest.saturating_add(1);
-    books.tasks.run(seq).chain_length = length;
-    let is_outlier = books.chain_lengths.add(length);
+    state.tasks.run(seq).chain_length = length;
+    let is_outlier = state.chain_lengths.add(length);
     let is_reader = longest > 0 && is_after_critical && has_few_readers;
     // A chain that never ends must not stay ahead of everything else for ever.
     if !(is_outlier || is_reader) || length == u16::MAX {
         return Vec::new();
     }
-    let (found, urgency) = search(books, seq);
-    found.iter().for_each(|&task| books.tasks.run(task).urgency = urgency);
+    let (found, urgency) = search(state, seq);
+    found.iter().for_each(|&task| state.tasks.run(task).urgency = urgency);
     found
         .into_iter()
-        .filter(|&task| urgency.is_critical() && books.tasks.phase(task) == Some(Phase::Ready))
+        .filter(|&task| urgency.is_critical() && state.tasks.phase(task) == Some(Phase::Ready))
         .collect()
 }
 
 /// The task and the ordinary tasks that it waits for, and what they should become.
-fn search(books: &Books, seq: TaskSeq) -> (Vec<TaskSeq>, Urgency) {
+fn search(state: &OwnerState, seq: TaskSeq) -> (Vec<TaskSeq>, Urgency) {
     let (mut found, mut seen) = (vec![seq], Set::<Seq>::default());
     let (mut earlier_starts, mut new_starts, mut next) = (0, 0, 0);
     while let Some(&task) = found.get(next) {
         next += 1;
-        for (maker, _, run) in awaited(books, task) {
+        for (maker, _, run) in awaited(state, task) {
             match run.urgency {
                 Urgency::Wide => return (found, Urgency::Wide),
                 Urgency::Critical { starts } => earlier_starts = starts.max(earlier_starts),
@@ -79,10 +79,10 @@ fn search(books: &Books, seq: TaskSeq) -> (Vec<TaskSeq>, Urgency) {
 }
 
 /// The task's unfinished inputs, each with the task that makes it and that task's run.
-fn awaited(books: &Books, seq: TaskSeq) -> impl Iterator<Item = (TaskSeq, &Entry, &Run)> {
-    books.tasks.get(seq).into_iter().flat_map(|task| task.inputs()).filter_map(|&input| {
-        let entry = books.results.own(input).filter(|entry| !entry.is_finished())?;
-        let maker = books.results.task_of(input.seq)?;
-        Some((maker, entry, books.tasks.get(maker)?.run.as_deref()?))
+fn awaited(state: &OwnerState, seq: TaskSeq) -> impl Iterator<Item = (TaskSeq, &Entry, &Run)> {
+    state.tasks.get(seq).into_iter().flat_map(|task| task.inputs()).filter_map(|&input| {
+        let entry = state.results.own(input).filter(|entry| !entry.is_finished())?;
+        let maker = state.results.task_of(input.seq)?;
+        Some((maker, entry, state.tasks.get(maker)?.run.as_deref()?))
     })
 }

@@ -13,7 +13,7 @@ use crate::owner::lineage::{self, nested_reads, verifying};
 use crate::owner::results::entry::{Stage, Stored, Value};
 use crate::owner::results::exceptions;
 use crate::owner::retries::{self, earlier_tries, failing, poison};
-use crate::owner::state::{Books, Tally};
+use crate::owner::state::{OwnerState, Tally};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::Taker;
@@ -28,119 +28,119 @@ pub(in crate::owner) enum RunEnd {
 }
 
 pub(in crate::owner) fn on_ended(
-    books: &mut Books,
+    state: &mut OwnerState,
     runner: NodeId,
     mut ended: Ended,
     outcome: Outcome,
     services: &mut Services,
 ) {
     let seq = ended.task.seq;
-    ended.awaits_leader = books.followers.on_ended(&mut ended);
-    let phase = books.tasks.phase(seq);
+    ended.awaits_leader = state.followers.on_ended(&mut ended);
+    let phase = state.tasks.phase(seq);
     let is_current = phase == Some(Phase::Placed(runner, ended.id));
     if phase.is_some() {
-        books.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
-        poison::on_ended(books, seq, ended.id, &outcome);
+        state.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
+        poison::on_ended(state, seq, ended.id, &outcome);
         if ended.is_lost {
-            books.earlier_tries.await_orphans(seq, services.cx.now);
+            state.earlier_tries.await_orphans(seq, services.cx.now);
         }
     }
-    doubted::on_ended(books, &outcome);
-    let is_spoiled = repeats::on_ended(books, ended, &outcome, services);
+    doubted::on_ended(state, &outcome);
+    let is_spoiled = repeats::on_ended(state, ended, &outcome, services);
     let was_frozen = outcome == Outcome::WorkerDied(Exit::SIGSTOP);
     let can_be_followed = matches!(outcome, Outcome::Returned { .. }) && !ended.is_void;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
-            retries::on_returned(books, seq, runner, services);
+            retries::on_returned(state, seq, runner, services);
             let is_unwanted = ended.is_void
                 || is_spoiled
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
-                    && hedging::is_better_made_elsewhere(books, seq, runner, outputs, ran_us, services))
-                || verifying::try_another_platform(books, seq, runner, outputs, services);
+                    && hedging::is_better_made_elsewhere(state, seq, runner, outputs, ran_us, services))
+                || verifying::try_another_platform(state, seq, runner, outputs, services);
             if is_unwanted {
-                discard(books, runner, ended, &outcome, &mut services.cx);
-                repeats::review(books, seq, services);
+                discard(state, runner, ended, &outcome, &mut services.cx);
+                repeats::review(state, seq, services);
             } else {
-                repeats::on_returned(books, runner, ended, services);
-                let is_rebuild = books.tasks.run(seq).is_rebuild;
+                repeats::on_returned(state, runner, ended, services);
+                let is_rebuild = state.tasks.run(seq).is_rebuild;
                 if !is_rebuild {
-                    books.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
+                    state.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
                 }
-                accept(books, runner, ended, outputs, (reach, read), services);
-                replicas::on_made(books, seq, runner, (outputs, ran_us), services);
+                accept(state, runner, ended, outputs, (reach, read), services);
+                replicas::on_made(state, seq, runner, (outputs, ran_us), services);
                 if is_rebuild {
-                    replicas::on_rebuilt(books, seq, &services.cx);
+                    replicas::on_rebuilt(state, seq, &services.cx);
                 }
             }
             if can_be_followed {
-                followers::on_leader_returned(books, ended, outputs, services);
+                followers::on_leader_returned(state, ended, outputs, services);
             }
         }
         Outcome::Raised { is_provisional: false, .. }
             if is_current
                 && !ended.is_void
-                && repeats::has_overlapped(books, seq, is_spoiled, &services.cx) =>
+                && repeats::has_overlapped(state, seq, is_spoiled, &services.cx) =>
         {
-            discard(books, runner, ended, &outcome, &mut services.cx);
-            repeats::on_raised_in_overlap(books, seq, services);
+            discard(state, runner, ended, &outcome, &mut services.cx);
+            repeats::on_raised_in_overlap(state, seq, services);
         }
         Outcome::Raised { is_provisional: false, .. }
             if is_current
                 && !ended.is_void
-                && books.earlier_tries.may_have_overlapped(seq, services.cx.now) =>
+                && state.earlier_tries.may_have_overlapped(seq, services.cx.now) =>
         {
-            discard(books, runner, ended, &outcome, &mut services.cx);
-            earlier_tries::on_raised(books, seq, services);
+            discard(state, runner, ended, &outcome, &mut services.cx);
+            earlier_tries::on_raised(state, seq, services);
         }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>
         {
-            followers::defer_setback(books, runner, ended, outcome)
+            followers::defer_setback(state, runner, ended, outcome)
         }
-        _ if is_current && !ended.is_void => on_no_outputs(books, runner, ended, &outcome, services),
+        _ if is_current && !ended.is_void => on_no_outputs(state, runner, ended, &outcome, services),
         _ => {
-            discard(books, runner, ended, &outcome, &mut services.cx);
-            repeats::review(books, seq, services);
+            discard(state, runner, ended, &outcome, &mut services.cx);
+            repeats::review(state, seq, services);
         }
     }
-    replace_if_current(books, runner, ended, was_frozen);
+    replace_if_current(state, runner, ended, was_frozen);
     if !can_be_followed {
-        followers::give_up(books, ended.id, services);
+        followers::give_up(state, ended.id, services);
     }
-    books.attempts_outstanding -= 1;
-    books.tasks.uncover(seq, &mut books.results, services);
+    state.attempts_outstanding -= 1;
+    state.tasks.uncover(seq, &mut state.results, services);
 }
 
 /// The attempt was a follower, and its leader's outputs are now ready.
 pub(in crate::owner) fn on_deferred_setback(
-    books: &mut Books,
+    state: &mut OwnerState,
     runner: NodeId,
     ended: Ended,
     outcome: &Outcome,
     services: &mut Services,
 ) {
-    books.tasks.run(ended.task.seq).phase = Phase::Placed(runner, ended.id);
-    on_no_outputs(books, runner, ended, outcome, services);
-    replace_if_current(books, runner, ended, *outcome == Outcome::WorkerDied(Exit::SIGSTOP));
+    state.tasks.run(ended.task.seq).phase = Phase::Placed(runner, ended.id);
+    on_no_outputs(state, runner, ended, outcome, services);
+    replace_if_current(state, runner, ended, *outcome == Outcome::WorkerDied(Exit::SIGSTOP));
 }
 
 /// Has the task run again, if nothing else has come of its current attempt's end.
-fn replace_if_current(books: &mut Books, runner: NodeId, ended: Ended, was_frozen: bool) {
+fn replace_if_current(state: &mut OwnerState, runner: NodeId, ended: Ended, was_frozen: bool) {
     let seq = ended.task.seq;
-    if books.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
+    if state.tasks.phase(seq) == Some(Phase::Placed(runner, ended.id)) {
         // The backup of an attempt that was killed for being frozen takes its place, or the task would run three times.
-        let run = books.tasks.run(seq);
+        let run = state.tasks.run(seq);
         match run.attempts.iter().find(|&&(_, attempt)| was_frozen && Some(attempt) == run.backup) {
             Some(&(node, backup)) => run.phase = Phase::Placed(node, backup),
-            None => starting::restart(books, seq),
+            None => starting::restart(state, seq),
         }
     }
 }
 
 /// Fails the task if this was its last try.
 fn on_no_outputs(
-    books: &mut Books,
+    state: &mut OwnerState,
     runner: NodeId,
     ended: Ended,
     outcome: &Outcome,
@@ -148,20 +148,20 @@ fn on_no_outputs(
 ) {
     let seq = ended.task.seq;
     let is_crowded_out = matches!(outcome, Outcome::NoRoom(full) if full.size <= full.capacity);
-    if is_crowded_out && pacing::give_way(books, seq, runner, &mut services.cx) {
+    if is_crowded_out && pacing::give_way(state, seq, runner, &mut services.cx) {
         return;
     }
-    let failure = failing::on_setback(books, seq, runner, outcome.clone(), services);
+    let failure = failing::on_setback(state, seq, runner, outcome.clone(), services);
     match (failure, outcome) {
         (Some(failure), Outcome::Raised { exception: Some(exception), .. })
-            if !books.tasks.run(seq).is_rebuild && !failure.is_provisional =>
+            if !state.tasks.run(seq).is_rebuild && !failure.is_provisional =>
         {
-            exceptions::secure(books, runner, ended, exception, failure, services);
+            exceptions::secure(state, runner, ended, exception, failure, services);
         }
         (failure, _) => {
-            discard(books, runner, ended, outcome, &mut services.cx);
+            discard(state, runner, ended, outcome, &mut services.cx);
             if let Some(failure) = failure {
-                failing::fail(books, seq, failure, services);
+                failing::fail(state, seq, failure, services);
             }
         }
     }
@@ -176,7 +176,7 @@ pub(in crate::owner) fn refuse_outputs(runner: NodeId, ended: Ended, outcome: &O
 }
 
 fn accept(
-    books: &mut Books,
+    state: &mut OwnerState,
     runner: NodeId,
     ended: Ended,
     outputs: &[Output],
@@ -184,125 +184,128 @@ fn accept(
     services: &mut Services,
 ) {
     let (seq, attempt) = (ended.task.seq, ended.id);
-    verifying::note_platform(books, runner, outputs, reach, services);
-    let task = books.tasks.get(seq).expect("it has a run");
+    verifying::note_platform(state, runner, outputs, reach, services);
+    let task = state.tasks.get(seq).expect("it has a run");
     assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
     let is_rebuild = task.run.as_ref().is_some_and(|run| run.is_rebuild);
     let prospect = match outputs.iter().all(|output| output.inner.is_empty()) {
         true if is_rebuild => Prospect::Recipe,
-        true => prospect(books, seq, outputs, reach, services),
+        true => prospect(state, seq, outputs, reach, services),
         false => Prospect::Keep,
     };
     if prospect == Prospect::Recipe && !is_rebuild && !read.is_empty() {
-        nested_reads::record(books, seq, read);
+        nested_reads::record(state, seq, read);
     }
     let must_keep = prospect == Prospect::Keep;
     let is_doubted = !must_keep
-        && (doubted::is_doubted(books, seq, outputs, reach)
-            || (!is_rebuild && doubted::replaces_inputs(books, seq, outputs, services)));
-    let run = books.tasks.run(seq);
+        && (doubted::is_doubted(state, seq, outputs, reach)
+            || (!is_rebuild && doubted::replaces_inputs(state, seq, outputs, services)));
+    let run = state.tasks.run(seq);
     (run.gives_up_recipe, run.is_doubted) = (must_keep, is_doubted);
     let mut pending = u32::from(ended.awaits_leader);
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
-        if is_news(books, seq, result, runner, (output, reach), services) {
-            books.results.set(result, value(output, runner), &mut services.cx);
+        if is_news(state, seq, result, runner, (output, reach), services) {
+            state.results.set(result, value(output, runner), &mut services.cx);
             let before =
-                std::mem::replace(&mut books.results.entry(result).stage, Stage::Securing(output.digest));
+                std::mem::replace(&mut state.results.entry(result).stage, Stage::Securing(output.digest));
             if before != Stage::Finished(Some(output.digest)) {
-                books.tasks.task(seq).made_on = services.placement.policy.platforms().of(runner);
+                state.tasks.task(seq).made_on = services.placement.policy.platforms().of(runner);
             }
-            books.results.hold(result);
-            let entry = books.results.entry(result);
+            state.results.hold(result);
+            let entry = state.results.entry(result);
             entry.is_doubted |= is_doubted;
             if must_keep {
-                pending += securing::secure(books, ended, result, output, services);
+                pending += securing::secure(state, ended, result, output, services);
             } else if entry.is_doubted {
-                pending += u32::from(precautions::take(books, result, Some((seq, attempt)), services));
+                pending += u32::from(precautions::take(state, result, Some((seq, attempt)), services));
             }
         } else if let Body::Stored { checksum, .. } = output.body {
-            copies::add_lasting(books, books.results.copy(result, checksum), runner, &mut services.cx);
+            copies::add_lasting(state, state.results.copy(result, checksum), runner, &mut services.cx);
         }
     }
     if let Prospect::Awaiting(input) = prospect {
-        let extent =
-            services.store.acquire(&input, Taker::StandIn { task: ended.task, attempt }, &mut services.cx);
+        let extent = services.store.acquire(
+            &input,
+            Taker::InputSnapshot { task: ended.task, attempt },
+            &mut services.cx,
+        );
         assert!(extent.is_none(), "{input:?} was on its way a moment ago");
         pending += 1;
     }
     if pending > 0 {
-        books.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
+        state.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
     } else {
         settle(runner, attempt, outputs.iter(), &mut services.cx);
-        commit(books, seq, services);
+        commit(state, seq, services);
     }
 }
 
-/// Whether the task could run again with nothing but its owner's results, once it has stand-ins.
+/// Whether the task could run again with nothing but its owner's results, once it has input snapshots.
 fn prospect(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     outputs: &[Output],
     reach: Reach,
     services: &mut Services,
 ) -> Prospect {
-    let task = books.tasks.get(seq).expect("it has a run");
+    let task = state.tasks.get(seq).expect("it has a run");
     let bytes = outputs.iter().map(Output::stored_bytes).sum();
     match reach {
         Reach::Handles
             if task
-                .leads_on(&books.results)
+                .leads_on(&state.results)
                 .into_iter()
-                .all(|each| books.results.is_self_contained(each)) =>
+                .all(|each| state.results.is_self_contained(each)) =>
         {
             Prospect::Recipe
         }
-        Reach::Inputs if task.inputs().iter().all(|&input| books.results.own(input).is_some()) => {
+        Reach::Inputs if task.inputs().iter().all(|&input| state.results.own(input).is_some()) => {
             Prospect::Recipe
         }
-        Reach::Inputs if bytes > 0 => input_snapshots::substitute(books, seq, bytes, services),
+        Reach::Inputs if bytes > 0 => input_snapshots::substitute(state, seq, bytes, services),
         Reach::Inputs | Reach::Handles | Reach::OtherPlatforms | Reach::Names => Prospect::Keep,
     }
 }
 
 /// Whether an output should become a result's value. If it contradicts one that was seen, that is recorded.
 fn is_news(
-    books: &mut Books,
+    state: &mut OwnerState,
     task: TaskSeq,
     result: Seq,
     runner: NodeId,
     (output, reach): (&Output, Reach),
     services: &mut Services,
 ) -> bool {
-    let Some(entry) = books.results.get(result) else { return false };
+    let Some(entry) = state.results.get(result) else { return false };
     let is_same_copy =
         |stored: &Stored| matches!(output.body, Body::Stored { checksum, .. } if checksum == stored.checksum);
     if entry.output.is_none() || entry.is_available(&services.cx) || entry.stored().is_some_and(is_same_copy)
     {
         return false;
     }
-    let template = &books.tasks.get(task).expect("it has a run").template;
+    let template = &state.tasks.get(task).expect("it has a run").template;
     if !verifying::contradicts(entry, output, template, &services.cx) {
         return true;
     }
-    let failure = verifying::failure(books, task, result, runner, (output, reach), services);
-    failing::fail_rebuild(books, result, &failure, services);
+    let failure = verifying::failure(state, task, result, runner, (output, reach), services);
+    failing::fail_rebuild(state, result, &failure, services);
     false
 }
 
 /// Makes the accepted outputs ready, and ends the run.
-pub(in crate::owner) fn commit(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    if repeats::hold_back(books, seq, services) {
+pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    if repeats::hold_back(state, seq, services) {
         return;
     }
-    let &mut Run { gives_up_recipe, is_doubted, is_rebuild, phase, .. } = books.tasks.run(seq);
+    let &mut Run { gives_up_recipe, is_doubted, is_rebuild, phase, .. } = state.tasks.run(seq);
     if is_doubted && !is_rebuild {
-        books.tasks.mark_doubted(seq, &mut books.results);
+        state.tasks.mark_doubted(seq, &mut state.results);
     }
-    let weight = lineage::weigh(books, seq);
-    for result in books.tasks.task(seq).outputs(seq) {
-        books.waiters.wake(result);
-        let Some(entry) = books.results.get_mut(result) else { continue };
+    let weight = lineage::weigh(state, seq);
+    for result in state.tasks.task(seq).outputs(seq) {
+        state.waiters.wake(result);
+        let Some(entry) = state.results.get_mut(result) else { continue };
         let Stage::Securing(digest) = entry.stage else { continue };
         entry.stage = Stage::Finished(Some(digest));
         if gives_up_recipe || matches!(entry.value, Value::Inline(_)) {
@@ -310,52 +313,52 @@ pub(in crate::owner) fn commit(books: &mut Books, seq: TaskSeq, services: &mut S
             if entry.inner.is_none() {
                 entry.kept_bytes = 0;
             }
-            books.tasks.lose_dependent(seq, &mut books.results);
+            state.tasks.lose_dependent(seq, &mut state.results);
         } else {
             (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);
-            lineage::on_ready(books, result, services);
+            lineage::on_ready(state, result, services);
         }
-        books.results.release(result);
+        state.results.release(result);
     }
     if let Phase::Securing { attempt, .. } = phase {
-        followers::decide(books, seq, attempt, services);
+        followers::decide(state, seq, attempt, services);
     }
-    end_run(books, seq, RunEnd::Succeeded, services);
+    end_run(state, seq, RunEnd::Succeeded, services);
 }
 
 /// Stops the attempts that are still out, and counts the run.
-pub(in crate::owner) fn end_run(books: &mut Books, seq: TaskSeq, end: RunEnd, services: &mut Services) {
-    let task = books.tasks.task(seq);
+pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEnd, services: &mut Services) {
+    let task = state.tasks.task(seq);
     let (run, site) = (task.run.take().expect("it has a run"), task.site);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
-    books.earlier_tries.forget(seq);
-    repeats::on_run_ended(books, seq, &run, &end, &mut services.cx);
+    state.earlier_tries.forget(seq);
+    repeats::on_run_ended(state, seq, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
         // One that is within reach may be in the middle of its files, and must finish them.
         let is_obsolete = matches!(end, RunEnd::Succeeded) && services.cx.suspicion.is_suspect(node);
         let how = if is_obsolete { Stop::BeforeItWrites } else { how };
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a run that has ended.
-        followers::take_back(books, attempt, services);
+        followers::take_back(state, attempt, services);
     }
     if run.is_rebuild {
-        pacing::on_ended(books, seq);
+        pacing::on_ended(state, seq);
     } else {
-        books.chain_lengths.remove(run.chain_length);
-        books.tally += Tally { finished: 1, rebuilt: 0, failed };
-        *books.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
+        state.chain_lengths.remove(run.chain_length);
+        state.tally += Tally { finished: 1, rebuilt: 0, failed };
+        *state.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }
-    books.tasks.uncover(seq, &mut books.results, services);
+    state.tasks.uncover(seq, &mut state.results, services);
 }
 
 /// Outputs that are not needed may still be copies of the values that stand.
-fn discard(books: &mut Books, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
+fn discard(state: &mut OwnerState, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
     for copy in outcome.copies(ended.task) {
-        copies::add_lasting(books, copy, runner, cx);
-        books.waiters.wake(copy.result.seq);
+        copies::add_lasting(state, copy, runner, cx);
+        state.waiters.wake(copy.result.seq);
     }
     settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
 }

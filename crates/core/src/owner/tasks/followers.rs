@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::{Phase, ending, starting};
 use crate::owner::copies::securing;
 use crate::owner::results::entry::Stage;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::{AttemptId, Digest, Map, Message, NodeId, Outcome, Output, Set, Stop, TaskSeq};
@@ -64,30 +64,40 @@ impl Followers {
 }
 
 /// Puts off an outcome that has no value, since the follower may have failed on an input that is then given up.
-pub(in crate::owner) fn defer_setback(books: &mut Books, runner: NodeId, ended: Ended, outcome: Outcome) {
-    let follower = ended.leader.and_then(|leader| books.followers.undecided.get_mut(&leader));
+pub(in crate::owner) fn defer_setback(
+    state: &mut OwnerState,
+    runner: NodeId,
+    ended: Ended,
+    outcome: Outcome,
+) {
+    let follower = ended.leader.and_then(|leader| state.followers.undecided.get_mut(&leader));
     follower.expect("it waits for its leader").setback = Some(Box::new((ended, outcome)));
-    books.tasks.run(ended.task.seq).phase = Phase::Securing { runner, attempt: ended.id, pending: 1 };
+    state.tasks.run(ended.task.seq).phase = Phase::Securing { runner, attempt: ended.id, pending: 1 };
 }
 
 /// Call it once the owner has done what it can with these outputs for now.
 pub(in crate::owner) fn on_leader_returned(
-    books: &mut Books,
+    state: &mut OwnerState,
     ended: Ended,
     outputs: &[Output],
     services: &mut Services,
 ) {
-    let Some(follower) = books.followers.undecided.get_mut(&ended.id) else { return };
+    let Some(follower) = state.followers.undecided.get_mut(&ended.id) else { return };
     follower.inputs = outputs.iter().map(|output| output.digest).collect();
     follower.extend = ended.extend.map(|last| last.seq);
-    if !books.tasks.is_securing(ended.task.seq, ended.id) {
-        decide(books, ended.task.seq, ended.id, services);
+    if !state.tasks.is_securing(ended.task.seq, ended.id) {
+        decide(state, ended.task.seq, ended.id, services);
     }
 }
 
 /// Lets the leader's follower count if it has read the values that stand. It has then seen them.
-pub(in crate::owner) fn decide(books: &mut Books, task: TaskSeq, leader: AttemptId, services: &mut Services) {
-    let Books { followers, results, .. } = books;
+pub(in crate::owner) fn decide(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    leader: AttemptId,
+    services: &mut Services,
+) {
+    let OwnerState { followers, results, .. } = state;
     let Some(follower) = followers.undecided.get(&leader) else { return };
     let do_all_stand = follower.inputs.iter().enumerate().all(|(index, &digest)| {
         results.get_mut(task.output(index)).is_none_or(|entry| {
@@ -101,59 +111,59 @@ pub(in crate::owner) fn decide(books: &mut Books, task: TaskSeq, leader: Attempt
             .cleared
             .extend(followers.undecided.remove(&leader).filter(|it| it.has_ended || it.extend.is_some()));
     } else {
-        take_back(books, leader, services);
+        take_back(state, leader, services);
     }
 }
 
 /// Moves on a follower that has been cleared. Returns whether there was one.
-pub(in crate::owner) fn step(books: &mut Books, services: &mut Services) -> bool {
-    let Some(follower) = books.followers.cleared.pop_front() else { return false };
-    if follower.is_waiting(books) {
+pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
+    let Some(follower) = state.followers.cleared.pop_front() else { return false };
+    if follower.is_waiting(state) {
         match follower.setback.map(|setback| *setback) {
             Some((ended, outcome)) => {
-                ending::on_deferred_setback(books, follower.runner, ended, &outcome, services)
+                ending::on_deferred_setback(state, follower.runner, ended, &outcome, services)
             }
-            None => securing::on_secured(books, follower.task, follower.attempt, Ok(()), services),
+            None => securing::on_secured(state, follower.task, follower.attempt, Ok(()), services),
         }
     }
     if let Some(last) = follower.extend {
-        starting::extend_lane(books, last, services);
+        starting::extend_lane(state, last, services);
     }
     true
 }
 
 /// As [`give_up`], for followers that their runner would otherwise go on with.
-pub(in crate::owner) fn take_back(books: &mut Books, leader: AttemptId, services: &mut Services) {
-    let undecided = &books.followers.undecided;
+pub(in crate::owner) fn take_back(state: &mut OwnerState, leader: AttemptId, services: &mut Services) {
+    let undecided = &state.followers.undecided;
     let behind = std::iter::successors(undecided.get(&leader), |follower| undecided.get(&follower.attempt));
     for &Follower { runner, attempt, .. } in behind.filter(|follower| !follower.has_ended) {
         services.cx.send(runner, Message::Stop { attempt, how: Stop::IfQueued });
     }
-    give_up(books, leader, services);
+    give_up(state, leader, services);
 }
 
 /// Voids the attempt that follows this one, and all that follow it in turn. Their tasks start again now, not when those
 /// attempts end: a failed rebuild that they should inherit may have expired by then.
-pub(in crate::owner) fn give_up(books: &mut Books, leader: AttemptId, services: &mut Services) {
-    let undecided = &mut books.followers.undecided;
+pub(in crate::owner) fn give_up(state: &mut OwnerState, leader: AttemptId, services: &mut Services) {
+    let undecided = &mut state.followers.undecided;
     let behind =
         std::iter::successors(undecided.remove(&leader), |follower| undecided.remove(&follower.attempt));
     for follower in behind.collect::<Vec<_>>() {
         let Follower { runner, attempt, task, .. } = follower;
         if !follower.has_ended {
-            books.followers.void.insert(attempt);
+            state.followers.void.insert(attempt);
             services.placement.void(runner, attempt);
         }
-        if follower.is_waiting(books) || books.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
-            securing::undo(books, task, services);
-            starting::restart(books, task);
+        if follower.is_waiting(state) || state.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
+            securing::undo(state, task, services);
+            starting::restart(state, task);
         }
     }
 }
 
 impl Follower {
     /// Its task may have been cancelled meanwhile, or have gone on to another attempt.
-    fn is_waiting(&self, books: &Books) -> bool {
-        self.has_ended && books.tasks.is_securing(self.task, self.attempt)
+    fn is_waiting(&self, state: &OwnerState) -> bool {
+        self.has_ended && state.tasks.is_securing(self.task, self.attempt)
     }
 }

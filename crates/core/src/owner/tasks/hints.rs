@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{Phase, Task};
 use crate::owner::results::entry::Entry;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::{Located, Part};
 use crate::{Answer, ResultId, TaskSeq};
 
@@ -24,21 +24,21 @@ const FEW_COPIES: usize = 2;
 
 /// The task's large inputs. If its own output is expected to be large, that and the values that will be read with it too.
 pub(in crate::owner) fn footprint(
-    books: &Books,
+    state: &OwnerState,
     seq: TaskSeq,
     output_bytes: Option<u64>,
 ) -> SmallVec<[Located<'_>; 2]> {
-    let task = books.tasks.get(seq).expect("it has a run");
-    let inputs = task.inputs().iter().filter_map(|&input| input_part(books, task, input));
+    let task = state.tasks.get(seq).expect("it has a run");
+    let inputs = task.inputs().iter().filter_map(|&input| input_part(state, task, input));
     let mut parts: SmallVec<_> = inputs.filter(|(part, _)| part.bytes >= WORTH_GOING_TO_BYTES).collect();
     if let Some(bytes) = output_bytes.filter(|_| task.template.returns == 1) {
-        add_neighbours(&mut parts, books, seq, bytes);
+        add_neighbours(&mut parts, state, seq, bytes);
     }
     parts
 }
 
-fn input_part<'a>(books: &'a Books, task: &'a Task, result: ResultId) -> Option<Located<'a>> {
-    if let Some(entry) = books.results.own(result) {
+fn input_part<'a>(state: &'a OwnerState, task: &'a Task, result: ResultId) -> Option<Located<'a>> {
+    if let Some(entry) = state.results.own(result) {
         return stored_part(result, entry);
     }
     let Some(Answer::Stored(location)) = task.run.as_ref()?.borrowed.get(&result)? else { return None };
@@ -53,12 +53,17 @@ fn stored_part(result: ResultId, entry: &Entry) -> Option<Located<'_>> {
 
 /// Adds the task's output, and the other inputs of the first task that waits for it. Those that are unfinished are taken
 /// to be of the same size. One that many tasks read will be everywhere, and is left out.
-fn add_neighbours<'a>(parts: &mut SmallVec<[Located<'a>; 2]>, books: &'a Books, seq: TaskSeq, bytes: u64) {
-    let output = books.results.owner.result(seq.first_output());
-    let together = read_together(books, seq).filter(|inputs| inputs.len() <= WIDEST_GATHERED);
+fn add_neighbours<'a>(
+    parts: &mut SmallVec<[Located<'a>; 2]>,
+    state: &'a OwnerState,
+    seq: TaskSeq,
+    bytes: u64,
+) {
+    let output = state.results.owner.result(seq.first_output());
+    let together = read_together(state, seq).filter(|inputs| inputs.len() <= WIDEST_GATHERED);
     let together = together.unwrap_or(std::slice::from_ref(&output));
     parts.extend(together.iter().filter_map(|&result| {
-        let entry = books.results.own(result)?;
+        let entry = state.results.own(result)?;
         if !entry.is_finished() {
             // Both the task that makes it and the one that reads it will look for it.
             return Some((Part { result, bytes, readers: entry.holds.max(2) }, &[][..]));
@@ -69,17 +74,17 @@ fn add_neighbours<'a>(parts: &mut SmallVec<[Located<'a>; 2]>, books: &'a Books, 
 
 /// The ready tasks whose outputs will meet this one's in a small fan-in, and that have no data of their own to go to.
 /// Made at once and on the same node, those outputs need neither wait nor move.
-pub(in crate::owner) fn siblings(books: &Books, seq: TaskSeq) -> SmallVec<[TaskSeq; SMALL_FAN_IN]> {
+pub(in crate::owner) fn siblings(state: &OwnerState, seq: TaskSeq) -> SmallVec<[TaskSeq; SMALL_FAN_IN]> {
     let together =
-        read_together(books, seq).filter(|inputs| inputs.len() <= SMALL_FAN_IN).unwrap_or_default();
+        read_together(state, seq).filter(|inputs| inputs.len() <= SMALL_FAN_IN).unwrap_or_default();
     let unshared =
-        together.iter().filter(|&&input| books.results.own(input).is_some_and(|it| it.retains == 1));
-    let is_free = |task| footprint(books, task, None).iter().all(|(_, copies)| copies.len() > FEW_COPIES);
-    let makers = unshared.filter_map(|input| books.results.task_of(input.seq));
-    makers.filter(|&task| books.tasks.phase(task) == Some(Phase::Ready) && is_free(task)).collect()
+        together.iter().filter(|&&input| state.results.own(input).is_some_and(|it| it.retains == 1));
+    let is_free = |task| footprint(state, task, None).iter().all(|(_, copies)| copies.len() > FEW_COPIES);
+    let makers = unshared.filter_map(|input| state.results.task_of(input.seq));
+    makers.filter(|&task| state.tasks.phase(task) == Some(Phase::Ready) && is_free(task)).collect()
 }
 
 /// The inputs of the first task that waits for this one.
-fn read_together(books: &Books, seq: TaskSeq) -> Option<&[ResultId]> {
-    Some(books.tasks.get(*books.waiters.tasks(seq.first_output()).first()?)?.inputs())
+fn read_together(state: &OwnerState, seq: TaskSeq) -> Option<&[ResultId]> {
+    Some(state.tasks.get(*state.waiters.tasks(seq.first_output()).first()?)?.inputs())
 }

@@ -65,7 +65,7 @@ pub(super) struct Task {
     pub args: Blob,
     /// Its template's code in [`CODE_UNIT_BYTES`], if it is the first call. A program may make a new closure for each.
     code_units: u16,
-    /// The inputs, and then the carried handles. A borrowed input with a stand-in counts as carried.
+    /// The inputs, and then the carried handles. A borrowed input with an input snapshot counts as carried.
     handles: Box<[ResultId]>,
     inputs: u32,
     /// So many of the first carried handles were read by its first run. They are in its pack, if it has one.
@@ -378,17 +378,17 @@ impl Tasks {
 
     /// Makes a task that has a run read these results of its owner's in place of borrowed inputs. It goes on
     /// holding the borrowed ones for as long as it covers an attempt.
-    pub fn substitute(&mut self, seq: TaskSeq, stand_ins: &Map<ResultId, Seq>, results: &mut Results) {
+    pub fn substitute(&mut self, seq: TaskSeq, input_snapshots: &Map<ResultId, Seq>, results: &mut Results) {
         let task = self.task(seq);
         task.unshield(results);
         let mut handles = std::mem::take(&mut task.handles).into_vec();
         for index in 0..task.inputs as usize {
-            if let Some(&stand_in) = stand_ins.get(&handles[index]) {
-                results.hold_for_task(stand_in);
-                results.retain(stand_in);
-                results.unshield(&[results.owner.result(stand_in)]);
+            if let Some(&input_snapshot) = input_snapshots.get(&handles[index]) {
+                results.hold_for_task(input_snapshot);
+                results.retain(input_snapshot);
+                results.unshield(&[results.owner.result(input_snapshot)]);
                 handles.push(handles[index]);
-                handles[index] = results.owner.result(stand_in);
+                handles[index] = results.owner.result(input_snapshot);
             }
         }
         task.handles = handles.into();

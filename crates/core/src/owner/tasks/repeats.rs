@@ -22,7 +22,7 @@ use super::ending::{self, RunEnd};
 use super::{Phase, Run, Task, starting};
 use crate::context::Context;
 use crate::owner::copies::securing;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::Scheduler;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -70,33 +70,33 @@ struct Held {
 
 /// An attempt's outputs are about to be accepted.
 pub(in crate::owner) fn on_returned(
-    books: &mut Books,
+    state: &mut OwnerState,
     runner: NodeId,
     ended: Ended,
     services: &mut Services,
 ) {
     let (seq, Services { cx, placement, .. }) = (ended.task.seq, services);
-    books.repeats.held.remove(&seq);
-    let task = books.tasks.get(seq).expect("it has a run");
+    state.repeats.held.remove(&seq);
+    let task = state.tasks.get(seq).expect("it has a run");
     let others = &task.run.as_ref().expect("it has a run").attempts;
     order_children(others, cx);
     if others.is_empty() || task.is_racing() {
         return;
     }
     others.iter().for_each(|&(node, attempt)| cx.send(node, Message::Stop { attempt, how: Stop::IfQueued }));
-    let until = cx.now + patience(books, seq, &placement.policy);
+    let until = cx.now + patience(state, seq, &placement.policy);
     let held = Held { runner, attempt: ended.id, until, awaited_from: ended.id };
-    books.repeats.held.insert(seq, held);
+    state.repeats.held.insert(seq, held);
 }
 
 /// Whether outputs that could now be made ready must wait for the task's other attempts, or have been given up.
-pub(in crate::owner) fn hold_back(books: &mut Books, seq: TaskSeq, services: &mut Services) -> bool {
-    let Some(held) = books.repeats.held.get_mut(&seq) else { return false };
-    let may_be_stopped = books.tasks.task(seq).template.backup != BackupRule::Never;
-    let run = books.tasks.run(seq);
+pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
+    let Some(held) = state.repeats.held.get_mut(&seq) else { return false };
+    let may_be_stopped = state.tasks.task(seq).template.backup != BackupRule::Never;
+    let run = state.tasks.run(seq);
     let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
     // One that has hung is waited for a second time only if it may be stopped meanwhile.
-    let hung = &mut books.repeats.hung;
+    let hung = &mut state.repeats.hung;
     let is_awaited = |&(node, it): &(NodeId, AttemptId)| {
         !services.placement.has_returned(node, it) && (may_be_stopped || !hung.contains(&it))
     };
@@ -125,7 +125,7 @@ pub(in crate::owner) fn hold_back(books: &mut Books, seq: TaskSeq, services: &mu
     run.phase = held.phase();
     // With no head, there may never be a verdict.
     if is_overdue || (is_any_silent && take_doubt(run, silence.unwrap_or_default())) {
-        run_again(books, seq, services);
+        run_again(state, seq, services);
     }
     true
 }
@@ -138,143 +138,148 @@ fn take_doubt(run: &mut Run, silence: Duration) -> bool {
 }
 
 /// Gives up the outputs that are held back. That uses up no retry.
-fn run_again(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    books.repeats.held.remove(&seq);
-    securing::undo(books, seq, services);
-    starting::restart(books, seq);
+fn run_again(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    state.repeats.held.remove(&seq);
+    securing::undo(state, seq, services);
+    starting::restart(state, seq);
 }
 
 /// Makes a task's outputs ready, if they were held back and need no longer be.
-pub(in crate::owner) fn review(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    if let Some(held) = books.repeats.held.get(&seq)
-        && books.tasks.phase(seq) == Some(held.phase())
+pub(in crate::owner) fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    if let Some(held) = state.repeats.held.get(&seq)
+        && state.tasks.phase(seq) == Some(held.phase())
     {
-        ending::commit(books, seq, services);
+        ending::commit(state, seq, services);
     }
 }
 
-pub(in crate::owner) fn tick(books: &mut Books, services: &mut Services) {
-    for seq in books.repeats.held.keys().copied().collect::<Vec<_>>() {
-        review(books, seq, services);
+pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
+    for seq in state.repeats.held.keys().copied().collect::<Vec<_>>() {
+        review(state, seq, services);
     }
-    for seq in std::mem::take(&mut books.repeats.to_run_alone) {
-        if books.tasks.phase(seq) == Some(Phase::Resting) {
-            run_alone(books, seq, services);
+    for seq in std::mem::take(&mut state.repeats.to_run_alone) {
+        if state.tasks.phase(seq) == Some(Phase::Resting) {
+            run_alone(state, seq, services);
         }
     }
 }
 
 /// Whether the exception of the task's current attempt may be the doing of another that the task did not ask for.
-pub(in crate::owner) fn has_overlapped(books: &Books, seq: TaskSeq, is_spoiled: bool, cx: &Context) -> bool {
-    let is_racing = books.tasks.get(seq).is_some_and(Task::is_racing);
-    !is_racing && (is_spoiled || nodes_at_work(books, seq, cx).next().is_some())
+pub(in crate::owner) fn has_overlapped(
+    state: &OwnerState,
+    seq: TaskSeq,
+    is_spoiled: bool,
+    cx: &Context,
+) -> bool {
+    let is_racing = state.tasks.get(seq).is_some_and(Task::is_racing);
+    !is_racing && (is_spoiled || nodes_at_work(state, seq, cx).next().is_some())
 }
 
 /// The other attempts' outputs are spoiled, so one that hangs is stopped. Otherwise the task would wait for it for ever.
-pub(in crate::owner) fn on_raised_in_overlap(books: &mut Books, seq: TaskSeq, services: &mut Services) {
+pub(in crate::owner) fn on_raised_in_overlap(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let how = Stop::IfStalled { for_ms: STALL_PATIENCE.as_millis() as u32 };
-    for &(node, attempt) in &books.tasks.run(seq).attempts {
+    for &(node, attempt) in &state.tasks.run(seq).attempts {
         services.cx.send(node, Message::Stop { attempt, how });
     }
-    run_alone(books, seq, services);
+    run_alone(state, seq, services);
 }
 
 /// Runs the task again once no other attempt of it is at work. That uses up no retry.
-fn run_alone(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let nodes: Vec<_> = nodes_at_work(books, seq, &services.cx).collect();
+fn run_alone(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let nodes: Vec<_> = nodes_at_work(state, seq, &services.cx).collect();
     if nodes.is_empty() {
-        return starting::restart(books, seq);
+        return starting::restart(state, seq);
     }
     nodes.into_iter().for_each(|node| services.cx.expect(node));
-    books.tasks.run(seq).phase = Phase::Resting;
-    books.repeats.to_run_alone.insert(seq);
+    state.tasks.run(seq).phase = Phase::Resting;
+    state.repeats.to_run_alone.insert(seq);
 }
 
 /// The nodes of the task's attempts that may yet end. With no head, a silent one may never have a verdict.
-fn nodes_at_work(books: &Books, seq: TaskSeq, cx: &Context) -> impl Iterator<Item = NodeId> {
-    let run = books.tasks.get(seq).and_then(|task| task.run.as_ref());
+fn nodes_at_work(state: &OwnerState, seq: TaskSeq, cx: &Context) -> impl Iterator<Item = NodeId> {
+    let run = state.tasks.get(seq).and_then(|task| task.run.as_ref());
     let attempts = run.into_iter().flat_map(|run| &run.attempts);
-    let nodes = attempts.filter(|(_, attempt)| !books.repeats.hung.contains(attempt)).map(|&(node, _)| node);
+    let nodes = attempts.filter(|(_, attempt)| !state.repeats.hung.contains(attempt)).map(|&(node, _)| node);
     nodes.filter(|&node| cx.suspicion.silence(node, cx.now) < PRESUME_LOST_AFTER)
 }
 
 /// Returns whether the attempt's outputs are spoiled.
 pub(in crate::owner) fn on_ended(
-    books: &mut Books,
+    state: &mut OwnerState,
     ended: Ended,
     outcome: &Outcome,
     services: &mut Services,
 ) -> bool {
-    books.repeats.leftovers.remove(&ended.id);
-    books.repeats.hung.remove(&ended.id);
+    state.repeats.leftovers.remove(&ended.id);
+    state.repeats.hung.remove(&ended.id);
     let has_stopped_part_way = matches!(
         outcome,
         Outcome::WorkerDied(_) | Outcome::Raised { .. } | Outcome::TooLate(_) | Outcome::FilesChanged(_)
     );
     if has_stopped_part_way || ended.is_lost {
-        spoil_others(books, ended, services);
+        spoil_others(state, ended, services);
     }
-    books.repeats.spoiled.remove(&ended.id)
-        || (matches!(outcome, Outcome::Returned { .. }) && is_in_doubt(books, ended, &services.cx))
+    state.repeats.spoiled.remove(&ended.id)
+        || (matches!(outcome, Outcome::Returned { .. }) && is_in_doubt(state, ended, &services.cx))
 }
 
 /// Whether a later attempt is on a suspected node, and so may have died with the file open.
-fn is_in_doubt(books: &mut Books, ended: Ended, cx: &Context) -> bool {
+fn is_in_doubt(state: &mut OwnerState, ended: Ended, cx: &Context) -> bool {
     let seq = ended.task.seq;
-    let is_awaited = !matches!(books.tasks.phase(seq), None | Some(Phase::Securing { .. }));
-    if !is_awaited || books.tasks.task(seq).is_racing() {
+    let is_awaited = !matches!(state.tasks.phase(seq), None | Some(Phase::Securing { .. }));
+    if !is_awaited || state.tasks.task(seq).is_racing() {
         return false;
     }
-    let run = books.tasks.run(seq);
+    let run = state.tasks.run(seq);
     run.attempts.iter().any(|&(node, attempt)| attempt > ended.id && cx.suspicion.is_suspect(node))
         && take_doubt(run, Duration::ZERO)
 }
 
 /// The verdict on a node comes long after its tasks have started again, so a lost attempt spoils only earlier ones, and
 /// outputs that were waiting for it.
-fn spoil_others(books: &mut Books, ended: Ended, services: &mut Services) {
+fn spoil_others(state: &mut OwnerState, ended: Ended, services: &mut Services) {
     let seq = ended.task.seq;
-    let task = books.tasks.get(seq).filter(|task| !task.is_racing());
+    let task = state.tasks.get(seq).filter(|task| !task.is_racing());
     let Some(run) = task.and_then(|task| task.run.as_ref()) else { return };
     let others = run.attempts.iter().map(|&(_, attempt)| attempt);
-    books.repeats.spoiled.extend(others.filter(|&other| !ended.is_lost || other < ended.id));
-    if let Some(held) = books.repeats.held.get(&seq)
+    state.repeats.spoiled.extend(others.filter(|&other| !ended.is_lost || other < ended.id));
+    if let Some(held) = state.repeats.held.get(&seq)
         && matches!(run.phase, Phase::Securing { attempt, .. } if attempt == held.attempt)
         && (!ended.is_lost || ended.id >= held.awaited_from)
     {
-        run_again(books, seq, services);
+        run_again(state, seq, services);
     }
 }
 
 pub(in crate::owner) fn on_run_ended(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     run: &Run,
     end: &RunEnd,
     cx: &mut Context,
 ) {
-    books.repeats.held.remove(&seq);
-    books.repeats.to_run_alone.remove(&seq);
+    state.repeats.held.remove(&seq);
+    state.repeats.to_run_alone.remove(&seq);
     if matches!(end, RunEnd::Succeeded) && !run.attempts.is_empty() {
-        books.repeats.leftovers.extend(run.attempts.iter().map(|&(_, attempt)| attempt));
-        tell_driver(books, cx);
+        state.repeats.leftovers.extend(run.attempts.iter().map(|&(_, attempt)| attempt));
+        tell_driver(state, cx);
     }
 }
 
 /// A task is submitted.
-pub(in crate::owner) fn inherit(books: &mut Books, ancestry: &Ancestry, cx: &mut Context) {
+pub(in crate::owner) fn inherit(state: &mut OwnerState, ancestry: &Ancestry, cx: &mut Context) {
     if ancestry.is_repeat || ancestry.is_rebuild {
-        tell_driver(books, cx);
+        tell_driver(state, cx);
     }
 }
 
 /// The task descends from a repeat, and so do the children of its attempts.
-pub(in crate::owner) fn count_as_repeat(books: &mut Books, seq: TaskSeq, cx: &mut Context) {
-    if books.tasks.phase(seq).is_some() {
-        let run = books.tasks.run(seq);
+pub(in crate::owner) fn count_as_repeat(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
+    if state.tasks.phase(seq).is_some() {
+        let run = state.tasks.run(seq);
         Arc::make_mut(run.ancestry.get_or_insert_default()).is_repeat = true;
         order_children(&run.attempts, cx);
-        tell_driver(books, cx);
+        tell_driver(state, cx);
     }
 }
 
@@ -285,11 +290,11 @@ fn order_children(attempts: &[(NodeId, AttemptId)], cx: &mut Context) {
 }
 
 /// A driver that leaves asks only the nodes that have said this, besides its own.
-pub(in crate::owner) fn tell_driver(books: &mut Books, cx: &mut Context) {
-    let driver = books.results.job.driver();
+pub(in crate::owner) fn tell_driver(state: &mut OwnerState, cx: &mut Context) {
+    let driver = state.results.job.driver();
     if driver != cx.me.node
         && !cx.roster.is_dead(driver)
-        && !std::mem::replace(&mut books.repeats.is_driver_told, true)
+        && !std::mem::replace(&mut state.repeats.is_driver_told, true)
     {
         cx.send(driver, Message::HasRepeats);
     }
@@ -297,36 +302,36 @@ pub(in crate::owner) fn tell_driver(books: &mut Books, cx: &mut Context) {
 
 /// If the attempt is a repeat, returns how long to wait for it.
 pub(in crate::owner) fn on_job_ending(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     attempt: AttemptId,
     policy: &Scheduler,
 ) -> Option<Duration> {
-    books.repeats.is_job_ending = true;
-    (books.repeats.leftovers.contains(&attempt) || is_rebuild(books, seq) || descends_from_repeat(books, seq))
-        .then(|| patience(books, seq, policy))
+    state.repeats.is_job_ending = true;
+    (state.repeats.leftovers.contains(&attempt) || is_rebuild(state, seq) || descends_from_repeat(state, seq))
+        .then(|| patience(state, seq, policy))
 }
 
 /// Whether the task is a repeat that the end of its job would cut short. A descendant that is held may still start, since the
 /// repeat that submitted it may be waiting for it with a file open.
-pub(in crate::owner) fn is_too_late(books: &Books, seq: TaskSeq) -> bool {
+pub(in crate::owner) fn is_too_late(state: &OwnerState, seq: TaskSeq) -> bool {
     let is_held =
-        || books.tasks.get(seq).is_some_and(|task| task.outputs(seq).any(|it| books.results.is_held(it)));
-    books.repeats.is_job_ending
-        && (is_rebuild(books, seq) || (descends_from_repeat(books, seq) && !is_held()))
+        || state.tasks.get(seq).is_some_and(|task| task.outputs(seq).any(|it| state.results.is_held(it)));
+    state.repeats.is_job_ending
+        && (is_rebuild(state, seq) || (descends_from_repeat(state, seq) && !is_held()))
 }
 
-fn descends_from_repeat(books: &Books, seq: TaskSeq) -> bool {
-    let ancestry = books.tasks.get(seq).and_then(|task| task.run.as_ref()?.ancestry.as_ref());
+fn descends_from_repeat(state: &OwnerState, seq: TaskSeq) -> bool {
+    let ancestry = state.tasks.get(seq).and_then(|task| task.run.as_ref()?.ancestry.as_ref());
     ancestry.is_some_and(|it| it.is_repeat || it.is_rebuild)
 }
 
-fn is_rebuild(books: &Books, seq: TaskSeq) -> bool {
-    books.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| run.is_rebuild)
+fn is_rebuild(state: &OwnerState, seq: TaskSeq) -> bool {
+    state.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| run.is_rebuild)
 }
 
-pub(in crate::owner) fn patience(books: &Books, seq: TaskSeq, policy: &Scheduler) -> Duration {
-    START_ALLOWANCE + books.tasks.get(seq).map_or(Duration::ZERO, |task| policy.far_too_long(&task.template))
+pub(in crate::owner) fn patience(state: &OwnerState, seq: TaskSeq, policy: &Scheduler) -> Duration {
+    START_ALLOWANCE + state.tasks.get(seq).map_or(Duration::ZERO, |task| policy.far_too_long(&task.template))
 }
 
 impl Held {

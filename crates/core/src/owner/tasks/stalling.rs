@@ -18,7 +18,7 @@ use crate::owner::results::entry::{Stage, Value};
 use crate::owner::results::holders::Departure;
 use crate::owner::results::unread;
 use crate::owner::retries::failing;
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::suspension;
 use crate::services::Services;
 use crate::timing::{
@@ -46,44 +46,44 @@ pub(crate) fn may_return(owner: OwnerId, cx: &Context) -> bool {
 
 /// Stalls a task on a provisional failure. Returns false if the task should fail for good instead.
 pub(in crate::owner) fn stall(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     failure: &Arc<Failure>,
     services: &mut Services,
 ) -> bool {
-    let (now, run) = (services.cx.now, books.tasks.run(seq));
+    let (now, run) = (services.cx.now, state.tasks.run(seq));
     // A rebuild holds nothing that its recipe does not keep, so it can end, and begin again for the next reader.
     if !failure.is_provisional || run.is_rebuild {
         return false;
     }
     let since = run.stall.as_ref().map_or(now, |stall| stall.since);
     let is_over =
-        books.tasks.task(seq).is_asleep() || now - since >= patience(books, seq, failure, &services.cx);
+        state.tasks.task(seq).is_asleep() || now - since >= patience(state, seq, failure, &services.cx);
     if is_over {
         return false;
     }
-    let next_look = match failed_own_input(books, seq, failure) {
+    let next_look = match failed_own_input(state, seq, failure) {
         Some(input) => {
-            books.waiters.add_task(input, seq);
+            state.waiters.add_task(input, seq);
             None
         }
         None => {
-            let is_own = failure.result == books.results.owner.task(seq).first_output();
+            let is_own = failure.result == state.results.owner.task(seq).first_output();
             Some(now + pause(now - since, failure, is_own, &services.cx))
         }
     };
     if let Some(due) = next_look {
-        books.stalled.push(due, seq);
+        state.stalled.push(due, seq);
     }
-    let run = books.tasks.run(seq);
+    let run = state.tasks.run(seq);
     run.phase = Phase::Stalled;
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
-    show(books, seq, &Value::Failed(failure.clone()));
-    sleep_if_unheld(books, seq, failure, services);
+    show(state, seq, &Value::Failed(failure.clone()));
+    sleep_if_unheld(state, seq, failure, services);
     true
 }
 
-fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services: &mut Services) {
+fn sleep_if_unheld(state: &mut OwnerState, seq: TaskSeq, failure: &Failure, services: &mut Services) {
     // A node forgets its verdict on a driver that has lent it nothing, though its tasks may wait for that one through others.
     // With no head, a driver may instead never have been known. Its handles would then be retained for nothing.
     let Context { roster, is_roster_current, .. } = &services.cx;
@@ -92,119 +92,119 @@ fn sleep_if_unheld(books: &mut Books, seq: TaskSeq, failure: &Failure, services:
     let has_had_verdict =
         failure.cause == Cause::OwnerLost && (is_forgotten || is_away(failure.node, &services.cx));
     // A shelved attempt may yet make the input though the driver never returns, and nothing would then wake the task.
-    if has_had_verdict && !failure.is_shelved && !is_held(books, seq) && books.tasks.task(seq).may_sleep() {
-        suspension::put_to_sleep(books, seq, services);
+    if has_had_verdict && !failure.is_shelved && !is_held(state, seq) && state.tasks.task(seq).may_sleep() {
+        suspension::put_to_sleep(state, seq, services);
         // Its own inputs may be let go now, and would then not wake it.
-        look_later(books, seq, services.cx.now);
+        look_later(state, seq, services.cx.now);
     }
 }
 
-fn look_later(books: &mut Books, seq: TaskSeq, now: Time) {
+fn look_later(state: &mut OwnerState, seq: TaskSeq, now: Time) {
     let due = now + REBUILD_FAILURE_LASTS;
-    books.tasks.run(seq).stall.as_mut().expect("it has stalled").next_look = Some(due);
-    books.stalled.push(due, seq);
+    state.tasks.run(seq).stall.as_mut().expect("it has stalled").next_look = Some(due);
+    state.stalled.push(due, seq);
 }
 
 /// Has a stalled task look at its inputs again, unless it sleeps and its driver is still away.
-pub(in crate::owner) fn look(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let Some(Stall { since, next_look, failure }) = current(books, seq).cloned() else { return };
+pub(in crate::owner) fn look(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(Stall { since, next_look, failure }) = current(state, seq).cloned() else { return };
     let now = services.cx.now;
     let is_back_or_gone =
         services.cx.roster.get(failure.node).is_some() && !is_away(failure.node, &services.cx);
-    if !books.tasks.task(seq).is_asleep() || is_back_or_gone {
-        books.tasks.wake(seq, &mut books.results, services);
-        resume(books, seq);
-    } else if now - since >= patience(books, seq, &failure, &services.cx).min(DORMANCY) {
-        failing::fail(books, seq, failure, services);
+    if !state.tasks.task(seq).is_asleep() || is_back_or_gone {
+        state.tasks.wake(seq, &mut state.results, services);
+        resume(state, seq);
+    } else if now - since >= patience(state, seq, &failure, &services.cx).min(DORMANCY) {
+        failing::fail(state, seq, failure, services);
     } else if next_look.is_none_or(|due| due <= now) {
-        look_later(books, seq, now);
+        look_later(state, seq, now);
     }
 }
 
 /// Withdraws a stalled task's failure, and has it wait for its inputs afresh.
-pub(in crate::owner) fn resume(books: &mut Books, seq: TaskSeq) {
-    if books.tasks.phase(seq) == Some(Phase::Stalled) {
-        let run = books.tasks.run(seq);
+pub(in crate::owner) fn resume(state: &mut OwnerState, seq: TaskSeq) {
+    if state.tasks.phase(seq) == Some(Phase::Stalled) {
+        let run = state.tasks.run(seq);
         run.phase = Phase::Waiting { input: 0 };
         run.borrowed.retain(|_, answer| answer.is_none());
-        show(books, seq, &Value::Absent);
+        show(state, seq, &Value::Absent);
     }
 }
 
 /// The task's attempt has met a provisional loss, which its readers are shown until the task starts again.
-pub(in crate::owner) fn on_shelved(books: &mut Books, seq: TaskSeq, loss: Arc<Failure>) {
-    books.tasks.run(seq).is_shelved = true;
-    show(books, seq, &Value::Failed(loss));
+pub(in crate::owner) fn on_shelved(state: &mut OwnerState, seq: TaskSeq, loss: Arc<Failure>) {
+    state.tasks.run(seq).is_shelved = true;
+    show(state, seq, &Value::Failed(loss));
 }
 
-pub(in crate::owner) fn on_restart(books: &mut Books, seq: TaskSeq) {
-    resume(books, seq);
-    if std::mem::take(&mut books.tasks.run(seq).is_shelved) {
-        show(books, seq, &Value::Absent);
+pub(in crate::owner) fn on_restart(state: &mut OwnerState, seq: TaskSeq) {
+    resume(state, seq);
+    if std::mem::take(&mut state.tasks.run(seq).is_shelved) {
+        show(state, seq, &Value::Absent);
     }
 }
 
 /// The task's inputs can all be read. If it stalled on one, that is over, and any failure to come is news.
-pub(in crate::owner) fn on_ready(books: &mut Books, seq: TaskSeq) {
-    let (task, run) = (books.results.owner.task(seq), books.tasks.run(seq));
+pub(in crate::owner) fn on_ready(state: &mut OwnerState, seq: TaskSeq) {
+    let (task, run) = (state.results.owner.task(seq), state.tasks.run(seq));
     if run.stall.take_if(|stall| stall.failure.result != task.first_output()).is_some() {
         run.is_acknowledged = false;
     }
 }
 
 /// Nothing holds this result of the task's any more, so the task may have waited long enough.
-pub(in crate::owner) fn on_released(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let Some(Stall { since, failure, .. }) = current(books, seq).cloned() else { return };
-    if books.tasks.task(seq).is_asleep() {
+pub(in crate::owner) fn on_released(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(Stall { since, failure, .. }) = current(state, seq).cloned() else { return };
+    if state.tasks.task(seq).is_asleep() {
         return;
     }
-    if services.cx.now - since >= patience(books, seq, &failure, &services.cx) {
-        failing::fail(books, seq, failure, services);
+    if services.cx.now - since >= patience(state, seq, &failure, &services.cx) {
+        failing::fail(state, seq, failure, services);
     } else {
-        sleep_if_unheld(books, seq, &failure, services);
+        sleep_if_unheld(state, seq, &failure, services);
     }
 }
 
 /// A node has joined or has spoken again, so the stalled tasks need not wait for their pauses to end.
-pub(in crate::owner) fn look_again(books: &mut Books) {
-    let is_stalled = |seq: &&TaskSeq| books.tasks.phase(**seq) == Some(Phase::Stalled);
-    books.stirred.extend(books.stalled.iter().filter(is_stalled));
+pub(in crate::owner) fn look_again(state: &mut OwnerState) {
+    let is_stalled = |seq: &&TaskSeq| state.tasks.phase(**seq) == Some(Phase::Stalled);
+    state.runnable.extend(state.stalled.iter().filter(is_stalled));
 }
 
-pub(in crate::owner) fn tick(books: &mut Books, now: Time) {
-    while let Some(seq) = books.stalled.pop_due(now) {
-        if current(books, seq).and_then(|stall| stall.next_look).is_some_and(|due| due <= now) {
-            books.stirred.push_back(seq);
+pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
+    while let Some(seq) = state.stalled.pop_due(now) {
+        if current(state, seq).and_then(|stall| stall.next_look).is_some_and(|due| due <= now) {
+            state.runnable.push_back(seq);
         }
     }
 }
 
 /// The job or the owner is ending, so the stalled tasks will never run. Their failures count as unread ones.
-pub(in crate::owner) fn on_ending(books: &mut Books, services: &mut Services) {
-    let stalled = books.tasks.iter().filter_map(|(seq, _)| Some((seq, current(books, seq)?.failure.clone())));
+pub(in crate::owner) fn on_ending(state: &mut OwnerState, services: &mut Services) {
+    let stalled = state.tasks.iter().filter_map(|(seq, _)| Some((seq, current(state, seq)?.failure.clone())));
     for (seq, failure) in stalled.collect::<Vec<_>>() {
-        unread::on_failed(books, seq, &failure, services);
-        books.tasks.run(seq).is_acknowledged = true;
+        unread::on_failed(state, seq, &failure, services);
+        state.tasks.run(seq).is_acknowledged = true;
     }
 }
 
-fn current(books: &Books, seq: TaskSeq) -> Option<&Stall> {
-    books.tasks.get(seq)?.run.as_ref().filter(|run| run.phase == Phase::Stalled)?.stall.as_deref()
+fn current(state: &OwnerState, seq: TaskSeq) -> Option<&Stall> {
+    state.tasks.get(seq)?.run.as_ref().filter(|run| run.phase == Phase::Stalled)?.stall.as_deref()
 }
 
-fn show(books: &mut Books, seq: TaskSeq, value: &Value) {
-    for result in books.tasks.task(seq).outputs(seq) {
-        if let Some(entry) = books.results.get_mut(result).filter(|entry| entry.stage == Stage::Pending) {
+fn show(state: &mut OwnerState, seq: TaskSeq, value: &Value) {
+    for result in state.tasks.task(seq).outputs(seq) {
+        if let Some(entry) = state.results.get_mut(result).filter(|entry| entry.stage == Stage::Pending) {
             entry.value = value.clone();
-            books.waiters.wake(result);
+            state.waiters.wake(result);
         }
     }
 }
 
-fn failed_own_input(books: &Books, seq: TaskSeq, failure: &Failure) -> Option<Seq> {
+fn failed_own_input(state: &OwnerState, seq: TaskSeq, failure: &Failure) -> Option<Seq> {
     let has_it = |value: &Value| matches!(value, Value::Failed(it) if **it == *failure);
-    let mut inputs = books.tasks.get(seq)?.inputs().iter();
-    inputs.find(|&&input| books.results.own(input).is_some_and(|it| has_it(&it.value))).map(|it| it.seq)
+    let mut inputs = state.tasks.get(seq)?.inputs().iter();
+    inputs.find(|&&input| state.results.own(input).is_some_and(|it| has_it(&it.value))).map(|it| it.seq)
 }
 
 fn pause(stalled_for: Duration, failure: &Failure, is_own: bool, cx: &Context) -> Duration {
@@ -222,12 +222,12 @@ fn pause(stalled_for: Duration, failure: &Failure, is_own: bool, cx: &Context) -
 }
 
 /// How long the task may stall in all.
-fn patience(books: &Books, seq: TaskSeq, failure: &Failure, cx: &Context) -> Duration {
-    let task = books.tasks.get(seq).expect("it has a run");
-    let is_held = is_held(books, seq);
+fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -> Duration {
+    let task = state.tasks.get(seq).expect("it has a run");
+    let is_held = is_held(state, seq);
     // A silent driver, or a task that sleeps, may want a result that nothing holds.
     let is_retained =
-        task.outputs(seq).any(|result| books.results.get(result).is_some_and(|it| it.retains > 0));
+        task.outputs(seq).any(|result| state.results.get(result).is_some_and(|it| it.retains > 0));
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
         // Only a head may decide that an owner is lost.
@@ -249,6 +249,6 @@ fn is_away(node: NodeId, cx: &Context) -> bool {
     cx.roster.get(node).is_some_and(|it| it.verdict.is_some() && Departure::of(it) != Departure::Final)
 }
 
-fn is_held(books: &Books, seq: TaskSeq) -> bool {
-    books.tasks.get(seq).expect("it has a run").outputs(seq).any(|result| books.results.is_held(result))
+fn is_held(state: &OwnerState, seq: TaskSeq) -> bool {
+    state.tasks.get(seq).expect("it has a run").outputs(seq).any(|result| state.results.is_held(result))
 }

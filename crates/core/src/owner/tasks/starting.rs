@@ -19,7 +19,7 @@ use crate::owner::lineage::pacing::{self, Turn};
 use crate::owner::lineage::{spilled_lineage, verifying};
 use crate::owner::results::entry::{Entry, Value};
 use crate::owner::retries::{failing, poison};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::services::Services;
 use crate::signal::Asker;
@@ -42,19 +42,19 @@ enum Readiness {
 }
 
 /// Makes sure that a result's value is on its way to a reader or a first run, if it cannot be read now.
-pub(in crate::owner) fn demand(books: &mut Books, seq: Seq, services: &mut Services) {
-    demand_in_turn(books, seq, services);
-    let is_lost = books.results.get(seq).is_some_and(|it| it.is_finished() && !it.is_available(&services.cx));
-    if is_lost && let Some(task) = books.results.task_of(seq).filter(|&it| books.tasks.phase(it).is_some()) {
-        pacing::on_wanted(books, task);
+pub(in crate::owner) fn demand(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    demand_in_turn(state, seq, services);
+    let is_lost = state.results.get(seq).is_some_and(|it| it.is_finished() && !it.is_available(&services.cx));
+    if is_lost && let Some(task) = state.results.task_of(seq).filter(|&it| state.tasks.phase(it).is_some()) {
+        pacing::on_wanted(state, task);
     }
 }
 
 /// The same for a value that is needed only later, so that its rebuild waits for its turn.
-pub(in crate::owner) fn demand_in_turn(books: &mut Books, seq: Seq, services: &mut Services) {
-    let Some(entry) = books.results.get(seq).filter(|entry| entry.is_finished()) else { return };
+pub(in crate::owner) fn demand_in_turn(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let Some(entry) = state.results.get(seq).filter(|entry| entry.is_finished()) else { return };
     if spilled_lineage::is_pack(seq) && entry.stored().is_some() {
-        return spilled_lineage::fetch(books, seq, services);
+        return spilled_lineage::fetch(state, seq, services);
     }
     if entry.is_available(&services.cx) {
         return;
@@ -64,104 +64,104 @@ pub(in crate::owner) fn demand_in_turn(books: &mut Books, seq: Seq, services: &m
     let is_irreplaceable = entry.stored().is_some_and(|stored| stored.is_irreplaceable);
     if let Some(stored) = entry.stored() {
         let Context { suspicion, now, .. } = &services.cx;
-        books.waiters.strand(seq);
+        state.waiters.strand(seq);
         if let Some(&node) = stored.copies.iter().find(|&&node| suspicion.may_have_stalled(node, *now)) {
-            return books.waiters.await_node(node);
+            return state.waiters.await_node(node);
         }
     }
-    match books.results.task_of(seq) {
-        Some(task) if !is_irreplaceable && books.tasks.phase(task).is_none() => {
-            replicas::on_stranded(books, seq);
-            rebuild(books, task, services)
+    match state.results.task_of(seq) {
+        Some(task) if !is_irreplaceable && state.tasks.phase(task).is_none() => {
+            replicas::on_stranded(state, seq);
+            rebuild(state, task, services)
         }
         None if !is_stranded => {
-            let failure = Failure::of(books.results.owner.result(seq), Cause::Corrupt);
-            books.results.set(seq, Value::Failed(Arc::new(failure)), &mut services.cx);
-            books.waiters.wake(seq);
+            let failure = Failure::of(state.results.owner.result(seq), Cause::Corrupt);
+            state.results.set(seq, Value::Failed(Arc::new(failure)), &mut services.cx);
+            state.waiters.wake(seq);
         }
         _ => {}
     }
 }
 
-pub(in crate::owner) fn rebuild(books: &mut Books, task: TaskSeq, services: &mut Services) {
-    books.tasks.begin_run(task, RunKind::Rebuild, &mut books.results, services);
-    pacing::on_begun(books, task);
-    verifying::prefer_own_platform(books, task, services);
-    repeats::tell_driver(books, &mut services.cx);
-    books.tally.rebuilt += 1;
-    books.sites.progress(books.tasks.task(task).site).rebuilt += 1;
-    services.cx.note_task(books.results.owner.task(task), Happening::Rebuilding);
-    books.stirred.push_back(task);
+pub(in crate::owner) fn rebuild(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
+    state.tasks.begin_run(task, RunKind::Rebuild, &mut state.results, services);
+    pacing::on_begun(state, task);
+    verifying::prefer_own_platform(state, task, services);
+    repeats::tell_driver(state, &mut services.cx);
+    state.tally.rebuilt += 1;
+    state.sites.progress(state.tasks.task(task).site).rebuilt += 1;
+    services.cx.note_task(state.results.owner.task(task), Happening::Rebuilding);
+    state.runnable.push_back(task);
 }
 
 /// Ends a rebuild whose results nothing holds any more. That lets go of its inputs, so the rebuilds of those end in turn.
 /// One that has been sent to a node goes on, since it may have left a file half written.
-pub(in crate::owner) fn call_off_if_unwanted(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let Some(task) = books.tasks.get(seq) else { return };
+pub(in crate::owner) fn call_off_if_unwanted(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(task) = state.tasks.get(seq) else { return };
     if task.run.as_ref().is_some_and(|run| run.is_rebuild && !run.was_sent)
-        && !task.outputs(seq).any(|result| books.results.is_held(result))
+        && !task.outputs(seq).any(|result| state.results.is_held(result))
     {
-        ending::end_run(books, seq, RunEnd::Failed(Stop::IfQueued), services);
+        ending::end_run(state, seq, RunEnd::Failed(Stop::IfQueued), services);
     }
 }
 
 /// Sends a task back to look at all its inputs afresh.
-pub(in crate::owner) fn restart(books: &mut Books, seq: TaskSeq) {
-    stalling::on_restart(books, seq);
-    let run = books.tasks.run(seq);
+pub(in crate::owner) fn restart(state: &mut OwnerState, seq: TaskSeq) {
+    stalling::on_restart(state, seq);
+    let run = state.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());
-    books.stirred.push_back(seq);
+    state.runnable.push_back(seq);
 }
 
 /// A task that is waiting for a node, here or in a runner's queue, may now go to more of them.
-pub(in crate::owner) fn on_constraints_eased(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let run = books.tasks.run(seq);
+pub(in crate::owner) fn on_constraints_eased(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let run = state.tasks.run(seq);
     match run.phase {
-        Phase::Ready => restart(books, seq),
+        Phase::Ready => restart(state, seq),
         Phase::Placed(node, attempt) => services.placement.constrain(node, attempt, run.constraints.clone()),
         _ => {}
     }
 }
 
 /// Starts on a task that has just been submitted.
-pub(in crate::owner) fn begin(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    for promoted in critical::judge(books, seq) {
-        enqueue(books, promoted, services);
+pub(in crate::owner) fn begin(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    for promoted in critical::judge(state, seq) {
+        enqueue(state, promoted, services);
     }
-    advance(books, seq, services);
+    advance(state, seq, services);
 }
 
 /// Moves a waiting task on as far as its inputs allow.
-pub(in crate::owner) fn advance(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    stalling::look(books, seq, services);
-    let Some(Phase::Waiting { input: from }) = books.tasks.phase(seq) else { return };
-    if books.is_suspended() || !poison::may_run(books, seq, services) {
+pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    stalling::look(state, seq, services);
+    let Some(Phase::Waiting { input: from }) = state.tasks.phase(seq) else { return };
+    if state.is_suspended() || !poison::may_run(state, seq, services) {
         return;
     }
-    let readiness = match readiness(books, seq, from as usize, None, services) {
-        Readiness::Ready => readiness_of_nested_reads(books, seq, from as usize, &services.cx),
+    let readiness = match readiness(state, seq, from as usize, None, services) {
+        Readiness::Ready => readiness_of_nested_reads(state, seq, from as usize, &services.cx),
         other => other,
     };
     match readiness {
-        Readiness::Failed(failure) => failing::inherit(books, seq, failure, services),
-        Readiness::Ready if pacing::may_start(books, seq) => enqueue(books, seq, services),
+        Readiness::Failed(failure) => failing::inherit(state, seq, failure, services),
+        Readiness::Ready if pacing::may_start(state, seq) => enqueue(state, seq, services),
         Readiness::Ready => {}
         Readiness::Missing { input } => {
-            books.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
+            state.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
             // The first look asks for all that is missing, so that shared ancestors are rebuilt only once.
-            let inputs = books.tasks.task(seq).needed();
+            let inputs = state.tasks.task(seq).needed();
             let (missing, last) = (inputs[input], if from == 0 { inputs.len() } else { input + 1 });
-            let is_own = books.results.own(missing).is_some();
+            let is_own = state.results.own(missing).is_some();
             // Asking may show at once that the input is gone for good, so the task must be waiting by then.
             if is_own {
-                books.waiters.add_task(missing.seq, seq);
+                state.waiters.add_task(missing.seq, seq);
             }
-            watch_later_inputs(books, seq, input + 1..last, &services.cx);
-            (input..last).for_each(|input| ask_for(books, seq, input, services));
-            let leader = books.results.task_of(missing.seq).filter(|_| is_own);
-            if leader.is_some_and(|leader| follow(books, leader, seq, services)) {
-                extend_lane(books, seq, services);
+            watch_later_inputs(state, seq, input + 1..last, &services.cx);
+            (input..last).for_each(|input| ask_for(state, seq, input, services));
+            let leader = state.results.task_of(missing.seq).filter(|_| is_own);
+            if leader.is_some_and(|leader| follow(state, leader, seq, services)) {
+                extend_lane(state, seq, services);
             }
         }
     }
@@ -169,8 +169,8 @@ pub(in crate::owner) fn advance(books: &mut Books, seq: TaskSeq, services: &mut 
 
 /// Has a rebuild hear of a failure of these inputs while it waits for an earlier one. The failure might otherwise expire
 /// unseen, and each step of a chain would then try all the steps before it again.
-fn watch_later_inputs(books: &mut Books, seq: TaskSeq, later: Range<usize>, cx: &Context) {
-    let Books { tasks, results, waiters, .. } = books;
+fn watch_later_inputs(state: &mut OwnerState, seq: TaskSeq, later: Range<usize>, cx: &Context) {
+    let OwnerState { tasks, results, waiters, .. } = state;
     if !tasks.run(seq).is_rebuild {
         return;
     }
@@ -186,7 +186,7 @@ fn watch_later_inputs(books: &mut Books, seq: TaskSeq, later: Range<usize>, cx: 
 }
 
 /// A result that the task has waited for has changed.
-pub(in crate::owner) fn on_changed(books: &mut Books, seq: TaskSeq, changed: Seq, cx: &Context) {
+pub(in crate::owner) fn on_changed(state: &mut OwnerState, seq: TaskSeq, changed: Seq, cx: &Context) {
     // A pack that has been read is no longer among the task's inputs.
     let is_watching = |task: &&Task| {
         task.run.as_ref().is_some_and(|run| run.is_rebuild) && !spilled_lineage::is_pack(changed)
@@ -196,80 +196,80 @@ pub(in crate::owner) fn on_changed(books: &mut Books, seq: TaskSeq, changed: Seq
         _ => None,
     };
     let Some(task) =
-        books.tasks.get(seq).filter(is_watching).filter(|task| awaited(task).is_some_and(|it| it != changed))
+        state.tasks.get(seq).filter(is_watching).filter(|task| awaited(task).is_some_and(|it| it != changed))
     else {
-        return books.stirred.push_back(seq);
+        return state.runnable.push_back(seq);
     };
-    let Some(entry) = books.results.get(changed) else { return };
+    let Some(entry) = state.results.get(changed) else { return };
     if matches!(entry.value, Value::Failed(_))
         && let Some(index) = task.inputs().iter().position(|input| input.seq == changed)
     {
-        books.tasks.run(seq).phase = Phase::Waiting { input: index as u32 };
-        books.stirred.push_back(seq);
+        state.tasks.run(seq).phase = Phase::Waiting { input: index as u32 };
+        state.runnable.push_back(seq);
     } else if entry.holds > 0 && !entry.is_available(cx) {
-        books.waiters.add_task(changed, seq);
+        state.waiters.add_task(changed, seq);
     }
 }
 
 /// Priority inheritance: raises the rank of every task that a result waits for, so that they go before whoever is
 /// blocked on it.
-pub(in crate::owner) fn hurry(books: &mut Books, result: ResultId, rank: Rank, services: &mut Services) {
+pub(in crate::owner) fn hurry(state: &mut OwnerState, result: ResultId, rank: Rank, services: &mut Services) {
     let mut awaited = vec![result];
     while let Some(result) = awaited.pop() {
-        if books.results.own(result).is_none() {
+        if state.results.own(result).is_none() {
             services.cx.send(result.owner.node, Message::Hurry { result, rank });
             continue;
         }
-        let Some(seq) = books.results.task_of(result.seq) else { continue };
-        if hurry_task(books, seq, rank, services) {
-            awaited.extend(books.tasks.task(seq).needed());
+        let Some(seq) = state.results.task_of(result.seq) else { continue };
+        if hurry_task(state, seq, rank, services) {
+            awaited.extend(state.tasks.task(seq).needed());
         }
     }
 }
 
 /// Raises the rank of one task, if it has a run. Returns whether that was lower.
 pub(in crate::owner) fn hurry_task(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     rank: Rank,
     services: &mut Services,
 ) -> bool {
-    let task = books.tasks.task(seq);
+    let task = state.tasks.task(seq);
     let Some(run) = task.run.as_mut().filter(|run| run.inherited.raised_to(rank) != run.inherited) else {
         return false;
     };
     run.inherited = run.inherited.raised_to(rank);
     match run.phase {
-        Phase::Ready => enqueue(books, seq, services),
+        Phase::Ready => enqueue(state, seq, services),
         Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
-        Phase::Waiting { .. } if run.turn == Turn::Awaited => books.pacing.raise(rank),
+        Phase::Waiting { .. } if run.turn == Turn::Awaited => state.pacing.raise(rank),
         Phase::Waiting { .. } | Phase::Resting | Phase::Stalled | Phase::Securing { .. } => {}
     }
     true
 }
 
-fn enqueue(books: &mut Books, seq: TaskSeq, services: &mut Services) {
-    let ticket = ticket(books, seq);
-    let task = books.tasks.task(seq);
+fn enqueue(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let ticket = ticket(state, seq);
+    let task = state.tasks.task(seq);
     services.placement.policy.enqueue(ticket, &task.template, task.constraints().cloned());
-    books.tasks.run(seq).phase = Phase::Ready;
-    stalling::on_ready(books, seq);
-    poison::on_ready(books, seq, services.cx.now);
+    state.tasks.run(seq).phase = Phase::Ready;
+    stalling::on_ready(state, seq);
+    poison::on_ready(state, seq, services.cx.now);
 }
 
 /// Queues a second attempt, unless the task may have none. The straggler stays the current attempt, so the backup's
 /// outputs count if they come first, and its failure never does.
 pub(in crate::owner) fn enqueue_backup(
-    books: &mut Books,
+    state: &mut OwnerState,
     straggler: &Watched,
     services: &mut Services,
 ) -> bool {
     let (seq, policy) = (straggler.task.seq, &mut services.placement.policy);
-    let is_current = books.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
+    let is_current = state.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
     // A task that may be bringing nodes down must not have two at a time.
     let is_struck = |run: &Run| run.strikes.as_ref().is_some_and(|strikes| strikes.has_own());
     let may_have_one = |task: &&Task| task.may_race() && !task.run.as_deref().is_some_and(is_struck);
-    let Some(task) = books.tasks.get(seq).filter(may_have_one).filter(|_| is_current) else {
+    let Some(task) = state.tasks.get(seq).filter(may_have_one).filter(|_| is_current) else {
         return false;
     };
     let mut constraints = task.constraints().cloned();
@@ -282,14 +282,14 @@ pub(in crate::owner) fn enqueue_backup(
         is_critical: true,
         length: u8::MAX,
         is_measured: true,
-        ..ticket(books, seq)
+        ..ticket(state, seq)
     };
     policy.enqueue(ticket, &task.template, constraints);
     true
 }
 
-fn ticket(books: &Books, seq: TaskSeq) -> Ticket {
-    let task = books.tasks.get(seq).expect("it has a run");
+fn ticket(state: &OwnerState, seq: TaskSeq) -> Ticket {
+    let task = state.tasks.get(seq).expect("it has a run");
     Ticket {
         rank: task.rank(),
         is_critical: task.run.as_ref().is_some_and(|run| run.urgency.is_critical()),
@@ -298,70 +298,70 @@ fn ticket(books: &Books, seq: TaskSeq) -> Ticket {
         is_backup: false,
         seniority: Reverse(task.seniority(seq)),
         task: Reverse(seq),
-        owner: books.results.owner.process,
+        owner: state.results.owner.process,
     }
 }
 
 /// The owner of a borrowed input has answered.
 pub(in crate::owner) fn on_located(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     input: ResultId,
     answer: Answer,
     services: &mut Services,
 ) {
-    let Some(phase) = books.tasks.phase(seq) else { return };
-    if books.is_suspended() {
+    let Some(phase) = state.tasks.phase(seq) else { return };
+    if state.is_suspended() {
         // It asks again when its driver is back.
-        books.tasks.run(seq).borrowed.remove(&input);
+        state.tasks.run(seq).borrowed.remove(&input);
         return;
     }
     let failure = failure_of(&answer, input, &services.cx);
-    books.tasks.run(seq).borrowed.insert(input, Some(answer));
+    state.tasks.run(seq).borrowed.insert(input, Some(answer));
     let Phase::Waiting { input: awaited } = phase else { return };
     if let Some(failure) = failure {
-        failing::inherit(books, seq, failure, services);
-    } else if books.tasks.task(seq).inputs().get(awaited as usize) == Some(&input) {
-        books.stirred.push_back(seq);
+        failing::inherit(state, seq, failure, services);
+    } else if state.tasks.task(seq).inputs().get(awaited as usize) == Some(&input) {
+        state.runnable.push_back(seq);
     }
 }
 
 /// Sends a ready task to a node.
-pub(in crate::owner) fn place(books: &mut Books, seq: TaskSeq, choice: Choice, services: &mut Services) {
-    if books.tasks.phase(seq) != Some(Phase::Ready) || repeats::is_too_late(books, seq) {
+pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choice, services: &mut Services) {
+    if state.tasks.phase(seq) != Some(Phase::Ready) || repeats::is_too_late(state, seq) {
         return;
     }
     // The ticket may be one from before the task's constraints changed.
-    if choice.constraints.as_ref() != books.tasks.task(seq).constraints()
-        || !matches!(readiness(books, seq, 0, None, services), Readiness::Ready)
+    if choice.constraints.as_ref() != state.tasks.task(seq).constraints()
+        || !matches!(readiness(state, seq, 0, None, services), Readiness::Ready)
     {
-        return restart(books, seq);
+        return restart(state, seq);
     }
-    let Some(Choice { node, footprint, .. }) = reconsider(books, seq, choice, services) else { return };
-    let lane = send(books, seq, node, None, services);
+    let Some(Choice { node, footprint, .. }) = reconsider(state, seq, choice, services) else { return };
+    let lane = send(state, seq, node, None, services);
     if let Some(footprint) = footprint {
         services.placement.attach_footprint(node, lane, footprint);
     }
-    extend_lane(books, seq, services);
-    for sibling in hints::siblings(books, seq) {
-        let task = books.tasks.get(sibling).expect("it is ready");
+    extend_lane(state, seq, services);
+    for sibling in hints::siblings(state, seq) {
+        let task = state.tasks.get(sibling).expect("it is ready");
         let can_go = task.phase() == Some(Phase::Ready)
             && task.constraints().is_none()
             && services.placement.policy.can_overfill(node, &task.template)
-            && matches!(readiness(books, sibling, 0, None, services), Readiness::Ready);
+            && matches!(readiness(state, sibling, 0, None, services), Readiness::Ready);
         if can_go {
-            send(books, sibling, node, None, services);
-            extend_lane(books, sibling, services);
+            send(state, sibling, node, None, services);
+            extend_lane(state, sibling, services);
         }
     }
 }
 
 /// Lets the scheduler weigh the task's data, unless it has already. `None` if the task now waits for one particular node.
-fn reconsider(books: &Books, seq: TaskSeq, choice: Choice, services: &mut Services) -> Option<Choice> {
+fn reconsider(state: &OwnerState, seq: TaskSeq, choice: Choice, services: &mut Services) -> Option<Choice> {
     if choice.footprint.is_some() {
         return Some(choice);
     }
-    let (task, policy) = (books.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
+    let (task, policy) = (state.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
     let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
     let should_move = task.run.as_deref().is_some_and(should_move);
     if task.template.home == Some(choice.node) && !should_move {
@@ -370,23 +370,23 @@ fn reconsider(books: &Books, seq: TaskSeq, choice: Choice, services: &mut Servic
     if task.template.spread || should_move {
         return Some(policy.take_turn(choice, &task.template));
     }
-    let mut parts = hints::footprint(books, seq, policy.large_output_bytes(&task.template));
-    policy.place_near(choice, || ticket(books, seq), &task.template, &mut parts, services.cx.now)
+    let mut parts = hints::footprint(state, seq, policy.large_output_bytes(&task.template));
+    policy.place_near(choice, || ticket(state, seq), &task.template, &mut parts, services.cx.now)
 }
 
 /// Sends a backup attempt to a node, if it is still wanted.
 pub(in crate::owner) fn place_backup(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     Choice { node, .. }: Choice,
     services: &mut Services,
 ) {
-    let Some(current @ Phase::Placed(_, straggler)) = books.tasks.phase(seq) else { return };
+    let Some(current @ Phase::Placed(_, straggler)) = state.tasks.phase(seq) else { return };
     let backup = services.placement.policy.watched(straggler).map(|it| it.backup);
     let Some(Backup::Started { at, sent: None }) = backup else { return };
-    let backup = if matches!(readiness(books, seq, 0, None, services), Readiness::Ready) {
-        let id = send(books, seq, node, None, services);
-        let run = books.tasks.run(seq);
+    let backup = if matches!(readiness(state, seq, 0, None, services), Readiness::Ready) {
+        let id = send(state, seq, node, None, services);
+        let run = state.tasks.run(seq);
         (run.phase, run.backup) = (current, Some(id));
         Backup::Started { at, sent: Some((node, id)) }
     } else {
@@ -396,12 +396,12 @@ pub(in crate::owner) fn place_backup(
 }
 
 /// Sends after a placed task as much of its chain as can follow.
-pub(in crate::owner) fn extend_lane(books: &mut Books, mut leader: TaskSeq, services: &mut Services) {
-    while let Some(task) = books.tasks.get(leader) {
-        let waiting = task.outputs(leader).flat_map(|output| books.waiters.tasks(output));
+pub(in crate::owner) fn extend_lane(state: &mut OwnerState, mut leader: TaskSeq, services: &mut Services) {
+    while let Some(task) = state.tasks.get(leader) {
+        let waiting = task.outputs(leader).flat_map(|output| state.waiters.tasks(output));
         let candidates: SmallVec<[TaskSeq; FOLLOWER_CANDIDATES]> =
             waiting.take(FOLLOWER_CANDIDATES).copied().collect();
-        match candidates.into_iter().find(|&candidate| follow(books, leader, candidate, services)) {
+        match candidates.into_iter().find(|&candidate| follow(state, leader, candidate, services)) {
             Some(follower) => leader = follower,
             None => return,
         }
@@ -409,45 +409,45 @@ pub(in crate::owner) fn extend_lane(books: &mut Books, mut leader: TaskSeq, serv
 }
 
 /// Sends a waiting task to follow the leader's attempt, if that will give it all that it lacks.
-fn follow(books: &mut Books, leader: TaskSeq, seq: TaskSeq, services: &mut Services) -> bool {
-    let (Some(ahead), Some(task)) = (books.tasks.get(leader), books.tasks.get(seq)) else { return false };
+fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut Services) -> bool {
+    let (Some(ahead), Some(task)) = (state.tasks.get(leader), state.tasks.get(seq)) else { return false };
     let (Some(Phase::Placed(node, attempt)), Some(Phase::Waiting { input })) = (ahead.phase(), task.phase())
     else {
         return false;
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them, and may be given up.
-    let can_follow = !books.is_suspended()
+    let can_follow = !state.is_suspended()
         && services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
-        && !repeats::is_too_late(books, seq)
+        && !repeats::is_too_late(state, seq)
         // A rebuild may differ and be refused, and a follower would have acted on that value by then.
         && ahead.run.as_ref().is_some_and(|run| !run.is_rebuild)
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
         // Nor are they while another attempt is out, so a follower's outcome would be given up.
         && (ahead.is_racing() || ahead.run.as_ref().is_some_and(|run| run.attempts.len() == 1))
-        && matches!(readiness(books, seq, input as usize, Some(leader), services), Readiness::Ready)
-        && matches!(readiness(books, seq, 0, Some(leader), services), Readiness::Ready)
-        && matches!(readiness_of_nested_reads(books, seq, input as usize, &services.cx), Readiness::Ready)
-        && pacing::may_follow(books, seq, services);
+        && matches!(readiness(state, seq, input as usize, Some(leader), services), Readiness::Ready)
+        && matches!(readiness(state, seq, 0, Some(leader), services), Readiness::Ready)
+        && matches!(readiness_of_nested_reads(state, seq, input as usize, &services.cx), Readiness::Ready)
+        && pacing::may_follow(state, seq, services);
     if can_follow {
-        let follower = send(books, seq, node, Some((leader, attempt)), services);
-        books.followers.on_sent(node, attempt, follower, seq);
+        let follower = send(state, seq, node, Some((leader, attempt)), services);
+        state.followers.on_sent(node, attempt, follower, seq);
     }
     can_follow
 }
 
 /// Looks at a task's inputs from the `from`th, taking the outputs of `leader` for granted.
 fn readiness(
-    books: &Books,
+    state: &OwnerState,
     seq: TaskSeq,
     from: usize,
     leader: Option<TaskSeq>,
     services: &Services,
 ) -> Readiness {
-    let task = books.tasks.get(seq).expect("it has a run");
+    let task = state.tasks.get(seq).expect("it has a run");
     for (index, &input) in task.inputs().iter().enumerate().skip(from) {
-        let failure = match books.results.own(input) {
+        let failure = match state.results.own(input) {
             Some(entry) if entry.is_available(&services.cx) => match &entry.value {
                 Value::Failed(failure) => Some(failure.clone()),
                 _ if spilled_lineage::is_pack(input.seq) => return Readiness::Missing { input: index },
@@ -455,7 +455,7 @@ fn readiness(
             },
             // Its task has stalled.
             Some(Entry { value: Value::Failed(failure), .. }) => Some(failure.clone()),
-            Some(_) if leader.is_some() && books.results.task_of(input.seq) == leader => None,
+            Some(_) if leader.is_some() && state.results.task_of(input.seq) == leader => None,
             Some(_) => return Readiness::Missing { input: index },
             None => match task.run.as_ref().and_then(|run| run.borrowed.get(&input)?.as_ref()) {
                 // The answer may be old, and the handles inside a dead owner's value may have been freed.
@@ -473,10 +473,10 @@ fn readiness(
 
 /// Looks at what a rebuild will read through carried handles, from the `from`th of all that it needs. One that has failed
 /// counts as ready, since the task may have its own answer to that.
-fn readiness_of_nested_reads(books: &Books, seq: TaskSeq, from: usize, cx: &Context) -> Readiness {
-    let task = books.tasks.get(seq).expect("it has a run");
+fn readiness_of_nested_reads(state: &OwnerState, seq: TaskSeq, from: usize, cx: &Context) -> Readiness {
+    let task = state.tasks.get(seq).expect("it has a run");
     let mut reads = task.needed().iter().enumerate().skip(from.max(task.inputs().len()));
-    let lost = reads.find(|(_, read)| books.results.own(**read).is_some_and(|entry| !entry.is_available(cx)));
+    let lost = reads.find(|(_, read)| state.results.own(**read).is_some_and(|entry| !entry.is_available(cx)));
     lost.map_or(Readiness::Ready, |(input, _)| Readiness::Missing { input })
 }
 
@@ -494,47 +494,47 @@ fn loss_of(input: ResultId, cx: &Context) -> Arc<Failure> {
     Arc::new(Failure { is_provisional, ..Failure::of(input, Cause::OwnerLost) })
 }
 
-fn ask_for(books: &mut Books, seq: TaskSeq, index: usize, services: &mut Services) {
-    let input = books.tasks.task(seq).needed()[index];
-    if books.tasks.run(seq).is_rebuild {
-        demand_in_turn(books, input.seq, services);
-    } else if books.results.own(input).is_some() {
-        demand(books, input.seq, services);
+fn ask_for(state: &mut OwnerState, seq: TaskSeq, index: usize, services: &mut Services) {
+    let input = state.tasks.task(seq).needed()[index];
+    if state.tasks.run(seq).is_rebuild {
+        demand_in_turn(state, input.seq, services);
+    } else if state.results.own(input).is_some() {
+        demand(state, input.seq, services);
     } else {
-        books.tasks.run(seq).borrowed.entry(input).or_insert_with(|| {
-            let asker = Asker::Task { owner: books.results.owner.process, task: seq };
+        state.tasks.run(seq).borrowed.entry(input).or_insert_with(|| {
+            let asker = Asker::Task { owner: state.results.owner.process, task: seq };
             services.locator.ask(input, Need::Value, asker, &mut services.cx);
             None
         });
     }
     // The input may have been lost after this task was hurried, and its rebuild is as urgent.
-    let inherited = books.tasks.run(seq).inherited;
+    let inherited = state.tasks.run(seq).inherited;
     if inherited != Rank::default() {
-        hurry(books, input, inherited, services);
+        hurry(state, input, inherited, services);
     }
 }
 
 fn send(
-    books: &mut Books,
+    state: &mut OwnerState,
     seq: TaskSeq,
     node: NodeId,
     leader: Option<(TaskSeq, AttemptId)>,
     services: &mut Services,
 ) -> AttemptId {
     let id = services.placement.new_attempt();
-    books.tasks.cover(seq, &mut books.results, services);
-    books.attempts_outstanding += 1;
-    let run = books.tasks.run(seq);
+    state.tasks.cover(seq, &mut state.results, services);
+    state.attempts_outstanding += 1;
+    let run = state.tasks.run(seq);
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     run.was_sent = true;
-    let task = books.tasks.get(seq).expect("it has a run");
-    let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(books, leader, task));
+    let task = state.tasks.get(seq).expect("it has a run");
+    let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(state, leader, task));
     let inputs = task.inputs().iter().map(|&input| {
-        let answer = match books.results.own(input) {
+        let answer = match state.results.own(input) {
             Some(&Entry { retains, .. }) => {
-                let mut answer = books.results.answer(input.seq, Need::Value, &mut services.cx);
+                let mut answer = state.results.answer(input.seq, Need::Value, &mut services.cx);
                 if let Some(Answer::Stored(location)) = &mut answer {
                     services.hubs.route(location, retains as usize, node, |hub| {
                         services.placement.policy.is_well(hub)
@@ -554,7 +554,7 @@ fn send(
     let attempt = Attempt {
         inputs: inputs.collect(),
         id,
-        task: books.results.owner.task(seq),
+        task: state.results.owner.task(seq),
         template: task.template.id,
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
@@ -565,7 +565,7 @@ fn send(
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
-    announce_names(books, task, node, services);
+    announce_names(state, task, node, services);
     services.placement.send(node, attempt, &task.template, &mut services.cx);
     if let Some(constraints) = task.constraints() {
         services.placement.constrain(node, id, Some(constraints.clone()));
@@ -574,22 +574,22 @@ fn send(
 }
 
 /// The runner may reach a name's owner though this node cannot, and its worker must not be killed for a stale name.
-fn announce_names(books: &Books, task: &Task, runner: NodeId, services: &mut Services) {
+fn announce_names(state: &OwnerState, task: &Task, runner: NodeId, services: &mut Services) {
     let unconfirmed = services.borrows.unconfirmed();
     for &handle in task.handles().iter().take_while(|_| !unconfirmed.is_empty()) {
-        let inside = books.results.own(handle).map(|_| books.results.borrowed_within(handle.seq));
+        let inside = state.results.own(handle).map(|_| state.results.borrowed_within(handle.seq));
         for name in inside.into_iter().flatten().chain([handle]).filter(|it| unconfirmed.contains(it)) {
             services.cx.send(runner, Message::Unconfirmed(name));
         }
     }
 }
 
-fn is_sole_reader(books: &Books, leader: TaskSeq, follower: &Task) -> bool {
+fn is_sole_reader(state: &OwnerState, leader: TaskSeq, follower: &Task) -> bool {
     let mut inputs = SmallVec::<[_; 4]>::from_slice(follower.inputs());
     inputs.sort_unstable();
-    let mut outputs = books.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
+    let mut outputs = state.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
     outputs.all(|output| {
-        let is_read = inputs.binary_search(&books.results.owner.result(output)).is_ok();
-        books.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
+        let is_read = inputs.binary_search(&state.results.owner.result(output)).is_ok();
+        state.results.get(output).is_none_or(|entry| entry.holds == u32::from(is_read))
     })
 }

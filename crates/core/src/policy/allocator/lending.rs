@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::submitters::{Submitter, Submitters};
-use super::{Advice, RunnerState};
+use super::{Advice, RunnerUsage};
 use crate::{ClaimId, JobId, Map, NodeId, Time};
 
 /// A submitter is offered as many idle nodes at a time as it has been allocated, or this many if that is more.
@@ -24,7 +24,7 @@ struct Borrower<'a> {
 }
 
 pub(super) fn lend_idle_nodes(
-    runners: &mut Map<NodeId, RunnerState>,
+    runners: &mut Map<NodeId, RunnerUsage>,
     claims: &mut BTreeMap<ClaimId, Submitters>,
     excluded: &BTreeSet<(JobId, NodeId)>,
     now: Time,
@@ -54,10 +54,10 @@ pub(super) fn lend_idle_nodes(
 fn next_borrower<'a>(
     waiting: &mut VecDeque<Borrower<'a>>,
     node: NodeId,
-    runner: &mut RunnerState,
+    runner: &mut RunnerUsage,
     excluded: &BTreeSet<(JobId, NodeId)>,
 ) -> Option<Borrower<'a>> {
-    let first = |runner: &RunnerState| {
+    let first = |runner: &RunnerUsage| {
         waiting.iter().position(|it| {
             it.could_use(node, runner)
                 && !excluded.contains(&(it.claim.job, node))
@@ -76,7 +76,7 @@ impl Borrower<'_> {
         self.submitter.told.as_ref().map_or(0, BTreeMap::len)
     }
 
-    fn could_use(&self, node: NodeId, runner: &RunnerState) -> bool {
+    fn could_use(&self, node: NodeId, runner: &RunnerUsage) -> bool {
         let is_known = self.submitter.told.as_ref().is_some_and(|told| told.contains_key(&node));
         let could_start = self.submitter.waiting.as_ref().is_some_and(|needs| {
             needs.cpu <= runner.idle_cpu && runner.profile.resources.has_named(needs, &runner.in_use)
@@ -93,12 +93,12 @@ mod tests {
     use crate::fixtures::at_ms;
     use crate::{DemandReport, NodePool, Profile, Resources, UNIT};
 
-    fn idle_runner() -> RunnerState {
+    fn idle_runner() -> RunnerUsage {
         let (hostname, pid, program, started, has_driver, platform, store_bytes) = Default::default();
         let resources = Resources::cpus(1);
         let profile =
             Profile { resources, hostname, pid, program, started, has_driver, platform, store_bytes };
-        RunnerState::new(Arc::new(profile))
+        RunnerUsage::new(Arc::new(profile))
     }
 
     fn waiting_claim(driver: NodeId) -> (ClaimId, Submitters) {

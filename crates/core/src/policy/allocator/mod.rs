@@ -37,7 +37,7 @@ const LEND_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Allocator {
-    runners: Map<NodeId, RunnerState>,
+    runners: Map<NodeId, RunnerUsage>,
     claims: BTreeMap<ClaimId, Submitters>,
     /// Only those that have a claim.
     pools: BTreeMap<NodePool, Partition>,
@@ -55,7 +55,7 @@ pub(crate) struct Allocator {
 }
 
 #[derive(Clone, Debug)]
-struct RunnerState {
+struct RunnerUsage {
     profile: Arc<Profile>,
     /// As of its last heartbeat.
     idle_cpu: u64,
@@ -66,7 +66,7 @@ struct RunnerState {
     told_weights: Vec<(JobId, u64)>,
 }
 
-impl RunnerState {
+impl RunnerUsage {
     fn new(profile: Arc<Profile>) -> Self {
         let (in_use, idle_beats, offered_to, told_weights) = Default::default();
         Self { idle_cpu: profile.resources.cpu, profile, in_use, idle_beats, offered_to, told_weights }
@@ -83,7 +83,7 @@ impl Allocator {
         for (_, partition) in self.pools.iter_mut().filter(|(pool, _)| pool.includes(offer)) {
             partition.add_node(node, capacity(offer));
         }
-        self.runners.insert(node, RunnerState::new(profile.clone()));
+        self.runners.insert(node, RunnerUsage::new(profile.clone()));
         self.is_stale = true;
     }
 
@@ -279,7 +279,7 @@ impl Allocator {
     }
 }
 
-fn new_partition(pool: &NodePool, runners: &Map<NodeId, RunnerState>) -> Partition {
+fn new_partition(pool: &NodePool, runners: &Map<NodeId, RunnerUsage>) -> Partition {
     let mut partition = Partition::default();
     let offers = runners.iter().map(|(&node, runner)| (node, &runner.profile.resources));
     offers

@@ -29,7 +29,7 @@ use super::platforms::Platforms;
 use super::ready::{QueueId, Ready, Ticket};
 use super::recalls::{RecallPlan, Recalls};
 use super::roll_call::RollCall;
-use super::runner_state::{Request, Seat};
+use super::runner_state::{Request, RunnerState};
 use super::stragglers::Stragglers;
 use crate::membership::Suspicion;
 use crate::timing::{PING_AFTER, TICK};
@@ -182,7 +182,7 @@ impl Scheduler {
 
     /// Whether the node has been found at fault for the job's failures, and has not recovered.
     pub fn fails_tasks(&self, node: NodeId, job: JobId) -> bool {
-        self.fleet.seat(node).is_some_and(|seat| seat.health.doubts(Reason::FailsTasks(job)))
+        self.fleet.runner(node).is_some_and(|runner| runner.health.doubts(Reason::FailsTasks(job)))
     }
 
     /// The most of the job's tasks that have failed in a row on any of these nodes, unless they are failing everywhere.
@@ -204,7 +204,7 @@ impl Scheduler {
 
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, is_suspect: bool) {
         self.fleet.add(node, profile, is_suspect);
-        self.fleet.update(node, |seat| seat.platform = self.platforms.add(node, profile));
+        self.fleet.update(node, |runner| runner.platform = self.platforms.add(node, profile));
         self.ready.unpark(&profile.resources);
     }
 
@@ -224,7 +224,7 @@ impl Scheduler {
 
     /// A node is leaving the fleet, and may only be restarting.
     pub fn expect_back(&mut self, node: NodeId, profile: &Arc<Profile>, now: Time) {
-        let health = self.fleet.seat(node).map(|seat| seat.health.clone());
+        let health = self.fleet.runner(node).map(|runner| runner.health.clone());
         self.absentees.add(node, profile, health.unwrap_or_default(), now);
     }
 
@@ -248,7 +248,7 @@ impl Scheduler {
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load) {
-        self.fleet.update(node, |seat| seat.on_load(reported));
+        self.fleet.update(node, |runner| runner.on_load(reported));
         if self.fleet.is_contended(node) {
             self.fleet.return_borrowed(node);
         }
@@ -260,7 +260,7 @@ impl Scheduler {
         let is_alone = suspicion.suspects().nth(self.fleet.most_laggards()).is_none();
         // A connection that is reset raises suspicion at once, and is usually made again in a moment.
         let is_silent = suspicion.silence(node, now) >= PING_AFTER;
-        self.fleet.update(node, |seat| seat.is_suspect = true);
+        self.fleet.update(node, |runner| runner.is_suspect = true);
         self.fleet.observe(node, Reason::Suspected, now);
         if is_alone && is_silent {
             if self.fleet.has(node, Reason::FellSilent) {
@@ -280,7 +280,7 @@ impl Scheduler {
     }
 
     pub fn on_cleared(&mut self, node: NodeId) {
-        self.fleet.update(node, |seat| seat.is_suspect = false);
+        self.fleet.update(node, |runner| runner.is_suspect = false);
     }
 
     /// For a task that has failed through a node's fault.
@@ -297,12 +297,12 @@ impl Scheduler {
     }
 
     fn prospect_of(&self, template: &Template, constraints: &Constraints) -> Prospect {
-        let is_sound = |seat: &Seat| {
-            !seat.health.has_failed(template.job.id)
-                && seat.profile.store_bytes >= constraints.store_bytes
-                && !constraints.rules_out(seat)
+        let is_sound = |runner: &RunnerState| {
+            !runner.health.has_failed(template.job.id)
+                && runner.profile.store_bytes >= constraints.store_bytes
+                && !constraints.rules_out(runner)
         };
-        if self.fleet.can_run(&template.needs, |seat| is_sound(seat) && !seat.is_suspect) {
+        if self.fleet.can_run(&template.needs, |runner| is_sound(runner) && !runner.is_suspect) {
             Prospect::Live
         } else if self.fleet.can_run(&template.needs, is_sound) {
             Prospect::Suspect
@@ -323,14 +323,15 @@ impl Scheduler {
     ) -> Prospect {
         let is_untried =
             |node, profile: &Profile| !was_tried(node) && profile.store_bytes >= constraints.store_bytes;
-        let will_do = |seat: &Seat| is_untried(seat.node, &seat.profile) && !constraints.rules_out(seat);
+        let will_do =
+            |runner: &RunnerState| is_untried(runner.node, &runner.profile) && !constraints.rules_out(runner);
         let is_awaited = |(node, profile): (NodeId, &Profile)| {
             is_untried(node, profile)
                 && profile.resources.can_run(&template.needs)
                 && !profile.has_driver
                 && !self.fleet.profiles().any(|live| live.may_succeed(profile))
         };
-        if self.fleet.can_run(&template.needs, |seat| will_do(seat) && !seat.is_suspect) {
+        if self.fleet.can_run(&template.needs, |runner| will_do(runner) && !runner.is_suspect) {
             Prospect::Live
         } else if self.fleet.can_run(&template.needs, will_do) {
             Prospect::Suspect
@@ -343,8 +344,10 @@ impl Scheduler {
 
     /// Whether the node is silent, and one that answers may be its machine's next process.
     pub fn seems_restarted(&self, node: NodeId) -> bool {
-        self.fleet.seat(node).filter(|seat| seat.is_suspect).is_some_and(|silent| {
-            self.fleet.seats().any(|seat| !seat.is_suspect && seat.profile.may_succeed(&silent.profile))
+        self.fleet.runner(node).filter(|runner| runner.is_suspect).is_some_and(|silent| {
+            self.fleet
+                .runners()
+                .any(|runner| !runner.is_suspect && runner.profile.may_succeed(&silent.profile))
         })
     }
 
@@ -380,8 +383,9 @@ impl Scheduler {
 
     /// What the head should know. A job that has excluded every node uses them all the same, so it reports none.
     pub fn exclusions(&self, now: Time) -> Vec<(Exclusion, Duration)> {
-        let has_other = |job| self.fleet.can_run(&Resources::default(), |seat| !seat.health.has_failed(job));
-        let all = self.fleet.with_findings().flat_map(|seat| seat.health.exclusions(now));
+        let has_other =
+            |job| self.fleet.can_run(&Resources::default(), |runner| !runner.health.has_failed(job));
+        let all = self.fleet.with_findings().flat_map(|runner| runner.health.exclusions(now));
         all.filter(|(it, _)| has_other(it.job))
             .take(EXCLUSIONS_REPORTED)
             .map(|(it, left)| (it.clone(), left))
@@ -393,8 +397,8 @@ impl Scheduler {
         let placeable = self.ready.queues().filter(|(_, queue)| self.best(queue).is_some());
         let here =
             placeable.map(|(_, queue)| queue.first().template.needs.cpu.saturating_mul(queue.len() as u64));
-        let seats = outstanding.keys().filter_map(|&node| self.fleet.seat(node));
-        let there = seats.filter(|seat| seat.is_usable()).map(Seat::excess);
+        let runners = outstanding.keys().filter_map(|&node| self.fleet.runner(node));
+        let there = runners.filter(|runner| runner.is_usable()).map(RunnerState::excess);
         let classes = self.locality.queues.classes().map(|(_, class)| class);
         let for_one_node = classes.map(|it| it.any_task().template.needs.cpu.saturating_mul(it.len() as u64));
         let waiting = here.chain(for_one_node).chain(there).fold(0, u64::saturating_add);
@@ -415,18 +419,19 @@ impl Scheduler {
 
     /// Whether the node is staying, and nothing is known against it.
     pub fn is_well(&self, node: NodeId) -> bool {
-        self.fleet.seat(node).is_some_and(Seat::is_well)
+        self.fleet.runner(node).is_some_and(RunnerState::is_well)
     }
 
     /// Whether the node runs tasks, and is neither dead nor draining.
     pub fn is_runner(&self, node: NodeId) -> bool {
-        self.fleet.seat(node).is_some()
+        self.fleet.runner(node).is_some()
     }
 
     /// How many of the live nodes could run such a task, and how many of those are no suspects.
     pub fn runners_that_fit(&self, needs: &Resources) -> (usize, usize) {
-        let fitting = self.fleet.seats().filter(|seat| seat.profile.resources.can_run(needs));
-        fitting.fold((0, 0), |(all, answering), seat| (all + 1, answering + usize::from(!seat.is_suspect)))
+        let fitting = self.fleet.runners().filter(|runner| runner.profile.resources.can_run(needs));
+        fitting
+            .fold((0, 0), |(all, answering), runner| (all + 1, answering + usize::from(!runner.is_suspect)))
     }
 
     pub fn runners(&self) -> usize {
@@ -436,11 +441,11 @@ impl Scheduler {
     /// A task that needs a rare resource may go to any node.
     pub fn is_in_scope(&self, job: JobId, needs: &Resources, node: NodeId) -> bool {
         let Some((pool, _)) = self.fleet.pools().classify(needs) else { return true };
-        self.fleet.seat(node).is_some_and(|seat| seat.claims.contains(&ClaimId { job, pool }))
+        self.fleet.runner(node).is_some_and(|runner| runner.claims.contains(&ClaimId { job, pool }))
     }
 
     pub fn is_avoiding(&self, node: NodeId) -> bool {
-        self.is_shunned(node) || self.fleet.seat(node).is_some_and(Seat::is_lagging)
+        self.is_shunned(node) || self.fleet.runner(node).is_some_and(RunnerState::is_lagging)
     }
 
     pub fn shunned(&self) -> impl Iterator<Item = NodeId> {
@@ -457,19 +462,19 @@ impl Scheduler {
 
     /// Whether there is a better node for the task than this one. Any that answers is better than one that is long silent.
     pub fn can_move_from(&self, node: NodeId, template: &Template) -> bool {
-        let is_long_silent = self.fleet.seat(node).is_some_and(Seat::is_long_silent);
+        let is_long_silent = self.fleet.runner(node).is_some_and(RunnerState::is_long_silent);
         (self.has_well_node_for(template) && template.home != Some(node))
-            || (is_long_silent && self.fleet.can_run(&template.needs, |seat| !seat.is_suspect))
+            || (is_long_silent && self.fleet.can_run(&template.needs, |runner| !runner.is_suspect))
     }
 
     /// The task's [home](Template::home), unless that has left, has long been silent, or is to be avoided after a failure.
-    fn home_of(&self, template: &Template, constraints: &Constraints) -> Option<&Seat> {
-        let seat = self.fleet.seat(template.home?)?;
-        (constraints == Constraints::NONE && !seat.is_long_silent()).then_some(seat)
+    fn home_of(&self, template: &Template, constraints: &Constraints) -> Option<&RunnerState> {
+        let runner = self.fleet.runner(template.home?)?;
+        (constraints == Constraints::NONE && !runner.is_long_silent()).then_some(runner)
     }
 
     pub fn has_well_node_for(&self, template: &Template) -> bool {
-        self.fleet.can_run(&template.needs, |seat| seat.is_well_for(template.job.id))
+        self.fleet.can_run(&template.needs, |runner| runner.is_well_for(template.job.id))
     }
 
     /// How long such a task would take, if a node that is well could run it.
@@ -500,7 +505,8 @@ impl Scheduler {
     }
 
     pub fn watch(&mut self, attempt: Watched) {
-        let slowest_start = self.fleet.seat(attempt.node).map_or(Duration::ZERO, |seat| seat.slowest_start);
+        let slowest_start =
+            self.fleet.runner(attempt.node).map_or(Duration::ZERO, |runner| runner.slowest_start);
         self.stragglers.backups.watch(Watched { slowest_start, ..attempt });
     }
 
@@ -516,8 +522,9 @@ impl Scheduler {
     /// The nodes on which every attempt should be watched from its start. One that has blocked attempts is left out,
     /// since only it knows which those are.
     pub fn lagging_nodes(&self) -> impl Iterator<Item = NodeId> {
-        let lagging = self.fleet.with_findings().filter(|seat| seat.is_lagging() && seat.load.blocked == 0);
-        lagging.map(|seat| seat.node)
+        let lagging =
+            self.fleet.with_findings().filter(|runner| runner.is_lagging() && runner.load.blocked == 0);
+        lagging.map(|runner| runner.node)
     }
 
     pub fn plan_backups(&mut self, outstanding: &Outstanding, now: Time) -> BackupPlan {
@@ -537,7 +544,8 @@ impl Scheduler {
     pub fn should_back_up_elsewhere(&self, straggler: &Watched, template: &Template) -> bool {
         let claim = self.claim_of(template);
         let request = Request::unqueued(&claim, &template.needs);
-        let has_free_cpu = self.fleet.seat(straggler.node).is_some_and(|seat| seat.has_cpu_for(request));
+        let has_free_cpu =
+            self.fleet.runner(straggler.node).is_some_and(|runner| runner.has_cpu_for(request));
         let may_be_free_elsewhere =
             || self.fleet.has_free_cpu_for(request, straggler.node) || self.fleet.may_have_free_cpu_outside();
         !has_free_cpu
@@ -554,7 +562,8 @@ impl Scheduler {
 
     /// Whether enough such tasks have returned to show what is usual, and a sound node besides these could run one.
     pub fn can_replace(&self, template: &Template, stalled_on: &BTreeSet<NodeId>) -> bool {
-        let is_sound = |seat: &Seat| seat.is_well_for(template.job.id) && !stalled_on.contains(&seat.node);
+        let is_sound =
+            |runner: &RunnerState| runner.is_well_for(template.job.id) && !stalled_on.contains(&runner.node);
         self.stragglers.times.get(template.function).is_some_and(|times| times.is_known())
             && self.fleet.can_run(&template.needs, is_sound)
     }
@@ -575,8 +584,8 @@ impl Scheduler {
     }
 
     fn has_live_platform(&self, template: &Template, constraints: &Constraints) -> bool {
-        self.fleet.can_run(&template.needs, |seat| {
-            !constraints.rules_out(seat) && seat.profile.store_bytes >= constraints.store_bytes
+        self.fleet.can_run(&template.needs, |runner| {
+            !constraints.rules_out(runner) && runner.profile.store_bytes >= constraints.store_bytes
         })
     }
 
@@ -586,9 +595,9 @@ impl Scheduler {
             |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
         if let Some(kind) = constraints.platform.filter(|_| constraints.insists_on_platform) {
             return self.platforms.restarting(kind).any(fits)
-                && !self
-                    .fleet
-                    .can_run(&template.needs, |seat| seat.platform == Some(kind) && fits(&seat.profile));
+                && !self.fleet.can_run(&template.needs, |runner| {
+                    runner.platform == Some(kind) && fits(&runner.profile)
+                });
         }
         !constraints.ruled_out.is_empty()
             && !self.has_live_platform(template, constraints)
@@ -715,7 +724,7 @@ impl Scheduler {
         let firsts = self.ready.queues().map(|(_, queue)| queue.first());
         let sizes = firsts.map(|task| (&task.template, task.constraints().store_bytes));
         let stuck = sizes.filter(|&(template, size)| {
-            let is_large = |seat: &Seat| seat.profile.store_bytes >= size;
+            let is_large = |runner: &RunnerState| runner.profile.store_bytes >= size;
             size > 0 && self.has_store_for(template, size) && !self.fleet.can_run(&template.needs, is_large)
         });
         let mut stuck: Vec<_> = stuck.map(|(template, size)| (template.clone(), size)).collect();

@@ -156,7 +156,7 @@ impl Scheduler {
         !template.spread
             && template.home.is_none()
             && waiting > 2 * self.fleet.allocated_cpus()
-            && self.fleet.seat(node).is_some_and(|seat| seat.takes(doubled))
+            && self.fleet.runner(node).is_some_and(|runner| runner.takes(doubled))
     }
 
     /// How large such a task's output is likely to be, if that is worth keeping beside the values that it is read with.
@@ -198,10 +198,10 @@ impl Scheduler {
     fn has_room_for(&self, node: NodeId, ReadyTask { template, .. }: &ReadyTask) -> bool {
         let claim = self.claim_of(template);
         let request = self.request(template, &claim);
-        self.fleet.seat(node).is_some_and(|seat| {
-            seat.claims.contains(&claim)
-                && seat.takes_large(request)
-                && (seat.has_cpu_for(request) || self.fleet.with_free_cpu(request).next().is_none())
+        self.fleet.runner(node).is_some_and(|runner| {
+            runner.claims.contains(&claim)
+                && runner.takes_large(request)
+                && (runner.has_cpu_for(request) || self.fleet.with_free_cpu(request).next().is_none())
         })
     }
 
@@ -226,8 +226,8 @@ impl Scheduler {
             let kind = kind_of(template, &claim, None, &self.failures, times);
             !self
                 .fleet
-                .seat(*node)
-                .is_some_and(|seat| locality::can_be_waited_for(seat, kind, queue.len(), now))
+                .runner(*node)
+                .is_some_and(|runner| locality::can_be_waited_for(runner, kind, queue.len(), now))
         });
         for (id, node) in hopeless.map(|(id, node, _)| (id, node)).collect::<Vec<_>>() {
             for task in self.locality.queues.take_all(id, node) {
@@ -248,7 +248,7 @@ impl Scheduler {
         let claim = self.claim_of(template);
         let request =
             Request { constraints, store_bytes: constraints.store_bytes, ..self.request(template, &claim) };
-        self.fleet.seat(node).is_some_and(|seat| seat.fits(request) && seat.suits(request))
+        self.fleet.runner(node).is_some_and(|runner| runner.fits(request) && runner.suits(request))
     }
 
     fn turn_of(&self, id: QueueId, only: Option<NodeId>, first: &ReadyTask) -> OpenQueue {
@@ -269,7 +269,10 @@ impl Scheduler {
         // A task with no retries would fail for good on an excluded node. A rebuild has retries of its own.
         let is_at_risk = template.max_retries == Some(0)
             && !ticket.rank.rebuild
-            && self.fleet.with_findings().any(|seat| seat.health.doubts(Reason::FailsTasks(template.job.id)));
+            && self
+                .fleet
+                .with_findings()
+                .any(|runner| runner.health.doubts(Reason::FailsTasks(template.job.id)));
         if (self.absentees.is_pausing() || is_at_risk) && is_waiting() {
             return None;
         }
@@ -287,7 +290,8 @@ impl Scheduler {
             ..self.request(template, &claim)
         };
         let best = self.fleet.best(request);
-        let would_wait = || best.and_then(|it| self.fleet.seat(it)).is_none_or(|it| !it.has_cpu_for(request));
+        let would_wait =
+            || best.and_then(|it| self.fleet.runner(it)).is_none_or(|it| !it.has_cpu_for(request));
         let best = self.fleet.for_trial(template, request).filter(|_| would_wait()).or(best);
         // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
         best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))

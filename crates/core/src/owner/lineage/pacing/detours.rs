@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Place, Turn, is_held_back, recipe, start_of};
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Tasks};
 use crate::timing::HICCUP;
 use crate::{Map, Set, TaskSeq, Time};
@@ -37,8 +37,8 @@ impl Detours {
     }
 }
 
-pub(super) fn review(books: &mut Books, now: Time) {
-    let Books { pacing, tasks, .. } = books;
+pub(super) fn review(state: &mut OwnerState, now: Time) {
+    let OwnerState { pacing, tasks, .. } = state;
     if pacing.len() == 0 || now < pacing.detours.review_at {
         return;
     }
@@ -50,19 +50,19 @@ pub(super) fn review(books: &mut Books, now: Time) {
         detours.stuck.extend(head.filter(|head| !detours.stuck.contains(head)));
     }
     detours.stuck.retain(|&place| !is_on_a_node(tasks, place) || Some(place) == may_be_running);
-    bring_back(books);
-    if !books.pacing.detours.stuck.is_empty() {
-        set_aside(books);
+    bring_back(state);
+    if !state.pacing.detours.stuck.is_empty() {
+        set_aside(state);
     }
 }
 
 /// Ends a detour round a head that is running, and returns whether there was one.
-pub(super) fn give_up(books: &mut Books) -> bool {
-    let detours = &mut books.pacing.detours;
-    let was_optional = detours.stuck.extract_if(.., |place| is_on_a_node(&books.tasks, *place)).count() > 0;
+pub(super) fn give_up(state: &mut OwnerState) -> bool {
+    let detours = &mut state.pacing.detours;
+    let was_optional = detours.stuck.extract_if(.., |place| is_on_a_node(&state.tasks, *place)).count() > 0;
     if was_optional {
         detours.review_at = Time::default();
-        bring_back(books);
+        bring_back(state);
     }
     was_optional
 }
@@ -71,37 +71,37 @@ fn is_on_a_node(tasks: &Tasks, place: Place) -> bool {
     matches!(tasks.phase(place.task), Some(Phase::Placed(..) | Phase::Securing { .. }))
 }
 
-fn bring_back(books: &mut Books) {
-    for place in std::mem::take(&mut books.pacing.detours.aside) {
-        books.pacing.line.insert(place);
-        if books.tasks.run(place.task).turn == Turn::Awaited && is_held_back(books, place.task) {
-            let start = start_of(books, place.task);
-            books.pacing.held_back.insert(start);
+fn bring_back(state: &mut OwnerState) {
+    for place in std::mem::take(&mut state.pacing.detours.aside) {
+        state.pacing.line.insert(place);
+        if state.tasks.run(place.task).turn == Turn::Awaited && is_held_back(state, place.task) {
+            let start = start_of(state, place.task);
+            state.pacing.held_back.insert(start);
         }
     }
 }
 
-fn set_aside(books: &mut Books) {
-    let useful = useful(books, &blocked(books));
+fn set_aside(state: &mut OwnerState) {
+    let useful = useful(state, &blocked(state));
     if useful.is_empty() {
         return;
     }
-    let pacing = &mut books.pacing;
+    let pacing = &mut state.pacing;
     (pacing.line, pacing.detours.aside) = pacing.line.iter().partition(|place| useful.contains(&place.task));
     pacing.held_back.retain(|(_, task)| useful.contains(task));
 }
 
 /// The rebuilds that are stuck, those with the needs of one that finds no node, and all that wait for any of them.
-fn blocked(books: &Books) -> Set<TaskSeq> {
-    let mut blocked: Set<_> = books.pacing.detours.stuck.iter().map(|place| place.task).collect();
+fn blocked(state: &OwnerState) -> Set<TaskSeq> {
+    let mut blocked: Set<_> = state.pacing.detours.stuck.iter().map(|place| place.task).collect();
     let without_node =
-        blocked.iter().map(|&seq| recipe(books, seq)).filter(|it| it.phase() == Some(Phase::Ready));
+        blocked.iter().map(|&seq| recipe(state, seq)).filter(|it| it.phase() == Some(Phase::Ready));
     let unmet: Set<_> = without_node.map(|task| &task.template.needs).collect();
-    let running = books.pacing.detours.stuck.iter().filter(|&&place| is_on_a_node(&books.tasks, place));
-    blocked.extend(running.flat_map(|place| connected(books, place.task)));
-    for &Place { task, .. } in &books.pacing.line {
-        if unmet.contains(&recipe(books, task).template.needs)
-            || makers(books, task).any(|maker| blocked.contains(&maker))
+    let running = state.pacing.detours.stuck.iter().filter(|&&place| is_on_a_node(&state.tasks, place));
+    blocked.extend(running.flat_map(|place| connected(state, place.task)));
+    for &Place { task, .. } in &state.pacing.line {
+        if unmet.contains(&recipe(state, task).template.needs)
+            || makers(state, task).any(|maker| blocked.contains(&maker))
         {
             blocked.insert(task);
         }
@@ -110,35 +110,35 @@ fn blocked(books: &Books) -> Set<TaskSeq> {
 }
 
 /// The rebuilds that are linked to this one, through what they wait for or what waits for them.
-fn connected(books: &Books, from: TaskSeq) -> Set<TaskSeq> {
+fn connected(state: &OwnerState, from: TaskSeq) -> Set<TaskSeq> {
     let mut readers = Map::<TaskSeq, Vec<TaskSeq>>::default();
-    for &Place { task, .. } in &books.pacing.line {
-        makers(books, task).for_each(|maker| readers.entry(maker).or_default().push(task));
+    for &Place { task, .. } in &state.pacing.line {
+        makers(state, task).for_each(|maker| readers.entry(maker).or_default().push(task));
     }
     let (mut found, mut frontier) = (Set::default(), vec![from]);
     while let Some(task) = frontier.pop() {
         if found.insert(task) {
-            frontier.extend(makers(books, task).chain(readers.remove(&task).unwrap_or_default()));
+            frontier.extend(makers(state, task).chain(readers.remove(&task).unwrap_or_default()));
         }
     }
     found
 }
 
 /// The wanted rebuilds that are not blocked, and those that they wait for.
-fn useful(books: &Books, blocked: &Set<TaskSeq>) -> Set<TaskSeq> {
+fn useful(state: &OwnerState, blocked: &Set<TaskSeq>) -> Set<TaskSeq> {
     let mut useful = Set::default();
-    for &Place { task, .. } in books.pacing.line.iter().rev() {
-        let is_wanted = recipe(books, task).run.as_ref().is_some_and(|run| run.turn == Turn::Wanted);
+    for &Place { task, .. } in state.pacing.line.iter().rev() {
+        let is_wanted = recipe(state, task).run.as_ref().is_some_and(|run| run.turn == Turn::Wanted);
         if useful.contains(&task) || (is_wanted && !blocked.contains(&task)) {
             useful.insert(task);
-            useful.extend(makers(books, task));
+            useful.extend(makers(state, task));
         }
     }
     useful
 }
 
 /// The runs that are making what this task needs.
-fn makers(books: &Books, task: TaskSeq) -> impl Iterator<Item = TaskSeq> {
-    let makers = recipe(books, task).needed().iter().filter_map(|input| books.results.task_of(input.seq));
-    makers.filter(|&maker| books.tasks.phase(maker).is_some())
+fn makers(state: &OwnerState, task: TaskSeq) -> impl Iterator<Item = TaskSeq> {
+    let makers = recipe(state, task).needed().iter().filter_map(|input| state.results.task_of(input.seq));
+    makers.filter(|&maker| state.tasks.phase(maker).is_some())
 }

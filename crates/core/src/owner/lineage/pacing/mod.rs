@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::owner::state::Books;
+use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Task, starting};
 use crate::policy::Capacity;
 use crate::services::Services;
@@ -143,106 +143,106 @@ impl Pacing {
     }
 }
 
-fn place_of(books: &Books, task: TaskSeq) -> Place {
-    Place { ended_us: recipe(books, task).first_run.ended_us, task }
+fn place_of(state: &OwnerState, task: TaskSeq) -> Place {
+    Place { ended_us: recipe(state, task).first_run.ended_us, task }
 }
 
 /// Its key in [`Pacing::held_back`].
-fn start_of(books: &Books, task: TaskSeq) -> (u64, TaskSeq) {
-    (recipe(books, task).first_run.began_us(), task)
+fn start_of(state: &OwnerState, task: TaskSeq) -> (u64, TaskSeq) {
+    (recipe(state, task).first_run.began_us(), task)
 }
 
-fn recipe(books: &Books, task: TaskSeq) -> &Task {
-    books.tasks.get(task).expect("it has a run")
+fn recipe(state: &OwnerState, task: TaskSeq) -> &Task {
+    state.tasks.get(task).expect("it has a run")
 }
 
 /// A rebuild has begun, and joins the line.
-pub(in crate::owner) fn on_begun(books: &mut Books, seq: TaskSeq) {
-    let place = place_of(books, seq);
-    books.pacing.line.insert(place);
+pub(in crate::owner) fn on_begun(state: &mut OwnerState, seq: TaskSeq) {
+    let place = place_of(state, seq);
+    state.pacing.line.insert(place);
 }
 
 /// Something other than a rebuild wants a result of this task, which has a run.
-pub(in crate::owner) fn on_wanted(books: &mut Books, seq: TaskSeq) {
-    if std::mem::replace(&mut books.tasks.run(seq).turn, Turn::Wanted) == Turn::Awaited {
-        let start = start_of(books, seq);
-        books.pacing.held_back.remove(&start);
-        if is_held_back(books, seq) {
-            books.stirred.push_back(seq);
+pub(in crate::owner) fn on_wanted(state: &mut OwnerState, seq: TaskSeq) {
+    if std::mem::replace(&mut state.tasks.run(seq).turn, Turn::Wanted) == Turn::Awaited {
+        let start = start_of(state, seq);
+        state.pacing.held_back.remove(&start);
+        if is_held_back(state, seq) {
+            state.runnable.push_back(seq);
         }
     }
 }
 
 /// Whether a task whose inputs are ready may start. If not, it is restarted when its turn comes.
-pub(in crate::owner) fn may_start(books: &mut Books, seq: TaskSeq) -> bool {
-    if books.tasks.run(seq).turn != Turn::Awaited {
+pub(in crate::owner) fn may_start(state: &mut OwnerState, seq: TaskSeq) -> bool {
+    if state.tasks.run(seq).turn != Turn::Awaited {
         return true;
     }
-    let task = recipe(books, seq);
-    let (input, rank, start) = (task.needed().len() as u32, task.rank(), start_of(books, seq));
-    books.tasks.run(seq).phase = Phase::Waiting { input };
-    books.pacing.raise(rank);
-    if books.pacing.line.contains(&place_of(books, seq)) {
-        books.pacing.held_back.insert(start);
+    let task = recipe(state, seq);
+    let (input, rank, start) = (task.needed().len() as u32, task.rank(), start_of(state, seq));
+    state.tasks.run(seq).phase = Phase::Waiting { input };
+    state.pacing.raise(rank);
+    if state.pacing.line.contains(&place_of(state, seq)) {
+        state.pacing.held_back.insert(start);
     }
     false
 }
 
-fn is_held_back(books: &Books, seq: TaskSeq) -> bool {
-    let task = recipe(books, seq);
+fn is_held_back(state: &OwnerState, seq: TaskSeq) -> bool {
+    let task = recipe(state, seq);
     task.phase() == Some(Phase::Waiting { input: task.needed().len() as u32 })
 }
 
 /// Whether a task may be sent after the attempt that makes its inputs. If so, it has had its turn.
-pub(in crate::owner) fn may_follow(books: &mut Books, seq: TaskSeq, services: &Services) -> bool {
-    if books.tasks.run(seq).turn != Turn::Awaited {
+pub(in crate::owner) fn may_follow(state: &mut OwnerState, seq: TaskSeq, services: &Services) -> bool {
+    if state.tasks.run(seq).turn != Turn::Awaited {
         return true;
     }
-    let task = books.tasks.get(seq).expect("it has a run");
-    let fits = books.pacing.line.contains(&place_of(books, seq)) && books.pacing.fits_budget(task, services);
+    let task = state.tasks.get(seq).expect("it has a run");
+    let fits = state.pacing.line.contains(&place_of(state, seq)) && state.pacing.fits_budget(task, services);
     if fits {
-        give_turn(books, seq);
+        give_turn(state, seq);
     }
     fits
 }
 
 /// Gives one rebuild its turn, and returns whether any was due. Call it only when no task has yet to look at its
 /// inputs: until then the line lacks the earliest ancestors, and a late leaf would pass for its head.
-pub(in crate::owner) fn step(books: &mut Books, services: &mut Services) -> bool {
-    if books.pacing.is_idle() {
+pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
+    if state.pacing.is_idle() {
         return false;
     }
-    let head = *books.pacing.line.first().expect("those that are held back are in line");
-    if let Some(seq) = next_due(books, head, services) {
-        give_turn(books, seq);
-        if matches!(books.tasks.phase(seq), Some(Phase::Waiting { .. })) {
-            starting::restart(books, seq);
+    let head = *state.pacing.line.first().expect("those that are held back are in line");
+    if let Some(seq) = next_due(state, head, services) {
+        give_turn(state, seq);
+        if matches!(state.tasks.phase(seq), Some(Phase::Waiting { .. })) {
+            starting::restart(state, seq);
         }
         return true;
     }
-    books.pacing.has_changed = false;
+    state.pacing.has_changed = false;
     // A blocked task may hold what the head needs, and be waiting for a rebuild behind it.
-    let (rank, own) = (books.pacing.rank, recipe(books, head.task).rank());
+    let (rank, own) = (state.pacing.rank, recipe(state, head.task).rank());
     if own.raised_to(rank) != own {
-        starting::hurry_task(books, head.task, rank, services);
+        starting::hurry_task(state, head.task, rank, services);
     }
     false
 }
 
-fn next_due(books: &mut Books, head: Place, services: &Services) -> Option<TaskSeq> {
-    if books.pacing.held_back.contains(&start_of(books, head.task)) {
+fn next_due(state: &mut OwnerState, head: Place, services: &Services) -> Option<TaskSeq> {
+    if state.pacing.held_back.contains(&start_of(state, head.task)) {
         return Some(head.task);
     }
-    let &(began_us, seq) = books.pacing.held_back.first()?;
-    let overlapped = began_us < head.ended_us && books.pacing.limit_bytes.is_none();
-    (overlapped || books.pacing.fits_budget(books.tasks.get(seq)?, services)).then_some(seq)
+    let &(began_us, seq) = state.pacing.held_back.first()?;
+    let overlapped = began_us < head.ended_us && state.pacing.limit_bytes.is_none();
+    (overlapped || state.pacing.fits_budget(state.tasks.get(seq)?, services)).then_some(seq)
 }
 
-fn give_turn(books: &mut Books, seq: TaskSeq) {
-    books.tasks.run(seq).turn = Turn::Given;
-    let (place, start) = (place_of(books, seq), start_of(books, seq));
-    let bytes = recipe(books, seq).first_run.output_bytes();
-    let pacing = &mut books.pacing;
+fn give_turn(state: &mut OwnerState, seq: TaskSeq) {
+    state.tasks.run(seq).turn = Turn::Given;
+    let (place, start) = (place_of(state, seq), start_of(state, seq));
+    let bytes = recipe(state, seq).first_run.output_bytes();
+    let pacing = &mut state.pacing;
     pacing.held_back.remove(&start);
     pacing.refund(place);
     if pacing.earliest() != Some(place) {
@@ -252,9 +252,9 @@ fn give_turn(books: &mut Books, seq: TaskSeq) {
 }
 
 /// A rebuild has ended, with or without a value.
-pub(in crate::owner) fn on_ended(books: &mut Books, seq: TaskSeq) {
-    let (place, start) = (place_of(books, seq), start_of(books, seq));
-    let pacing = &mut books.pacing;
+pub(in crate::owner) fn on_ended(state: &mut OwnerState, seq: TaskSeq) {
+    let (place, start) = (place_of(state, seq), start_of(state, seq));
+    let pacing = &mut state.pacing;
     pacing.line.remove(&place);
     pacing.held_back.remove(&start);
     pacing.detours.on_ended(place);
@@ -269,8 +269,8 @@ pub(in crate::owner) fn on_ended(books: &mut Books, seq: TaskSeq) {
 }
 
 /// Nothing holds one of this task's results any longer, so it no longer counts against the budget.
-pub(in crate::owner) fn on_released(books: &mut Books, seq: TaskSeq) {
-    let Books { pacing, tasks, .. } = books;
+pub(in crate::owner) fn on_released(state: &mut OwnerState, seq: TaskSeq) {
+    let OwnerState { pacing, tasks, .. } = state;
     let Some(task) = tasks.get(seq).filter(|_| !pacing.ahead.is_empty()) else { return };
     let place = Place { ended_us: task.first_run.ended_us, task: seq };
     let Some(bytes) = pacing.ahead.get_mut(&place) else { return };
@@ -284,8 +284,8 @@ pub(in crate::owner) fn on_released(books: &mut Books, seq: TaskSeq) {
     pacing.has_changed = true;
 }
 
-pub(in crate::owner) fn tick(books: &mut Books, now: Time) {
-    books.pacing.capacities.clear();
-    books.pacing.has_changed = true;
-    detours::review(books, now);
+pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
+    state.pacing.capacities.clear();
+    state.pacing.has_changed = true;
+    detours::review(state, now);
 }

@@ -11,12 +11,12 @@ use tokio::task::{JoinHandle, yield_now};
 /// A marker costs little, but not so little that every turn of a loop should send one.
 const MARK_EVERY: Duration = Duration::from_millis(100);
 
-pub struct ArrearsGauge {
+pub struct InboundLagGauge {
     runtime: Handle,
     marker: Option<(JoinHandle<()>, Instant)>,
 }
 
-impl ArrearsGauge {
+impl InboundLagGauge {
     pub fn new(runtime: Handle) -> Self {
         Self { runtime, marker: None }
     }
@@ -38,8 +38,8 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn arrears_last_until_the_tasks_that_were_waiting_have_run() {
-        let (mut gauge, start) = (ArrearsGauge::new(Handle::current()), Instant::now());
+    async fn inbound_lag_lasts_until_the_tasks_that_were_waiting_have_run() {
+        let (mut gauge, start) = (InboundLagGauge::new(Handle::current()), Instant::now());
         let waiting: Vec<_> = (0..1000).map(|_| tokio::spawn(async {})).collect();
         assert_eq!(gauge.measure(start), Duration::ZERO);
         while !gauge.measure(start + MARK_EVERY).is_zero() {

@@ -31,7 +31,7 @@ fn a_head_that_is_behind_declares_nobody_dead() {
         .check(|report| saw(report, "verdict", ..1));
 }
 
-/// In a fleet this small, the check for a quorum does not always save a member from a head that counts its own arrears.
+/// In a fleet this small, the check for a quorum does not always save a member from a head that counts its own inbound lag.
 #[test]
 fn nor_does_one_that_is_ten_seconds_behind_two_nodes() {
     Script::new(2, [sleep(60.0)]).at(1.0, swamp(Place::Head, 10)).check(|report| saw(report, "verdict", ..1));
