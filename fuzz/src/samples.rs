@@ -127,21 +127,13 @@ fn member() -> Member {
 }
 
 fn template() -> Arc<Template> {
+    let job = Arc::new(Job { id: JobId::of_driver(NODE), weight: UNIT, setup: blob() });
     Arc::new(Template {
-        id: TemplateId(u128::MAX),
-        job: Arc::new(Job { id: JobId::of_driver(NODE), weight: UNIT, setup: blob() }),
-        name: "task".into(),
         code: blob(),
-        returns: 1,
         needs: resources(),
-        group: None,
-        home: None,
         max_retries: Some(3),
-        spread: false,
-        verify: true,
-        function: tenure_core::FunctionId(1),
         timeout: Some(std::time::Duration::from_secs(1)),
-        backup: tenure_core::BackupRule::IfStuck,
+        ..Template::new(TemplateId(u128::MAX), tenure_core::FunctionId(1), job, "task")
     })
 }
 

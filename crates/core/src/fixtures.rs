@@ -22,20 +22,6 @@ pub(crate) fn profile(cpus: u64) -> Arc<Profile> {
 }
 
 pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Template> {
-    Arc::new(Template {
-        id: TemplateId(0),
-        function: FunctionId(0),
-        job: Arc::new(Job { id: JobId::of_driver(NodeId(driver)), weight, setup: Blob::from([]) }),
-        name: "f".into(),
-        code: Blob::from([]),
-        returns: 1,
-        needs,
-        group: None,
-        home: None,
-        max_retries: None,
-        spread: false,
-        verify: true,
-        backup: crate::BackupRule::IfStuck,
-        timeout: None,
-    })
+    let job = Arc::new(Job { id: JobId::of_driver(NodeId(driver)), weight, setup: Blob::from([]) });
+    Arc::new(Template { needs, ..Template::new(TemplateId(0), FunctionId(0), job, "f") })
 }

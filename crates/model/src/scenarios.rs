@@ -198,25 +198,14 @@ impl Scenario {
 
     /// A task is tied to its seats by a resource of its own.
     pub(crate) fn template(&self, name: char) -> Arc<Template> {
+        let job = Arc::new(Job {
+            id: JobId::of_driver(head::founder(DRIVER_SEAT).node),
+            weight: UNIT,
+            setup: Blob::default(),
+        });
         Arc::new(Template {
-            id: TemplateId(name.into()),
-            function: FunctionId(name.into()),
-            job: Arc::new(Job {
-                id: JobId::of_driver(head::founder(DRIVER_SEAT).node),
-                weight: UNIT,
-                setup: Blob::default(),
-            }),
-            name: name.into(),
-            code: Blob::default(),
-            returns: 1,
             needs: Resources { cpu: UNIT, named: [(name.into(), UNIT)].into() },
-            group: None,
-            home: None,
-            max_retries: None,
-            spread: false,
-            verify: true,
-            backup: tenure_core::BackupRule::IfStuck,
-            timeout: None,
+            ..Template::new(TemplateId(name.into()), FunctionId(name.into()), job, name)
         })
     }
 

@@ -45,6 +45,29 @@ pub struct Template {
     pub backup: BackupRule,
 }
 
+impl Template {
+    /// A function with no code, that takes one CPU, has one result and is retried without limit.
+    /// Callers set only the fields that differ, so a new option needs a default here and nowhere else.
+    pub fn new(id: TemplateId, function: FunctionId, job: Arc<Job>, name: impl Into<String>) -> Self {
+        Self {
+            id,
+            function,
+            job,
+            name: name.into(),
+            code: Blob::default(),
+            returns: 1,
+            needs: Resources::cpus(1),
+            group: None,
+            home: None,
+            max_retries: None,
+            timeout: None,
+            spread: false,
+            verify: true,
+            backup: BackupRule::IfStuck,
+        }
+    }
+}
+
 /// When a task may be started again, though neither its worker nor its node has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum BackupRule {

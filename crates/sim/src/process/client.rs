@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
-    Blob, Call, Caller, Cover, Ending, Event, Extent, FunctionId, Job, OwnerId, Payload, Reply, Request,
-    RequestId, ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, Time, View,
+    Call, Caller, Cover, Ending, Event, Extent, FunctionId, Job, OwnerId, Payload, Reply, Request, RequestId,
+    ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, Time, View,
 };
 
 use super::Scene;
@@ -150,20 +150,14 @@ impl Client {
         let id = TemplateId(FxBuildHasher.hash_one((options, self.job.id)).into());
         if self.defined.insert(id) {
             let template = Template {
-                id,
-                function: FunctionId(id.0 as u64),
-                job: self.job.clone(),
-                name: "task".into(),
-                code: Blob::default(),
                 returns: task.outputs.len() as u32,
                 needs: task.needs.clone(),
-                group: None,
-                home: None,
                 max_retries: task.max_retries,
                 spread: task.spread,
                 verify: task.verify,
                 backup: task.backup,
                 timeout: task.timeout,
+                ..Template::new(id, FunctionId(id.0 as u64), self.job.clone(), "task")
             };
             self.send(Request::Define(Arc::new(template)), env);
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources, Seq, SiteId,
-    TaskSeq, Template, TemplateId, Time, UNIT,
+    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, Seq, SiteId, TaskSeq,
+    Template, TemplateId, Time, UNIT,
 };
 
 use crate::worker::{Program, Run, decode, encode};
@@ -36,22 +36,8 @@ pub struct Driver {
 impl Driver {
     pub fn start(weight: u64, world: &mut World<Errands>) -> Self {
         let node = world.start(0);
-        let template = Template {
-            id: TemplateId(node.0.into()),
-            function: FunctionId(node.0),
-            job: Arc::new(Job { id: JobId::of_driver(node), weight: weight * UNIT, setup: Blob::default() }),
-            name: "errand".to_owned(),
-            code: Blob::default(),
-            returns: 1,
-            needs: Resources::cpus(1),
-            group: None,
-            home: None,
-            max_retries: None,
-            spread: false,
-            verify: true,
-            backup: tenure_core::BackupRule::IfStuck,
-            timeout: None,
-        };
+        let job = Arc::new(Job { id: JobId::of_driver(node), weight: weight * UNIT, setup: Blob::default() });
+        let template = Template::new(TemplateId(node.0.into()), FunctionId(node.0), job, "errand");
         world.request(node, Request::Define(Arc::new(template)));
         Self { node, submitted: 0 }
     }

@@ -10,8 +10,8 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use tenure_core::{
-    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, Resources,
-    ResultId, Seq, SiteId, TaskSeq, Template, TemplateId, Time, UNIT,
+    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, ResultId,
+    Seq, SiteId, TaskSeq, Template, TemplateId, Time, UNIT,
 };
 
 use crate::costs::Costs;
@@ -319,22 +319,13 @@ impl Night {
 }
 
 fn define(function: Function, driver: NodeId) -> Request {
-    Request::Define(Arc::new(Template {
-        id: template_id(function, driver),
-        function: FunctionId(FxBuildHasher.hash_one(template_id(function, driver))),
-        job: Arc::new(Job { id: JobId::of_driver(driver), weight: UNIT, setup: Blob::default() }),
-        name: "step".to_owned(),
-        code: Blob::default(),
-        returns: 1,
-        needs: Resources::cpus(1),
-        group: None,
-        home: None,
-        max_retries: None,
-        spread: false,
-        verify: true,
-        backup: tenure_core::BackupRule::IfStuck,
-        timeout: None,
-    }))
+    let job = Arc::new(Job { id: JobId::of_driver(driver), weight: UNIT, setup: Blob::default() });
+    Request::Define(Arc::new(Template::new(
+        template_id(function, driver),
+        FunctionId(FxBuildHasher.hash_one(template_id(function, driver))),
+        job,
+        "step",
+    )))
 }
 
 fn template_id(function: Function, driver: NodeId) -> TemplateId {

@@ -41,22 +41,10 @@ impl Caller {
 
     /// Calls a task `times` times, with the driver's results in `loan` inside its arguments.
     pub fn call(&mut self, task: Task, needs: Resources, times: u64, loan: Loan) -> (Vec<Request>, Loan) {
-        let template = Arc::new(Template {
-            id: TemplateId(FxBuildHasher.hash_one((task, &needs)).into()),
-            function: FunctionId(FxBuildHasher.hash_one((task, &needs))),
-            job: Arc::new(Job { id: JobId::of_driver(OWNER), weight: UNIT, setup: Blob::default() }),
-            name: format!("{task:?}"),
-            code: Blob::default(),
-            returns: 1,
-            needs,
-            group: None,
-            home: None,
-            max_retries: None,
-            spread: true,
-            verify: true,
-            backup: tenure_core::BackupRule::IfStuck,
-            timeout: None,
-        });
+        let job = Arc::new(Job { id: JobId::of_driver(OWNER), weight: UNIT, setup: Blob::default() });
+        let hash = FxBuildHasher.hash_one((task, &needs));
+        let plain = Template::new(TemplateId(hash.into()), FunctionId(hash), job, format!("{task:?}"));
+        let template = Arc::new(Template { needs, spread: true, ..plain });
         let (id, made) = (template.id, Loan { first: self.next.0, count: times });
         self.next = self.next.nth(times as usize);
         let submit = |ResultId { seq, .. }| {
