@@ -111,7 +111,7 @@ fuzz: ## Long: every decoder for FUZZ_SECONDS (needs nightly Rust, and cargo-fuz
 fuzz-core: ## Long: hostile messages to live nodes and heads, for HOSTILE_SEEDS seeds
 	HOSTILE_SEEDS=0..$(HOSTILE_SEEDS) cargo test --locked --release --package tenure-sim --test hostile -- --nocapture
 
-pin-protocol: ## After a change to any message: raise the protocol number, and pin the new encoding
+pin-protocol: ## After a change to any message: pin the new encoding
 	TENURE_PIN_PROTOCOL=1 cargo test --quiet --package tenure-link --test protocol
 
 format: $(VENV)/.tools ## Format the Rust and the Python

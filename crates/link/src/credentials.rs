@@ -28,8 +28,8 @@ use crate::Secret;
 /// What precedes an Ed25519 seed in its PKCS #8 document (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Raised whenever anything that crosses the network changes its encoding or its meaning. `make pin-protocol`
-/// raises it for a new encoding. For a new meaning, raise it by hand first.
+/// Raised by hand at a release in which anything that crosses the network has changed its encoding or its meaning.
+/// Between releases, the handshake tells builds apart by a checksum of the pinned encoding.
 pub const PROTOCOL: u32 = match u32::from_str_radix(include_str!("../PROTOCOL").trim_ascii(), 10) {
     Ok(number) => number,
     Err(_) => panic!("crates/link/PROTOCOL must hold one number"),

@@ -1,4 +1,4 @@
-//! Pins the encoding of everything that crosses the network, so that it cannot change under one protocol number.
+//! Pins the encoding of everything that crosses the network, so that it cannot change unnoticed.
 //!
 //! `protocol.txt` has the definition of every type that the roots below contain, and the bytes of samples that
 //! take every variant. Both are derived from the types, so only a new kind of connection needs a line here.
@@ -61,7 +61,7 @@ fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-/// Two branches may raise the number to the same, for different messages.
+/// The number is raised only at a release, so it is the checksum that tells other builds apart.
 #[test]
 fn the_handshake_shows_a_checksum_of_the_pins() {
     let checksum = xxhash_rust::xxh3::xxh3_64(include_bytes!("protocol.txt"));
@@ -70,17 +70,16 @@ fn the_handshake_shows_a_checksum_of_the_pins() {
 }
 
 #[test]
-fn the_encoding_has_not_changed_under_this_protocol_number() {
+fn the_encoding_is_the_one_that_is_pinned() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR"));
     let (path, pins) = (folder.join("tests/protocol.txt"), pins());
-    let under = |protocol| format!("# Protocol {protocol}. `make pin-protocol` writes this file.\n\n{pins}");
-    let (pinned, actual) = (fs::read_to_string(&path).unwrap_or_default(), under(PROTOCOL));
+    let actual = format!("# Protocol {PROTOCOL}. `make pin-protocol` writes this file.\n\n{pins}");
+    let pinned = fs::read_to_string(&path).unwrap_or_default();
     if pinned == actual {
         return;
     }
     if env::var_os("TENURE_PIN_PROTOCOL").is_some() {
-        fs::write(folder.join("PROTOCOL"), format!("{}\n", PROTOCOL + 1)).unwrap();
-        return fs::write(path, under(PROTOCOL + 1)).unwrap();
+        return fs::write(path, actual).unwrap();
     }
     let only_in = |text: &str, other: &str, sign| -> String {
         let lines = text.lines().filter(|line| other.lines().all(|it| it != *line));
@@ -88,7 +87,7 @@ fn the_encoding_has_not_changed_under_this_protocol_number() {
     };
     panic!(
         "what crosses the network has changed, so this build and earlier ones would misread each other:\n{}{}\
-         Run `make pin-protocol`, which raises the protocol number and rewrites the pins, and commit both.",
+         Run `make pin-protocol`, which rewrites the pins, and commit them.",
         only_in(&pinned, &actual, '-'),
         only_in(&actual, &pinned, '+'),
     );
