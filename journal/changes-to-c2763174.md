@@ -115,7 +115,7 @@ This was the changelog. It lists each changed default with the bug that caused t
 - **Only [a short list of types](../docs/guide.md#which-results-are-kept) relies on a rebuild.** Any other result is kept by its owner, such as a SciPy matrix
   or an instance of a class with methods. So is every later result of a worker that has used the runtime for more than `remote`, `put`, `get` and a full `wait`.
   [Inspecting a result](trusted-results.md#cost) adds from 0.03 ms for a dataclass to 0.13 ms for a frame.
-- **A node times its own disk.** If it [hangs for 8 s](../docs/protocol.md#a-disk-that-hangs), the tasks that wait for it are handed back with no retry
+- **A node times its own disk.** If it [hangs for 8 s](../docs/design/failures.md#a-disk-that-hangs), the tasks that wait for it are handed back with no retry
   used, and the results on it that are wanted are rebuilt. The protocol has two new messages for that, `Stuck` and `Unstuck`.
 - **A copy that is on its owner's disk when it comes to be kept is flushed, and read back from the device.** Each writer
   [hears its own device's errors](bugs/R16-writes-that-share-an-error.md).
@@ -162,7 +162,7 @@ This was the changelog. It lists each changed default with the bug that caused t
 - A task that polls its silent driver's handle gets the provisional `OwnerLostError` after 8 s, as one long read does. So does another job's read of a worker's task that needs that driver.
 - If one of two overlapping attempts dies or raises, the other's result is not used, and the task runs once more.
 - A node that hears that it was declared dead lets a worker finish the file that it is writing, for up to 30 s.
-- A task whose input is out of reach for a passing reason [stalls](../docs/protocol.md#stalled-tasks), and runs when the cause has gone.
+- A task whose input is out of reach for a passing reason [stalls](../docs/design/rebuilds.md#stalled-tasks), and runs when the cause has gone.
 - A node that a job has excluded is tried with one task every 4 s, while tasks find no free CPU elsewhere. It used to get none for 10 to 60 s.
 - Load adds less to the 24 to 28 s after which a task that hangs is stopped.
 - A task keeps its last try for a node that has not failed it, so a bug's error can come up to 5 minutes later on a small cluster.
@@ -247,7 +247,7 @@ This was the changelog. It lists each changed default with the bug that caused t
 ## Added and improved
 
 - A node's death no longer replays a long chain or a stencil from its start. A state that would take far longer to rebuild than
-  to copy gets a [replica](../docs/protocol.md#replicas) on another machine.
+  to copy gets a [replica](../docs/design/extra-copies.md#replicas) on another machine.
 - A second `get` of a small result that the caller owns does not ask its node, unless the value has handles or views of
   shared memory inside.
 - While a process reads its results in the order that it submitted them, the next ones are downloaded.

@@ -14,7 +14,7 @@ restore waited on the disk's thread. The rules for stalled tasks and slow source
 
 ## Fix
 
-The node that has the disk says that it hangs, and nobody else has to infer it: see [the protocol](../../docs/protocol.md#a-disk-that-hangs).
+The node that has the disk says that it hangs, and nobody else has to infer it: see [the protocol](../../docs/design/failures.md#a-disk-that-hangs).
 No copy is dropped for it, since a rebuild may turn out to differ. Besides:
 
 - A hang does not use up the 5 minutes for which a value with no recipe outlasts errors, since hangs often end with one.

@@ -14,6 +14,7 @@ from tenure._options import Options
 
 ROOT = Path(__file__).parents[2]
 PAGES = ["README.md", "docs/guide.md", "docs/api.md", "docs/coming-from-ray.md", "docs/observing.md"]
+LINKED = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("changes/*.md")]
 
 
 def examples():
@@ -46,7 +47,7 @@ def test_the_reference_names_everything_that_is_public():
     assert names - set(re.findall(r"\w+", quoted)) == set()
 
 
-@pytest.mark.parametrize("page", [*PAGES, "docs/known-issues.md"])
+@pytest.mark.parametrize("page", sorted(str(it.relative_to(ROOT)) for it in LINKED))
 def test_links_lead_somewhere(page):
     for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", (ROOT / page).read_text()):
         target = (ROOT / page).parent / path if path else ROOT / page

@@ -1,6 +1,6 @@
 //! What must be true in every state, and the sights that show that a scenario tests what it is meant to.
 //!
-//! The promises are invariants 1 and 2 of `docs/protocol.md`, and that nothing leaks. They speak of the
+//! The promises are invariants 1 and 2 of `docs/design/references.md`, and that nothing leaks. They speak of the
 //! processes that are alive: not killed, and not on a node that has crashed or been declared dead.
 
 use stateright::Property;
