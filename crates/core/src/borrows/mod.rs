@@ -10,12 +10,12 @@ mod loaded_names;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gates::{Claim, Gates};
-pub(crate) use gates::{Gate, Promise};
-use loaded_names::LoadedNames;
-
-use crate::context::{Context, Signal};
+use crate::context::Context;
+use crate::signal::{Gate, Signal};
 use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
+pub(crate) use gates::Promise;
+use gates::{Claim, Gates};
+use loaded_names::LoadedNames;
 
 /// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
 const RELEASE_BATCH: usize = 512;

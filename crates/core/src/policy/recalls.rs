@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::fleet::Fleet;
-use crate::lanes::Outstanding;
+use super::lanes::Outstanding;
 use crate::{Map, NodeId, Time};
 
 /// A node must have been overloaded for this long before work is recalled. While that does no good, as
@@ -84,7 +84,7 @@ impl Recalls {
                 let is_stuck = !backoff.has_progressed;
                 let cpu = if is_stuck || is_leaving { excess } else { free.clamp(excess / 2, excess) };
                 plan.cpu_by_node.push((node, cpu));
-                fleet.update(node, |seat| seat.is_stuck = is_stuck);
+                fleet.update(node, |runner| runner.is_stuck = is_stuck);
                 free = free.saturating_sub(cpu);
                 backoff.note_recall(excess, now);
             } else if now >= backoff.due && free > 0 {

@@ -6,8 +6,8 @@
 
 use super::fleet::Fleet;
 use super::health::Reason;
-use crate::cluster::Suspicion;
-use crate::lanes::Outstanding;
+use super::lanes::Outstanding;
+use crate::membership::Suspicion;
 use crate::timing::PING_AFTER;
 use crate::{NodeId, Resources, Set, Time};
 
@@ -61,17 +61,17 @@ impl RollCall {
             .map(|(&node, _)| node)
             .filter(|&node| !suspicion.is_suspect(node) && self.unanswered.insert(node));
         for node in late {
-            fleet.update(node, |seat| seat.is_suspect = true);
+            fleet.update(node, |runner| runner.is_suspect = true);
             // Otherwise it would count as long silent, and tasks would go to an excluded node rather than wait for it.
             fleet.observe(node, Reason::Suspected, now);
         }
-        nodes.iter().for_each(|&node| fleet.update(node, |seat| seat.is_suspect = true));
+        nodes.iter().for_each(|&node| fleet.update(node, |runner| runner.is_suspect = true));
         nodes
     }
 
     pub fn on_heard(&mut self, node: NodeId, fleet: &mut Fleet) {
         if self.unanswered.remove(&node) {
-            fleet.update(node, |seat| seat.is_suspect = false);
+            fleet.update(node, |runner| runner.is_suspect = false);
         }
     }
 

@@ -12,9 +12,10 @@ use super::lease_waits::PATIENCE;
 use super::leases::Leases;
 use super::lending::HeldAnswer;
 use super::slots::Slots;
-use super::worker::{Doom, State, Worker};
-use crate::context::{Context, Signal};
-use crate::reads::{ReadId, Reads};
+use super::worker::{State, Worker};
+use crate::context::Context;
+use crate::reads::Reads;
+use crate::signal::{KillReason, ReadId, Signal};
 use crate::store::Store;
 use crate::timing::{HICCUP, OWN_PAUSE, PING_AFTER};
 use crate::{ProcessId, RequestId, Time};
@@ -67,7 +68,7 @@ impl Runner {
             worker.deadline = Some(deadline);
             let may_be_left_out = |wait| wait < HICCUP && wait > cx.now - deadline;
             if deadline <= cx.now && !held_for.is_some_and(may_be_left_out) {
-                cx.signal(Signal::Kill(worker.id, Doom::TimedOut(limit)));
+                cx.signal(Signal::Kill(worker.id, KillReason::TimedOut(limit)));
             }
         }
     }

@@ -1,0 +1,233 @@
+//! What an owner does when a copy of one of its values appears, has to move, or is lost.
+//!
+//! Every change wakes the result's waiters. A draining node's copy is freed only once a node that is
+//! staying has one.
+//!
+//! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
+//! own node, or else the last copy of a held value could be dropped as a spare. Any other that a store would
+//! keep, because it was made or adopted there, is declared spare, so that it cannot fill that node's disk. The exception
+//! is a doubted result's [second copy](super::copies::precautions).
+
+pub(super) mod doubted;
+pub(super) mod hedging;
+pub(super) mod mirrors;
+pub(super) mod parking;
+pub(super) mod precautions;
+pub(super) mod replicas;
+pub(super) mod securing;
+
+use super::results::entry::{Entry, Stage};
+use super::state::OwnerState;
+use super::tasks::starting;
+use crate::context::Context;
+use crate::services::Services;
+use crate::signal::Keeping;
+use crate::{CopyId, Happening, Message, NodeId, Seq};
+
+/// The most copies that one message claims, so that it fits in a batch.
+const CLAIM_BATCH: usize = 4096;
+
+pub(super) fn is_listed(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
+    let stored = state.results.get(copy.result.seq).and_then(Entry::stored);
+    stored.is_some_and(|stored| stored.checksum == copy.checksum && stored.copies.contains(&node))
+}
+
+pub(super) fn on_copied(state: &mut OwnerState, node: NodeId, copy: CopyId, cx: &mut Context) {
+    cx.note(copy.result, Happening::CopiedTo(node));
+    state.results.add_copy(copy, node, cx);
+    replicas::on_copied(state, copy.result.seq);
+    state.waiters.wake(copy.result.seq);
+}
+
+/// Lists a copy that its node will not evict. If the value had one already, one of the two is now spare.
+pub(super) fn add_lasting(state: &mut OwnerState, copy: CopyId, node: NodeId, cx: &mut Context) {
+    let (me, was_listed) = (cx.me.node, is_listed(state, copy, node));
+    let has_recipe = state.results.task_of(copy.result.seq).is_some();
+    state.results.add_copy(copy, node, cx);
+    let Some(stored) = state.results.stored_as(copy).filter(|stored| stored.copies[0] != node) else {
+        return;
+    };
+    let first = stored.copies[0];
+    // The newcomer is known to be alive. But if it was listed, word that it is spare may be on its way to it.
+    let is_relied_on = node == me || (!was_listed && (has_recipe || first != me));
+    if is_relied_on {
+        stored.copies.sort_by_key(|&each| each != node);
+    } else if cx.suspicion.is_suspect(first) {
+        return;
+    }
+    let spare = if is_relied_on { first } else { node };
+    if state.results.second(copy.result.seq) != Some(spare) {
+        cx.send_unhurried(spare, Message::Spare(copy), 0);
+    }
+}
+
+/// A draining node has a listed copy.
+pub(super) fn on_offer(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
+    // The owner is fetching it from there, and would not turn to an heir. It will be offered again.
+    if state.results.get(copy.result.seq).is_some_and(|entry| matches!(entry.stage, Stage::Securing(_))) {
+        return;
+    }
+    if precautions::relies_on_second(state, copy.result.seq, node) {
+        precautions::move_second(state, copy.result.seq, services);
+    } else {
+        find_heir(state, copy, services);
+    }
+}
+
+/// Asks a node that is staying to take over a value. One that has it already need fetch nothing. But a doubted value's
+/// second copy stays the second if there is any other heir, or the two would become one.
+fn find_heir(state: &mut OwnerState, copy: CopyId, services: &mut Services) {
+    let Services { cx, placement, .. } = services;
+    let (me, seq) = (cx.me.node, copy.result.seq);
+    let is_doubted = state.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
+    let second = state.results.second(seq).filter(|_| is_doubted);
+    // The owner could never drop a first copy to make room.
+    let has_second_here = is_doubted && !is_first(state, seq, me);
+    let is_fit = |node| {
+        !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && (node != me || !has_second_here)
+    };
+    let with_copy = state
+        .results
+        .stored_as(copy)
+        .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node) && Some(node) != second));
+    let last_resort = second.filter(|&node| is_fit(node)).or((!placement.is_draining(me)).then_some(me));
+    let mut in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(2);
+    let heir = with_copy.or_else(|| in_turn.find(|&node| Some(node) != second)).or(last_resort);
+    if let Some(heir) = heir {
+        ask_to_adopt(state, seq, heir, cx);
+    }
+}
+
+pub(super) fn ask_to_adopt(state: &mut OwnerState, seq: Seq, heir: NodeId, cx: &mut Context) {
+    if let Some(location) = state.results.location(seq, cx) {
+        // An heir that has stopped would otherwise be chosen until its verdict.
+        cx.expect(heir);
+        cx.send(heir, Message::Adopt(location));
+    }
+}
+
+fn is_first(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
+    state.results.get(seq).and_then(Entry::stored).is_some_and(|stored| stored.copies.first() == Some(&node))
+}
+
+/// A value with no recipe needs this only if its owner's copy was damaged, until that is repaired.
+fn promote_next(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
+    let held = state.results.get(seq).filter(|entry| entry.holds > 0);
+    if let Some(&next) = held.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
+        let location = state.results.location(seq, cx).expect("it is stored");
+        cx.send(next, Message::Adopt(location));
+    }
+}
+
+pub(super) fn on_adopted(state: &mut OwnerState, heir: NodeId, copy: CopyId, services: &mut Services) {
+    let Services { cx, placement, .. } = services;
+    // A copy that was listed has been adopted to take the first one's place.
+    if !is_listed(state, copy, heir) {
+        add_lasting(state, copy, heir, cx);
+    }
+    on_copied(state, heir, copy, cx);
+    if is_listed(state, copy, heir) && !placement.is_draining(heir) {
+        // A second copy is freed only once it has an heir of its own.
+        let (me, seq) = (cx.me.node, copy.result.seq);
+        let second =
+            state.results.second(seq).filter(|&node| precautions::relies_on_second(state, seq, node));
+        let is_freed = |node| node != me && Some(node) != second && placement.is_draining(node);
+        state.results.free_copies(seq, is_freed, cx);
+        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
+    }
+    precautions::on_adopted(state, heir, copy, services);
+    mirrors::renew(state, copy.result.seq);
+}
+
+pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
+    let was_first = is_first(state, copy.result.seq, node);
+    if state.results.remove_copy(copy, node) {
+        if was_first {
+            promote_next(state, copy.result.seq, &mut services.cx);
+        }
+        services.cx.note(copy.result, Happening::Evicted(node));
+        state.waiters.wake(copy.result.seq);
+        repair(state, copy.result.seq, services);
+        precautions::on_copy_lost(state, copy.result.seq, node, services);
+        mirrors::on_copy_lost(state, copy.result.seq, node, services.cx.now);
+    } else {
+        on_heir_failed(state, node, copy, services);
+    }
+}
+
+/// Otherwise the offers that go to a full node would each wait to be made again, and hold up all the others.
+fn on_heir_failed(state: &mut OwnerState, heir: NodeId, copy: CopyId, services: &mut Services) {
+    let Services { cx, placement, .. } = services;
+    let first = state.results.stored_as(copy).and_then(|stored| stored.copies.first().copied());
+    if let Some(leaver) = first.filter(|&node| placement.is_draining(node))
+        && placement.policy.pass_over_as_heir(heir, cx.now)
+    {
+        on_offer(state, leaver, copy, services);
+    }
+}
+
+/// A copy on a disk that hangs, or fails to read it, is like one on a suspect. It stays listed, and the value is rebuilt if it is wanted and
+/// has no other. If it cannot be rebuilt, its readers wait.
+pub(super) fn set_stuck(
+    state: &mut OwnerState,
+    node: NodeId,
+    copy: CopyId,
+    is_stuck: bool,
+    services: &mut Services,
+) {
+    let Some(stored) = state.results.stored_as(copy).filter(|stored| stored.copies.contains(&node)) else {
+        return;
+    };
+    stored.set_stuck(node, is_stuck);
+    state.waiters.wake(copy.result.seq);
+    // It may have become the first meanwhile, and a copy that is stuck cannot be adopted.
+    if !is_stuck && is_first(state, copy.result.seq, node) {
+        promote_next(state, copy.result.seq, &mut services.cx);
+    }
+    if is_stuck {
+        // It can spill nothing either, so the rebuild should run elsewhere.
+        services.placement.policy.shun(node, services.cx.now);
+    }
+}
+
+pub(super) fn on_node_lost(state: &mut OwnerState, node: NodeId, services: &mut Services) {
+    state.presumed_lost.retain(|&it| it != node);
+    let firsts: Vec<_> = state.results.stored_on(node).filter(|&seq| is_first(state, seq, node)).collect();
+    for seq in state.results.remove_node(node).iter() {
+        services.cx.note(state.results.owner.result(seq), Happening::LostWith(node));
+        state.waiters.wake(seq);
+        precautions::on_copy_lost(state, seq, node, services);
+        mirrors::on_copy_lost(state, seq, node, services.cx.now);
+        // Left until the task's turn came, the rebuild would run alone at the end of the job.
+        if state.results.entry(seq).task_holds > 0 {
+            starting::demand_in_turn(state, seq, services);
+        } else if state.results.entry(seq).stored().is_none() {
+            state.lost.push(seq);
+        }
+    }
+    mirrors::on_node_lost(state, node);
+    firsts.into_iter().for_each(|seq| promote_next(state, seq, &mut services.cx));
+}
+
+/// The owner has outlived a verdict, and other nodes have kept what they could of its copies. It goes on listing them
+/// all, so that nothing is rebuilt until a node says that its copy is gone.
+pub(super) fn claim_all(OwnerState { results, .. }: &mut OwnerState, cx: &mut Context) {
+    for node in results.nodes_with_copies().filter(|&node| node != results.owner.node).collect::<Vec<_>>() {
+        let copy = |seq| Some(results.copy(seq, results.get(seq)?.stored()?.checksum));
+        let copies: Vec<_> = results.stored_on(node).filter_map(copy).collect();
+        // Word that a disk is back may have been lost. A node whose disk still hangs will say so again.
+        for &copy in &copies {
+            results.stored_as(copy).expect("it is listed").set_stuck(node, false);
+        }
+        copies.chunks(CLAIM_BATCH).for_each(|batch| cx.send(node, Message::Claim(batch.to_vec())));
+    }
+}
+
+/// A kept value whose copy here was damaged is fetched back, while some other node still has one.
+pub(super) fn repair(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let me = services.cx.me.node;
+    let kept = state.results.get(seq).filter(|entry| entry.output.is_none()).and_then(Entry::stored);
+    if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
+        securing::keep(state, seq, Keeping::Repair, services);
+    }
+}

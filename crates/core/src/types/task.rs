@@ -1,0 +1,200 @@
+//! What a task is: the part that many calls share, and what each needs of a node.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, FunctionId, JobId, NodeId, TemplateId};
+
+/// A driver, and all the tasks that descend from it. A worker serves one job.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    /// Its share of a contended node, relative to other jobs. [`UNIT`] is the default.
+    pub weight: u64,
+    /// How to prepare a worker. Only Python reads it.
+    pub setup: Blob,
+}
+
+/// A function and its options. It is sent once to each node and worker that needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Template {
+    pub id: TemplateId,
+    pub function: FunctionId,
+    pub job: Arc<Job>,
+    pub name: String,
+    /// The function, and the options that concern only the worker. Only Python reads it.
+    pub code: Blob,
+    /// At least 1. A task that returns nothing has one result, which nobody holds.
+    pub returns: u32,
+    pub needs: Resources,
+    /// `None` is the job's ordinary workers.
+    pub group: Option<WorkerGroup>,
+    /// The node whose worker has the state that this task goes on from. The task waits for it, however busy it is.
+    pub home: Option<NodeId>,
+    /// `None` is no limit.
+    pub max_retries: Option<u32>,
+    /// How long an attempt may run, unless it is a rebuild.
+    pub timeout: Option<Duration>,
+    pub spread: bool,
+    pub verify: bool,
+    pub backup: BackupRule,
+}
+
+impl Template {
+    /// A function with no code, that takes one CPU, has one result and is retried without limit.
+    /// Callers set only the fields that differ, so a new option needs a default here and nowhere else.
+    pub fn new(id: TemplateId, function: FunctionId, job: Arc<Job>, name: impl Into<String>) -> Self {
+        Self {
+            id,
+            function,
+            job,
+            name: name.into(),
+            code: Blob::default(),
+            returns: 1,
+            needs: Resources::cpus(1),
+            group: None,
+            home: None,
+            max_retries: None,
+            timeout: None,
+            spread: false,
+            verify: true,
+            backup: BackupRule::IfStuck,
+        }
+    }
+}
+
+/// When a task may be started again, though neither its worker nor its node has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BackupRule {
+    Never,
+    /// The default. Only if its attempt makes no progress, and only after that attempt has been killed.
+    IfStuck,
+    /// Also if it is merely late, and then beside the first attempt. The loser is killed wherever it has got to.
+    IfLate,
+}
+
+/// Some of a job's workers, which run no other tasks. What a process pool's calls leave in a worker, such as its
+/// environment and directory, must not reach the rest of the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WorkerGroup {
+    pub id: u64,
+    /// Its workers keep state between tasks. So they stay until the group is ended, unless their node is crowded.
+    pub is_stateful: bool,
+}
+
+/// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.
+pub const UNIT: u64 = 10_000;
+
+/// The one named resource that is not a custom one.
+const MEMORY: &str = "memory";
+
+/// An amount as users count it, in [`UNIT`]s. One that is too small for a unit still counts as one.
+pub fn to_units(amount: f64) -> u64 {
+    ((amount * UNIT as f64).round() as u64).max((amount > 0.0).into())
+}
+
+/// What a node offers or a task needs, in [`UNIT`]s.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Resources {
+    pub cpu: u64,
+    /// Everything else, by name and never zero. Memory is `"memory"`, and a unit of it is a byte.
+    pub named: BTreeMap<String, u64>,
+}
+
+impl Resources {
+    pub fn cpus(count: u64) -> Self {
+        Self { cpu: count * UNIT, named: BTreeMap::new() }
+    }
+
+    /// Whether a node that offers these starts workers at all. One that only hosts a driver offers nothing.
+    pub fn runs_tasks(&self) -> bool {
+        self.cpu > 0 || !self.named.is_empty()
+    }
+
+    /// Whether a node that offers these could ever run a task.
+    pub fn can_run(&self, needs: &Self) -> bool {
+        self.runs_tasks() && self.cpu >= needs.cpu && self.has_named(needs, &Self::default())
+    }
+
+    /// The CPU that a task counts for when load is compared. Even one that asks for none takes a process.
+    pub(crate) fn weight(&self) -> u64 {
+        self.cpu.max(UNIT / 20)
+    }
+
+    /// Whether the named resources suffice for `needs` on top of `used`.
+    pub(crate) fn has_named(&self, needs: &Self, used: &Self) -> bool {
+        needs.named.iter().all(|(name, need)| need.saturating_add(used.amount(name)) <= self.amount(name))
+    }
+
+    /// A sum stops at `u64::MAX`, which is more than any node offers.
+    pub(crate) fn add_named(&mut self, other: &Self) {
+        for (name, amount) in &other.named {
+            match self.named.get_mut(name) {
+                Some(total) => *total = total.saturating_add(*amount),
+                None => {
+                    self.named.insert(name.clone(), *amount);
+                }
+            }
+        }
+    }
+
+    /// The result is too low if the sum had stopped at its ceiling, until all has been subtracted.
+    pub(crate) fn subtract_named(&mut self, other: &Self) {
+        for (name, amount) in &other.named {
+            let total = self.named.get_mut(name).expect("it was added before");
+            *total = total.saturating_sub(*amount);
+        }
+    }
+
+    /// The named resources other than memory.
+    pub(crate) fn custom(&self) -> impl Iterator<Item = (&String, &u64)> {
+        self.named.iter().filter(|(name, _)| *name != MEMORY)
+    }
+
+    pub(crate) fn amount(&self, name: &str) -> u64 {
+        self.named.get(name).copied().unwrap_or(0)
+    }
+}
+
+/// The templates that a node or a worker has been sent. It is bounded by starting again when it is full.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Defined {
+    /// A hash of what nodes rely on in each. An id is a hash of the whole template, but a corrupt worker may reuse one.
+    shapes: crate::Map<TemplateId, u64>,
+    bytes: usize,
+}
+
+/// What the other end must be sent before a template is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Definition {
+    Known,
+    New,
+    /// It has too many, and must first be told to forget them all.
+    NewAfterForgetting,
+}
+
+impl Defined {
+    const LIMIT_BYTES: usize = 32 << 20;
+    /// About what a template costs besides its code, once it has been loaded.
+    const OVERHEAD_BYTES: usize = 8 << 10;
+
+    pub fn add(&mut self, template: &Template) -> Definition {
+        let shape =
+            FxBuildHasher.hash_one((template.job.id, template.returns, &template.needs, template.group));
+        if self.shapes.get(&template.id) == Some(&shape) {
+            return Definition::Known;
+        }
+        let is_full = self.bytes > Self::LIMIT_BYTES;
+        if is_full {
+            *self = Self::default();
+        }
+        self.shapes.insert(template.id, shape);
+        self.bytes += template.code.len() + Self::OVERHEAD_BYTES;
+        if is_full { Definition::NewAfterForgetting } else { Definition::New }
+    }
+}
