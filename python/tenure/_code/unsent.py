@@ -118,8 +118,12 @@ def watch(
         _hook()
 
 
-def note_move(drivers: str) -> None:
+def note_move(drivers: str | None) -> None:
+    """Takes the folder that the caller has moved to, or `None` if this worker has been able to follow."""
     global _current, _is_left_behind
+    if drivers is None:
+        _is_left_behind = False
+        return
     _current, _is_left_behind = (os.getcwd(), drivers), True
     _watch_writes()
     _hook()

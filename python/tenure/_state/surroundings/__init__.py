@@ -1,0 +1,285 @@
+"""What surrounds the job's modules: the environment, the directory, the command line and installed libraries.
+
+A call carries its caller's, and **calls with different surroundings never share a worker.** A worker sets
+them before its first task. It does not set them again, since that could undo a set-up that runs only once.
+What cannot travel is compared, and a difference refuses the task.
+"""
+
+import contextlib
+import importlib
+import pickle
+import sys
+import threading
+from collections.abc import Callable, Container, Hashable, Iterable
+from importlib.machinery import ModuleSpec
+from types import TracebackType
+from typing import Literal, NamedTuple
+
+from tenure._code import folders, pins, unsent
+from tenure._native import checksum
+from tenure._state import declarations, refusal
+from tenure._state.surroundings import (
+    directory,
+    file_guard,
+    imports,
+    inherited,
+    library_values,
+    moment,
+    options,
+    quantlib,
+    registrations,
+    torch_generator,
+    variables,
+)
+from tenure._state.surroundings.moment import Moment
+
+Kind = Literal["task", "fork", "fork of one", "spawn"]
+"""Whose rules apply. A pool's workers inherit what those of the process pool that it stands for would."""
+
+_REMEMBERED = 16
+
+
+class Surroundings(NamedTuple):
+    kind: Kind
+    now: Moment
+    origins: variables.Origins
+    history: imports.History
+    values: library_values.Values
+    tables: quantlib.Tables | None
+    registered: registrations.Pairs
+    inherited: inherited.Settings
+    seed: object
+    pins: pins.Pins
+    group: int = 0
+    """Stands for all that a worker cannot take back. It is 0 for the defaults."""
+
+    def before_imports(self) -> None:
+        """The first step of loading a function, or of running a set-up."""
+        global _entered
+        if self is _entered:
+            return
+        _entered = self
+        if self.kind == "task":
+            pins.enter(self.pins)
+        imports.adopt(self.history, self.now)
+        imports.keeps_inherited_settings = self.kind.startswith("fork")
+        variables.adopt(self.now.variables, self.origins, is_first=not _has_started)
+        registrations.repeat(self.registered)
+        if not _has_started:
+            directory.follow(self.now.place, is_needed=self.kind != "task")
+            moment.write_command_line(self.now.command_line)
+            options.write(options.without_functions(self.now.options))
+            inherited.write(self.inherited)
+        library_values.adopt(self.values)
+
+    def after_imports(self) -> None:
+        """The last step of loading a function."""
+        global _has_started
+        self.before_imports()
+        if not _has_started:
+            _has_started = True
+            options.write(self.now.options)
+            if isinstance(self.seed, bytes):
+                importlib.import_module("numpy.random").set_state(pickle.loads(self.seed))
+            _quantlib.note_settings()
+        _verify()
+
+
+# The caller's side
+
+
+class _Latest(threading.local):
+    """Each thread has its own decimal context, and its own options of NumPy and scikit-learn."""
+
+    state: object = None
+    surroundings: Surroundings
+
+
+_latest = _Latest()
+_recent: dict[int, Surroundings] = {}
+_has_differed = False
+
+
+def current(kind: Kind = "task") -> Surroundings:
+    """Every call asks, and gets the same object for as long as nothing has changed."""
+    if kind != "task":
+        return _read(kind)
+    versions = imports.version, quantlib.version, registrations.version, declarations.version
+    state = [moment.state(), versions, pins.now(), library_values.read(), _entered]
+    if state != _latest.state:
+        seen, found = moment.snapshot(state), _read(kind)
+        if _recent.get(found.group) != found:
+            if len(_recent) >= _REMEMBERED:
+                _recent.clear()
+            _recent[found.group] = found
+        _latest.state, _latest.surroundings = seen, _recent.get(found.group, found)
+    return _latest.surroundings
+
+
+def _read(kind: Kind) -> Surroundings:
+    global _has_differed
+    to_a_pool = kind != "task"
+    now = moment.now().portable(to_a_pool=to_a_pool)
+    origins = variables.origins(to_a_pool=to_a_pool)
+    values, tables = library_values.read(), quantlib.tables() or (_entered.tables if _entered else None)
+    history = imports.history(to_a_pool=to_a_pool, sent=[place for place, it in values.items() if it.pickled])
+    registered = registrations.of_this_process()
+    settings = inherited.read() if kind.startswith("fork") else {}
+    seed = inherited.numpys_seed() if kind == "fork of one" else None
+    pinned = pins.Pins() if to_a_pool else pins.now()
+    parts = [*now, sorted(values.items(), key=repr), tables, registered, settings, any(pinned) and pinned]
+    group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
+    # A task that has changed a setting has spoiled a worker of the default group. Its children avoid those.
+    _has_differed |= _entered is not None and group != _entered.group
+    group = group or int(_has_differed)
+    return Surroundings(
+        kind, now, origins, history, values, tables, registered, settings, seed, pinned, group
+    )
+
+
+def watch() -> None:
+    """It is called once, as tenure is imported."""
+    variables.watch()
+    registrations.watch()
+    for name in options.LIBRARIES.keys() & sys.modules.keys():
+        options.note_import(name)
+    imports.note_earlier_imports()
+
+
+def note_start_of_driver(working_dir: str | None, env_vars: Container[str]) -> None:
+    moment.note_start()
+    directory.note_start_of_driver(working_dir)
+    variables.note_start_of_driver(env_vars)
+
+
+# Imports
+
+
+class importing:
+    """Surrounds the execution of every module. It is a class, so that tracebacks show no frame of it."""
+
+    def __init__(self, spec: ModuleSpec, is_job: bool, is_repeated: bool = False) -> None:
+        self._name, self._is_job, self._context = spec.name, is_job, contextlib.ExitStack()
+        self._is_repeat = imports.is_repeat(spec.name)
+
+    def __enter__(self) -> None:
+        if self._is_repeat:
+            self._context.enter_context(imports.repeating(self._name, is_job=self._is_job))
+        elif imports.is_watched(self._name):
+            self._context.enter_context(imports.recording(self._name, is_job=self._is_job))
+            if imports.is_within_a_repeat():
+                self._context.enter_context(file_guard.guarding(None, ()))
+        _depth.imports += 1
+
+    def __exit__(self, kind: type | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        _depth.imports -= 1
+        try:
+            if error is None:
+                self._finish()
+        finally:
+            self._context.close()
+        if error is not None:
+            imports.forget_failed(self._name)
+        elif _has_started and not _depth.imports:
+            _verify(is_after_a_new_import=self._is_job and not self._is_repeat)
+
+    def _finish(self) -> None:
+        if self._name in options.LIBRARIES:
+            options.note_import(self._name)
+        if self._name == "QuantLib":
+            _quantlib.is_new = True
+        if _is_worker:
+            if self._name == "_sqlite3":
+                file_guard.watch_databases()
+            library_values.note_import(self._name)
+            registrations.register_those_present()
+
+
+class _Depth(threading.local):
+    imports = 0
+
+
+_depth = _Depth()
+
+# The worker's side
+
+_is_worker = False
+_entered: Surroundings | None = None
+_has_started = False
+
+
+class _QuantLibOfWorker:
+    """Tasks often set QuantLib's date and leave it so. Another function must not price at that date."""
+
+    def __init__(self) -> None:
+        self.is_new, self._is_compared = False, False
+        self._settings: object = None
+        self._function: Hashable = None
+
+    def note_settings(self) -> None:
+        self.is_new, self._settings = False, quantlib.library and quantlib.read_settings(quantlib.library)
+
+    def verify(self, callers: quantlib.Tables | None, *, may_have_more: bool) -> None:
+        if self.is_new:
+            self.note_settings()
+        if quantlib.library is not None and callers is not None and not self._is_compared:
+            self._is_compared = True
+            quantlib.compare(callers, may_have_more=may_have_more)
+
+    def start_task(self, function: Hashable) -> None:
+        last, self._function = self._function, function
+        if quantlib.library is None or last is None or last == function:
+            return
+        if quantlib.read_settings(quantlib.library) != self._settings:
+            if not declarations.is_local("QuantLib.Settings"):
+                refusal.refuse("An earlier task has changed QuantLib's Settings.", ["QuantLib.Settings"])
+
+
+_quantlib = _QuantLibOfWorker()
+
+
+def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir: bool) -> None:
+    global _is_worker
+    _is_worker = registrations.is_worker = True
+    moment.note_start()
+    directory.note_start_of_worker(drivers_folder, has_working_dir)
+    variables.note_start_of_worker()
+    imports.forget()
+    if "_sqlite3" in sys.modules:
+        file_guard.watch_databases()
+
+
+def _verify(*, is_after_a_new_import: bool = False) -> None:
+    assert _entered is not None
+    variables.verify()
+    library_values.verify()
+    _quantlib.verify(_entered.tables, may_have_more=is_after_a_new_import)
+
+
+def begin_task() -> None:
+    unsent.begin_task()
+    directory.begin_task()
+    torch_generator.begin_task()
+
+
+def start_task(
+    sent: Surroundings, function: Hashable, script_functions: Callable[[], Container[str]]
+) -> None:
+    """`function` names the task's, and the last gives the qualified names of those of the script it has."""
+    if sent.origins.setters:
+        variables.verify(script_functions)
+    _quantlib.start_task(function)
+
+
+def end_task() -> None:
+    directory.end_task()
+
+
+def variables_at_imports(names: Iterable[str]) -> list[tuple[str, str | None]] | None:
+    """Those that this process had changed, with checksums. `None` if it had set a library's options."""
+    found = set()
+    for start in imports.settings_at(names):
+        if options.without_defaults(start.options):
+            return None
+        found |= {(name.decode(errors="surrogateescape"), it) for name, it in start.variables.items()}
+    return [(name, None if it is None else checksum(it)) for name, it in found]

@@ -1,0 +1,82 @@
+"""Has SQLite ask before a guarded import drops a table or deletes rows, which no audit event shows."""
+
+import contextlib
+import functools
+import gc
+import os
+import sys
+import threading
+import weakref
+from collections.abc import Callable
+from types import ModuleType
+from typing import Any
+
+from tenure._native import add_audit_hook
+
+_DELETE, _DROP_TABLE, _DROP_VIEW, _DROP_VIRTUAL_TABLE = 9, 11, 17, 30
+_OF_AN_INDEX = ("_node", "_parent", "_rowid")
+"""An R-tree prepares a `delete` for each of these tables, even if it is only read."""
+
+_shared: list[tuple[Any, weakref.ref[Any]]] = []
+"""The connections that any thread may use, each with our authorizer."""
+
+
+def watch(
+    is_guarded: Callable[[], bool], is_existing: Callable[[str], bool], refuse: Callable[[str], object]
+) -> None:
+    """It is called as the import of `_sqlite3` ends, so `sqlite3` and all its users get the new `connect`."""
+    real = sys.modules["_sqlite3"].connect
+
+    @functools.wraps(real)
+    def connect(*args: Any, **options: Any) -> Any:
+        if not is_guarded():
+            return real(*args, **options)
+        if args and isinstance(args[0], str | os.PathLike):
+            is_existing(os.path.realpath(args[0]))  # If it is not, the import is about to make it.
+        connection = real(*args, **options)
+        with contextlib.suppress(sys.modules["_sqlite3"].Error):
+            cursor = sys.modules["_sqlite3"].Cursor(connection)
+            path = os.fsdecode(cursor.execute("pragma database_list").fetchall()[0][2])
+            # A connection refers to its module only through a callback, which may be its own authorizer.
+            has_callback = any(type(it) is ModuleType for it in gc.get_referents(connection))
+            if path and is_existing(path) and not has_callback:
+                connection.set_authorizer(authorize := _authorizer(path, is_guarded, refuse))
+                if not options.get("check_same_thread", all(args[4:5])):
+                    _shared.append((connection, weakref.ref(authorize)))
+                    if threading.active_count() > 1:
+                        release_shared()
+        return connection
+
+    for module in filter(None, map(sys.modules.get, ("_sqlite3", "sqlite3", "sqlite3.dbapi2"))):
+        if vars(module).get("connect") is real:
+            vars(module)["connect"] = connect
+    add_audit_hook(["_thread.start_new_thread", "_thread.start_joinable_thread"], lambda *_: release_shared())
+
+
+def _authorizer(path: str, is_guarded: Callable[[], bool], refuse: Callable[[str], object]) -> Any:
+    views: set[str] = set()  # SQLite also asks for a `delete` from each that is dropped.
+    is_refused = False
+
+    def authorize(action: int, table: str, _: object, database: str, trigger: str | None) -> bool:
+        """True denies it. After that all is denied, or the import might catch the error and add rows."""
+        nonlocal is_refused
+        if action == _DROP_VIEW:
+            views.add(table)
+        removes = action in (_DROP_TABLE, _DROP_VIRTUAL_TABLE) or (
+            action == _DELETE and not table.startswith("sqlite_") and not table.endswith(_OF_AN_INDEX)
+        )
+        if removes and database == "main" and trigger is None and table not in views and is_guarded():
+            is_refused = True
+            refuse(path)  # SQLite takes the exception for a denial, and the refusal stands.
+        return is_refused
+
+    return authorize
+
+
+def release_shared() -> None:
+    """Threads that share an authorizer deadlock: one has SQLite's lock, and another the interpreter's."""
+    while _shared:
+        connection, authorize = _shared.pop()
+        if authorize() is not None:  # Otherwise the import has set its own.
+            with contextlib.suppress(Exception):
+                connection.set_authorizer(None)

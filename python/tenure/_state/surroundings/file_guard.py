@@ -1,0 +1,95 @@
+"""A repeated import of one of the job's modules may not truncate, remove or replace an existing file.
+
+The caller has run that import already, and may have written to the file since. `tenure.local(module)` lifts
+the guard, for an import that is meant to run in each process.
+"""
+
+import contextlib
+import functools
+import os
+import re
+import threading
+from collections.abc import Iterable, Iterator
+from typing import Any, NoReturn
+
+from tenure._code import writes
+from tenure._native import add_audit_hook
+from tenure._state import declarations, refusal
+from tenure._state.surroundings import databases, native_writes
+
+_HARMS = {"open": "empty", "os.truncate": "truncate", "os.remove": "remove", "os.rmdir": "remove"}
+_HARMS |= {"os.rename": "move or replace"}
+_NOT_DATA = re.compile(r"^/(proc|sys)/|/__pycache__/")
+_REDIRECTION = re.compile(r"""(?<!>)>\|?\s*["']?([^\s"'<>|;&]+)""")
+
+
+class _Guarded(threading.local):
+    def __init__(self) -> None:
+        self.module: str | None = None
+        self.made: set[str] | None = None
+        """The files and folders that the imports under way have made, and so may remove."""
+
+
+_thread = _Guarded()
+
+
+@contextlib.contextmanager
+def guarding(module: str | None, written: Iterable[native_writes.Written]) -> Iterator[None]:
+    """`module` is `None` for an installed package, which may well keep a cache up to date as it is imported."""
+    if module is not None and declarations.is_local(module):
+        module = None
+    outer = _thread.module, _thread.made
+    _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
+    try:
+        if module is not None:
+            _watch()
+            for it in filter(native_writes.Written.is_at_risk, written):
+                _refuse(f"write {it.path} in native code or a command, although that has changed since")
+        yield
+    finally:
+        _thread.module, _thread.made = outer
+        if outer[1] is None:
+            databases.release_shared()
+
+
+def watch_databases() -> None:
+    databases.watch(_is_guarded, _is_existing, lambda path: _refuse(f"remove rows from {path}"))
+
+
+@functools.cache
+def _watch() -> None:
+    writes.watch_all(_check_change, tells_appends=True)
+    add_audit_hook(["os.system", "subprocess.Popen"], _check_command)
+
+
+def _is_guarded() -> bool:
+    return _thread.module is not None
+
+
+def _is_existing(path: str) -> bool:
+    """Whether it is there, and the imports under way have not made it."""
+    assert _thread.made is not None
+    if not os.path.lexists(path):
+        _thread.made.add(path)
+    return not any(f"{path}/".startswith(f"{it}/") for it in _thread.made)
+
+
+def _check_change(path: str, event: str) -> None:
+    if _is_guarded() and not _NOT_DATA.search(path) and _is_existing(path):
+        is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
+        if is_data and event in _HARMS:
+            _refuse(f"{_HARMS[event]} {path}")
+
+
+def _check_command(event: str, args: tuple[Any, ...]) -> None:
+    for path in _REDIRECTION.findall(native_writes.command_of(event, args)) if _is_guarded() else ():
+        _check_change(os.path.realpath(path), "open")
+
+
+def _refuse(harm: str) -> NoReturn:
+    module = str(_thread.module)
+    refusal.refuse(
+        f"The caller has imported {module}, and a worker that imports it again would {harm}. Do that in a "
+        f'function, and not at import. If it is meant to happen in each process, add tenure.local("{module}").',
+        [module],
+    )

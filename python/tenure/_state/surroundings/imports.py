@@ -1,0 +1,281 @@
+"""The settings with which a caller imported each module, and a worker's repeat of that import.
+
+One process would not import the module again. So **a repeated import runs with the settings of its own time,
+and leaves the worker's as they were.** Otherwise a module's `seed(0)` or `chdir("..")` would overrule
+whatever the program has done since.
+"""
+
+import contextlib
+import functools
+import os
+import random
+import sys
+import threading
+import zlib
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+from tenure._native import add_audit_hook
+from tenure._state import refusal
+from tenure._state.surroundings import (
+    directory,
+    file_guard,
+    inherited,
+    library_values,
+    moment,
+    native_writes,
+    options,
+    variables,
+)
+from tenure._state.surroundings.moment import Moment
+
+_THE_SAME_EVERYWHERE = sys.stdlib_module_names | {"__main__", "cloudpickle", "tenure"}
+
+
+class Effects(NamedTuple):
+    """Of an import that has changed a setting, with the imports inside it."""
+
+    end: Moment
+    inner: tuple[str, ...]
+    """Those of them that have changed one too, in the order in which they ended."""
+
+
+class History(NamedTuple):
+    """A caller's imports, as a call carries them."""
+
+    batches: tuple[tuple[Moment, bytes], ...] = ()
+    """Each has the compressed names of the modules whose imports began with those settings."""
+    effects: dict[str, Effects] = {}  # noqa: RUF012  # No part is ever changed.
+    values: dict[str, library_values.Values] = {}  # noqa: RUF012
+    """The declared values of libraries, as the import of each of the job's modules began."""
+    written: dict[str, tuple[native_writes.Written, ...]] = {}  # noqa: RUF012
+
+
+class _UnderWay(threading.local):
+    def __init__(self) -> None:
+        self.imports: list[tuple[str, list[str]]] = []
+        """Each with the imports inside it that have changed a setting."""
+        self.repeats: list[str] = []
+        self.lacks_directory = False
+
+
+_thread = _UnderWay()
+
+# The caller's side
+
+version = 0
+_starts: dict[str, Moment] = {}
+_effects: dict[str, Effects] = {}
+_values: dict[str, library_values.Values] = {}
+_written: dict[str, tuple[native_writes.Written, ...]] = {}
+
+
+def is_watched(name: str) -> bool:
+    return name.partition(".")[0] not in _THE_SAME_EVERYWHERE
+
+
+def note_earlier_imports() -> None:
+    """Those that came before tenure's are taken to have had the present settings."""
+    _starts.update(dict.fromkeys(filter(is_watched, sys.modules.copy()), moment.now()))
+
+
+def forget() -> None:
+    """A worker's own start is nothing to its children."""
+    for table in (_starts, _effects, _values, _written):
+        table.clear()
+
+
+@contextlib.contextmanager
+def recording(name: str, *, is_job: bool) -> Iterator[None]:
+    global version
+    start, inner = moment.now(), list[str]()
+    _starts[name] = start
+    if is_job:
+        _values[name] = library_values.read()
+    _thread.imports.append((name, inner))
+    try:
+        with native_writes.observing() if is_job else contextlib.nullcontext([]) as written:
+            yield
+    finally:
+        _thread.imports.pop()
+        version += 1
+    if written:
+        _written[name] = tuple(written)
+    if (end := moment.now()) is not start and end != start:
+        _effects[name] = Effects(end, tuple(inner))
+        for _, of_outer in _thread.imports:
+            of_outer.append(name)
+
+
+def forget_failed(name: str) -> None:
+    for table in (_starts, _effects, _values, _written):
+        table.pop(name, None)
+
+
+def history(*, to_a_pool: bool, sent: Iterable[library_values.Place]) -> History:
+    """A task passes on its caller's, with those of the modules that only it has imported."""
+    by_start: dict[int, tuple[Moment, list[str]]] = {}
+    for name, start in _starts.copy().items():
+        by_start.setdefault(id(start), (start, []))[1].append(name)
+    batches = [
+        (it.portable(to_a_pool=to_a_pool), _compressed(tuple(names))) for it, names in by_start.values()
+    ]
+    effects = {
+        name: Effects(it.end.portable(to_a_pool=to_a_pool), it.inner) for name, it in _effects.copy().items()
+    }
+    values = {name: _declared(it, sent) for name, it in _values.copy().items()} if sent else {}
+    return History(
+        (*_received.batches, *batches),
+        _received.effects | effects,
+        _received.values | values,
+        _received.written | _written,
+    )
+
+
+def _declared(then: library_values.Values, sent: Iterable[library_values.Place]) -> library_values.Values:
+    return {place: then[place] for place in sent if place in then}
+
+
+@functools.lru_cache(maxsize=256)
+def _compressed(names: tuple[str, ...]) -> bytes:
+    return zlib.compress(" ".join(sorted(names)).encode(errors="replace"), 1)
+
+
+def settings_at(names: Iterable[str]) -> list[Moment]:
+    """Those that any of these imports began with."""
+    return list({id(it): it for name in names if (it := _starts.get(name)) is not None}.values())
+
+
+# The worker's side
+
+_received = History()
+_callers: dict[str, Moment] = {}
+_callers_now = Moment()
+_learned: dict[bytes, Moment] = {}
+keeps_inherited_settings = False
+"""True in the worker of a pool that stands for a fork."""
+
+
+def adopt(sent: History, now: Moment) -> None:
+    global _received, _callers_now
+    _received, _callers_now = sent, now
+    for start, names in sent.batches:
+        if _learned.get(names) != start:
+            _learned[names] = start
+            _callers.update(dict.fromkeys(zlib.decompress(names).decode().split(), start))
+
+
+def is_repeat(name: str) -> bool:
+    return name in _callers
+
+
+def is_within_a_repeat() -> bool:
+    return bool(_thread.repeats)
+
+
+@contextlib.contextmanager
+def repeating(name: str, *, is_job: bool) -> Iterator[None]:
+    effects = _received.effects
+    start = _callers[name]
+    for inner in effects[name].inner if name in effects else ():
+        if inner in sys.modules and inner in _callers:  # This import will not make its changes again.
+            start = start.followed_by(_callers[inner], effects[inner].end)
+    # The caller's outer import went on from this one's changes, so the repeat of that must too.
+    lasts = any(outer in effects and name in effects[outer].inner for outer in _thread.repeats)
+    with contextlib.ExitStack() as stack:
+        if not _thread.repeats:
+            if threading.active_count() == 1 or is_job:
+                stack.enter_context(_generators_kept())
+            if keeps_inherited_settings:
+                stack.enter_context(inherited.kept())
+        if not lasts:
+            stack.enter_context(_settings_kept(name))
+        if name in _received.values:
+            stack.callback(library_values.write, library_values.wanted())
+            library_values.write(_received.values[name])
+        _set_for_import(start, stack)
+        stack.enter_context(file_guard.guarding(name if is_job else None, _received.written.get(name, ())))
+        _thread.repeats.append(name)
+        stack.callback(_thread.repeats.pop)
+        yield
+
+
+def _set_for_import(start: Moment, stack: contextlib.ExitStack) -> None:
+    """The environment and the directory belong to the whole process, and other threads may be using them."""
+    own, is_alone = moment.now(), threading.active_count() == 1
+    if variables.differences(start.variables):
+        if is_alone:
+            variables.write(start.variables)
+        else:
+            stack.enter_context(variables.seen_by_this_thread(start.variables))
+    if not directory.is_current(start.place):
+        if is_alone:
+            directory.visit(start.place)
+        else:
+            stack.enter_context(_refusing_relative_paths())
+    moment.write_command_line(start.command_line)
+    if own.options != start.options:
+        options.write(options.without_functions(start.options))
+
+
+@contextlib.contextmanager
+def _settings_kept(name: str) -> Iterator[None]:
+    before, line, path = moment.now(), sys.argv, directory.path()
+    folder = os.open(".", os.O_PATH)
+    try:
+        yield
+    finally:
+        ends_at_the_callers = (
+            name in _received.effects and _received.effects[name].end.place == _callers_now.place
+        )
+        if directory.path() != path and not (ends_at_the_callers and directory.keep_move_into_the_copy()):
+            os.fchdir(folder)
+        os.close(folder)
+        sys.argv = line
+        if (after := moment.now()) is not before:
+            variables.write(before.variables)
+            moment.write_command_line(before.command_line)
+            if after.options != before.options:
+                options.write(
+                    options.without_functions(before.options) if _thread.repeats else before.options
+                )
+
+
+@contextlib.contextmanager
+def _generators_kept() -> Iterator[None]:
+    numpy: Any = sys.modules.get("numpy.random")
+    state, numpys = random.getstate(), numpy and (numpy.get_bit_generator(), numpy.get_state(legacy=False))
+    try:
+        yield
+    finally:
+        random.setstate(state)
+        if numpys:
+            numpy.set_bit_generator(numpys[0])
+            numpy.set_state(numpys[1])
+        elif hasattr(numpy := sys.modules.get("numpy.random"), "seed"):
+            numpy.seed()
+
+
+@contextlib.contextmanager
+def _refusing_relative_paths() -> Iterator[None]:
+    _watch_opens()
+    outer, _thread.lacks_directory = _thread.lacks_directory, True
+    try:
+        yield
+    finally:
+        _thread.lacks_directory = outer
+
+
+@functools.cache
+def _watch_opens() -> None:
+    def check(event: str, args: tuple[Any, ...]) -> None:
+        is_path = _thread.lacks_directory and isinstance(args[0], str | bytes | os.PathLike)
+        if is_path and _thread.repeats and not os.path.isabs(args[0]):
+            refusal.refuse(
+                f"The import of {_thread.repeats[-1]} uses {os.fsdecode(args[0])} in the directory that the "
+                "caller was in at the time, and this worker cannot go there while its task has threads. "
+                "Import that module before starting them, or use an absolute path.",
+                [_thread.repeats[-1]],
+            )
+
+    add_audit_hook(["open", "os.chdir", "os.listdir", "os.scandir"], check)

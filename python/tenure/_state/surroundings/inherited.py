@@ -1,0 +1,130 @@
+"""The further settings that a forked process would inherit. An Executor's or a graph's workers get them."""
+
+import contextlib
+import importlib
+import pickle
+import sys
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import cloudpickle
+
+from tenure._state.surroundings.variables import stack
+
+Settings = dict[str, object]
+"""By module. Those that are the defaults are left out."""
+
+
+def read() -> Settings:
+    return {name: value for name, (value, is_default) in _read_all().items() if not is_default}
+
+
+def _read_all() -> dict[str, tuple[object, bool]]:
+    found = {}
+    for name, (reader, _) in _SETTINGS.items():
+        with contextlib.suppress(Exception):  # It is not imported, or is a version that keeps them elsewhere.
+            found[name] = reader(sys.modules[name])
+    return found
+
+
+def write(settings: Settings) -> None:
+    for name, value in settings.items():
+        _SETTINGS[name][1](importlib.import_module(name), value)
+
+
+@contextlib.contextmanager
+def kept() -> Iterator[None]:
+    """Undoes what is set meanwhile. New warning filters go behind the old ones, if any of those raises."""
+    before, filters = _read_all(), list(warnings.filters)
+    try:
+        yield
+    finally:
+        after = _read_all()
+        write({name: it[0] for name, it in before.items() if name != "warnings" and after.get(name) != it})
+        if warnings.filters != filters and any(it[0] == "error" for it in filters):
+            _set_filters(filters + [it for it in warnings.filters if it not in filters])
+
+
+def numpys_seed() -> object:
+    """A fork reseeds `random` but not NumPy, so one worker goes on from the program's `numpy.random.seed`."""
+    generator = sys.modules.get("numpy.random")
+    if generator is None or generator.get_bit_generator().seed_seq is not None:  # Seeding discards that.
+        return None
+    return pickle.dumps(generator.get_state(legacy=False))
+
+
+def _read_sys(_: Any) -> tuple[object, bool]:
+    limits = sys.getrecursionlimit(), sys.get_int_max_str_digits()
+    return limits, limits == (1000, sys.int_info.default_max_str_digits)
+
+
+def _write_sys(_: Any, limits: tuple[int, int]) -> None:
+    sys.setrecursionlimit(limits[0])
+    sys.set_int_max_str_digits(limits[1])
+
+
+def _read_umask(_: Any) -> tuple[object, bool]:
+    """`os.umask` cannot read it without setting it, which another thread might notice."""
+    with open("/proc/self/status") as status:
+        [mask] = (int(line.split()[1], 8) for line in status if line.startswith("Umask:"))
+    return mask, mask == 0o022
+
+
+def _read_locale(locale: Any) -> tuple[object, bool]:
+    categories = locale.LC_COLLATE, locale.LC_MONETARY, locale.LC_NUMERIC, locale.LC_TIME
+    names = {category: locale.setlocale(category) for category in categories}
+    return names, set(names.values()) == {"C"}
+
+
+def _write_locale(locale: Any, names: dict[int, str]) -> None:
+    for category, name in names.items():
+        locale.setlocale(category, name)
+
+
+def _read_scipy(special: Any) -> tuple[object, bool]:
+    modes = special.geterr()
+    return modes, all(mode == "ignore" for error, mode in modes.items() if error != "memory")
+
+
+class _WhileImporting:
+    """Stands for a filter's pattern. A forked worker has its libraries already, so they warn of nothing."""
+
+    def match(self, module: str) -> bool:
+        return any(it.f_code.co_filename.startswith("<frozen importlib.") for it in stack())
+
+
+_inherited_filters: list[Any] = []
+
+
+def _read_filters(_: Any) -> tuple[object, bool]:
+    """Only those up to the last that raises. Each is pickled by itself, as a node may lack its library."""
+    filters = [it for it in warnings.filters if not isinstance(it[3], _WhileImporting)]
+    while filters and filters[-1][0] != "error":
+        filters.pop()
+    return [cloudpickle.dumps(it) for it in filters], not filters
+
+
+def _write_filters(_: Any, pickles: list[bytes]) -> None:
+    own = [it for it in warnings.filters if it not in _inherited_filters]
+    _inherited_filters[:] = [("ignore", None, Warning, _WhileImporting(), 0)] if pickles else []
+    for pickled in pickles:
+        with contextlib.suppress(ImportError):
+            _inherited_filters.append(pickle.loads(pickled))
+    own += [it for it in warnings.filters if it not in own and it not in _inherited_filters]
+    _set_filters([*_inherited_filters, *own])
+
+
+def _set_filters(filters: list[Any]) -> None:
+    warnings.resetwarnings()  # This also makes Python forget which warnings it has shown.
+    warnings.filters += filters  # type: ignore[operator]
+
+
+_SETTINGS: dict[str, tuple[Callable[[Any], tuple[object, bool]], Callable[[Any, Any], object]]] = {
+    "sys": (_read_sys, _write_sys),
+    "os": (_read_umask, lambda it, mask: it.umask(mask)),
+    "locale": (_read_locale, _write_locale),
+    "scipy.special": (_read_scipy, lambda it, modes: it.seterr(**modes)),
+    "warnings": (_read_filters, _write_filters),
+}
+"""By module: what reads its settings and says whether they are its defaults, and what makes them."""

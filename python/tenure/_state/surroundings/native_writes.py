@@ -1,0 +1,121 @@
+"""The files that a caller's import has written in native code or in a command.
+
+No hook can stop a worker's import from emptying those, so the worker refuses the import beforehand. The caller
+can look only at files that it knows of: those that its command line or a command names, and those left open.
+"""
+
+import contextlib
+import fcntl
+import functools
+import os
+import re
+import stat
+import sys
+import threading
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from tenure._code import folders, writes
+from tenure._native import add_audit_hook
+
+_MOST_WORDS = 200
+_WORD = re.compile(r"""[^\s"'<>|;&=]+""")
+
+_Stamp = tuple[int, int, int] | None
+
+
+class Written(NamedTuple):
+    path: str
+    folder: str | None
+    """Its `folders.identity`."""
+    stamp: _Stamp
+    """As the import left it, or `None` if the import has kept it open."""
+
+    def is_at_risk(self) -> bool:
+        """Writing it again loses nothing if nobody has changed it since."""
+        is_shared = folders.is_same(os.path.dirname(self.path), self.folder)
+        return is_shared and _stamp_of(self.path) not in (self.stamp, None)
+
+
+class _Observed(threading.local):
+    def __init__(self) -> None:
+        self.imports: list[tuple[dict[str, _Stamp], set[str]]] = []
+        """For each that is under way, the named files as they were, and those that Python has changed."""
+
+
+_thread = _Observed()
+
+
+@contextlib.contextmanager
+def observing() -> Iterator[list[Written]]:
+    """The list is filled as the import ends."""
+    _watch()
+    words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_WORDS] for it in str(word).split("="))
+    before, of_python, found = _stamps_of(words), set[str](), list[Written]()
+    descriptors = _descriptors()
+    _thread.imports.append((before, of_python))
+    try:
+        yield found
+    finally:
+        _thread.imports.pop()
+    stamps = {path: new for path, old in before.items() if _is_rewritten(old, new := _stamp_of(path))}
+    stamps |= dict.fromkeys(filter(None, map(_emptied_file, _descriptors() - descriptors)))
+    for path in stamps.keys() - of_python:
+        found.append(Written(path, folders.identity(os.path.dirname(path)), stamps[path]))
+
+
+def _is_rewritten(old: _Stamp, new: _Stamp) -> bool:
+    """One that has only grown may be a log, and another program's."""
+    has_grown = old is not None and new is not None and old[0] == new[0] and 0 < old[1] < new[1]
+    return new is not None and new != old and not has_grown
+
+
+def _stamps_of(words: Iterator[str]) -> dict[str, _Stamp]:
+    found = {}
+    for word in words:
+        with contextlib.suppress(OSError, ValueError):
+            found[path] = _stamp_of(path := os.path.realpath(os.path.expanduser(word)))
+    return found
+
+
+def _stamp_of(path: str) -> _Stamp:
+    with contextlib.suppress(OSError, ValueError):
+        if stat.S_ISREG((status := os.stat(path)).st_mode):
+            return status.st_ino, status.st_size, status.st_mtime_ns
+    return None
+
+
+def _descriptors() -> set[tuple[int, str]]:
+    found = set()
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):  # It has been closed.
+            if fcntl.fcntl(int(number), fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY:
+                found.add((int(number), os.readlink(f"/proc/self/fd/{number}")))
+    return found
+
+
+def _emptied_file(descriptor: tuple[int, str]) -> str | None:
+    return descriptor[1] if os.path.isfile(descriptor[1]) else None
+
+
+def command_of(event: str, args: tuple[Any, ...]) -> str:
+    words = args[event == "subprocess.Popen"]
+    return " ".join(map(os.fsdecode, [words] if isinstance(words, str | bytes | os.PathLike) else words))
+
+
+@functools.cache
+def _watch() -> None:
+    def note(event: str, args: tuple[Any, ...]) -> None:
+        for before, of_python in _thread.imports:
+            if event == "sqlite3.connect":  # `databases` guards those.
+                of_python.add(os.path.realpath(os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]))
+            else:
+                words = iter(_WORD.findall(command_of(event, args))[:_MOST_WORDS])
+                before.update(_stamps_of(words) | before)
+
+    def note_change(path: str, event: str) -> None:
+        for _, of_python in _thread.imports:
+            of_python.add(path)
+
+    add_audit_hook(["os.system", "sqlite3.connect", "subprocess.Popen"], note)
+    writes.watch_all(note_change)

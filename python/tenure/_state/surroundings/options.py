@@ -1,0 +1,237 @@
+"""The options of `decimal`, NumPy, pandas, scikit-learn and QuantLib, which every call carries.
+
+Each library's are a dict of those that differ from its defaults. A worker sets them once it has imported the
+library, since most tasks may never need that.
+"""
+
+import contextlib
+import contextvars
+import functools
+import importlib
+import operator
+import pickle
+import sys
+import warnings
+from collections.abc import Callable
+from typing import Any, NamedTuple, NoReturn
+
+import cloudpickle
+
+from tenure._state.surroundings import quantlib
+
+Options = dict[str, Any]
+
+
+class _Library(NamedTuple):
+    state: Callable[[Any], object]
+    """It differs whenever the options do, and is cheap enough for every call. It may be the live tables."""
+    read: Callable[[Any], Options]
+    write: Callable[[Any, Options], object]
+
+
+def _unlike(defaults: Options, values: Options) -> Options:
+    return {name: it for name, it in values.items() if it != defaults.get(name, it)}
+
+
+# decimal
+
+_DECIMAL = {"prec": 28, "rounding": "ROUND_HALF_EVEN", "Emin": -999999, "Emax": 999999}
+_DECIMAL |= {"capitals": 1, "clamp": 0}
+_TRAPS = {"traps": ["DivisionByZero", "InvalidOperation", "Overflow"]}
+_fields_of = operator.attrgetter(*_DECIMAL)
+
+
+def _context_of(decimal: Any) -> Any:
+    """A thread's first `getcontext` copies `DefaultContext` for good. The program may yet change that."""
+    return contextvars.copy_context().run(decimal.getcontext)
+
+
+def _state_of_decimal(decimal: Any) -> object:
+    context = _context_of(decimal)
+    return _fields_of(context), context.traps.copy()
+
+
+def _read_decimal(decimal: Any) -> Options:
+    context = _context_of(decimal)
+    traps = sorted(kind.__name__ for kind, is_set in context.traps.items() if is_set)
+    return _unlike(_DECIMAL | _TRAPS, dict(zip(_DECIMAL, _fields_of(context), strict=True), traps=traps))
+
+
+def _write_decimal(decimal: Any, options: Options) -> None:
+    """In place, since a module may keep the context."""
+    context = decimal.getcontext()
+    for name, default in _DECIMAL.items():
+        setattr(context, name, options.get(name, default))
+    for kind in list(context.traps):
+        context.traps[kind] = kind.__name__ in (_TRAPS | options)["traps"]
+
+
+# NumPy
+
+_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+_PRINTING: Options = {"precision": 8, "threshold": 1000, "suppress": False, "legacy": False, "linewidth": 75}
+_PRINTING |= {"edgeitems": 3, "floatmode": "maxprec", "infstr": "inf", "nanstr": "nan", "sign": "-"}
+
+
+def _state_of_numpy(numpy: Any) -> object:
+    """Recent versions replace two objects at each change. To compare those is far faster than to ask."""
+    try:
+        modes = sys.modules["numpy._core.umath"]._extobj_contextvar.get()
+        return modes, sys.modules["numpy._core.printoptions"].format_options.get()
+    except (AttributeError, LookupError):
+        return _read_numpy(numpy)
+
+
+def _read_numpy(numpy: Any) -> Options:
+    modes = {error: mode for error, mode in numpy.geterr().items() if mode not in ("call", "log")}
+    return _unlike(_ERROR_MODES | _PRINTING, modes | numpy.get_printoptions())
+
+
+def _write_numpy(numpy: Any, options: Options) -> None:
+    own = _read_numpy(numpy)
+    changed = {name: options.get(name, it) for name, it in (_ERROR_MODES | _PRINTING).items()}
+    changed = {name: it for name, it in changed.items() if name in own or name in options}
+    numpy.seterr(**{name: it for name, it in changed.items() if name in _ERROR_MODES})
+    printing = {name: it for name, it in changed.items() if name in _PRINTING}
+    numpy.set_printoptions(**printing, formatter=numpy.get_printoptions()["formatter"])
+
+
+# pandas
+
+_PLAIN = (bool, int, float, str, type(None))
+_OF_ONE_PROCESS = ("compute.", "plotting.", "display.encoding", "display.max_columns")
+"""These depend on the terminal, or on what is installed."""
+_loaded_functions: dict[int, tuple[object, bytes]] = {}
+
+
+def _state_of_pandas(pandas: Any) -> object:
+    table = pandas._config.config._global_config
+    formatter = table["display"]["float_format"]
+    return table, formatter and _pickle_of(formatter)  # That shows a change to one of its globals.
+
+
+def _options_of_pandas(pandas: Any) -> list[tuple[str, object, object]]:
+    """Each option's name, value and default."""
+    config = pandas._config.config
+    return [
+        (name, functools.reduce(dict.__getitem__, name.split("."), config._global_config), option.defval)
+        for name, option in config._registered_options.items()
+        if not name.startswith(_OF_ONE_PROCESS)
+    ]
+
+
+def _read_pandas(pandas: Any) -> Options:
+    changed = ((name, it) for name, it, default in _options_of_pandas(pandas) if it != default)
+    return {name: it if type(it) in _PLAIN else _pickle_of(it) for name, it in changed}
+
+
+def _pickle_of(value: object) -> bytes:
+    if id(value) in _loaded_functions:
+        return _loaded_functions[id(value)][1]
+    try:
+        return bytes(cloudpickle.dumps(value))
+    except Exception as error:  # Most tasks format nothing, so only one that does fails.
+        return pickle.dumps(functools.partial(_fail_to_format, str(error)))
+
+
+def _fail_to_format(why: str, *_: object) -> NoReturn:
+    raise pickle.PicklingError(f"The caller has given pandas a formatter that cannot be sent: {why}")
+
+
+def _write_pandas(pandas: Any, options: Options) -> None:
+    own = _read_pandas(pandas)
+    for name, _, default in _options_of_pandas(pandas):
+        if own.get(name, default) != (value := options.get(name, default)):
+            if type(value) is bytes:
+                pickled, value = value, pickle.loads(value)
+                _loaded_functions[id(value)] = value, pickled
+            with warnings.catch_warnings(action="ignore"):  # The caller has been told of a deprecated one.
+                pandas.set_option(name, value)
+
+
+# scikit-learn
+
+
+def _state_of_sklearn(sklearn: Any) -> Options:
+    return getattr(sklearn._config._threadlocal, "global_config", None) or sklearn._config._global_config
+
+
+def _read_sklearn(sklearn: Any) -> Options:
+    return _unlike(sklearn._config._global_config, _state_of_sklearn(sklearn))
+
+
+def _write_sklearn(sklearn: Any, options: Options) -> None:
+    defaults = sklearn._config._global_config
+    sklearn.set_config(**{name: options.get(name, it) for name, it in defaults.items()})
+
+
+LIBRARIES = {
+    "decimal": _Library(_state_of_decimal, _read_decimal, _write_decimal),
+    "numpy": _Library(_state_of_numpy, _read_numpy, _write_numpy),
+    "pandas": _Library(_state_of_pandas, _read_pandas, _write_pandas),
+    "sklearn": _Library(_state_of_sklearn, _read_sklearn, _write_sklearn),
+    "QuantLib": _Library(quantlib.read_settings, quantlib.read_settings, quantlib.write_settings),
+}
+_PER_THREAD = ("decimal", "numpy")
+"""These are imported at once, or the options would go to whichever thread imports them first."""
+
+_ready: dict[str, tuple[Any, _Library]] = {}
+"""The libraries whose imports have ended."""
+_waiting: dict[str, Options] = {}
+"""The options for those that this worker has yet to import."""
+
+
+def note_import(name: str) -> None:
+    """A program may have a module of its own by that name, or a version that keeps its options elsewhere."""
+    with contextlib.suppress(AttributeError, LookupError, TypeError):
+        LIBRARIES[name].state(module := sys.modules[name])
+        LIBRARIES[name].read(module)
+        _ready[name] = module, LIBRARIES[name]
+    if name in _ready and name == "QuantLib":
+        quantlib.watch(_ready[name][0])
+    if name in _ready and name in _waiting:
+        _write(name, _waiting.pop(name))
+
+
+def state() -> list[object]:
+    return [library.state(module) for module, library in list(_ready.values())]
+
+
+def read() -> dict[str, Options]:
+    found = _waiting | {name: library.read(module) for name, (module, library) in _ready.copy().items()}
+    return {name: it for name, it in sorted(found.items()) if it}
+
+
+def write(options: dict[str, Options]) -> None:
+    for name in LIBRARIES:
+        if name in _ready:
+            _write(name, options.get(name, {}))
+        elif name in options:
+            _waiting[name] = options[name]
+            if name in _PER_THREAD:
+                with contextlib.suppress(ImportError):
+                    importlib.import_module(name)
+        else:
+            _waiting.pop(name, None)
+
+
+def without_functions(options: dict[str, Options]) -> dict[str, Options]:
+    """Loading one may import the module that defines it, which must not happen inside another import."""
+    return {
+        library: {name: it for name, it in each.items() if type(it) is not bytes}
+        for library, each in options.items()
+    }
+
+
+def without_defaults(options: dict[str, Options]) -> dict[str, Options]:
+    """QuantLib's date is always among them, and by default it is today's."""
+    if quantlib.library is None:
+        return options
+    today = {"evaluationDate": quantlib.library.Date.todaysDate().serialNumber()}
+    return {name: it for name, it in options.items() if it != today}
+
+
+def _write(name: str, options: Options) -> None:
+    module, library = _ready[name]
+    if library.read(module) != options:
+        library.write(module, options)

@@ -1,0 +1,141 @@
+"""QuantLib's global state. Its `Settings` travel, and its fixings and added holidays are compared.
+
+Reading those two is far too slow for every call. Python can change them only through a few functions of
+QuantLib's extension module, so those are wrapped, and the tables are read again only after one has run.
+"""
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from tenure._native import checksum
+from tenure._state import declarations, refusal
+
+Tables = dict[str, dict[str, str]]
+"""For "fixings" and for "holidays", a checksum by index or calendar. Empty ones are left out."""
+
+_FLAGS = {
+    "includeReferenceDateEvents": False,
+    "includeTodaysCashFlows": None,
+    "enforcesTodaysHistoricFixings": False,
+}
+_WRITERS = (
+    "Calendar_addHoliday",
+    "Calendar_removeHoliday",
+    "Calendar_resetAddedAndRemovedHolidays",
+    "Index_addFixing",
+    "Index_addFixings",
+    "Index_clearFixings",
+    "IndexManager_clearHistories",
+    "IndexManager_clearHistory",
+    "IndexManager_setHistory",
+)
+
+library: Any = None
+version = 0
+_read: tuple[int, Tables] = -1, {}
+
+
+def read_settings(ql: Any) -> dict[str, Any]:
+    """The date is sent even if nobody has set it, since a node's clock may already show another day."""
+    settings = ql.Settings.instance()
+    found = {name: it for name, default in _FLAGS.items() if (it := getattr(settings, name)) != default}
+    if not ql.IborCoupon.usingAtParCoupons():
+        found["usingAtParCoupons"] = False
+    return found | {"evaluationDate": settings.evaluationDate.serialNumber()}
+
+
+def write_settings(ql: Any, options: dict[str, Any]) -> None:
+    settings = ql.Settings.instance()
+    for name, default in _FLAGS.items():
+        setattr(settings, name, options.get(name, default))
+    coupons = ql.IborCoupon
+    coupons.createAtParCoupons() if options.get("usingAtParCoupons", True) else coupons.createIndexedCoupons()
+    if "evaluationDate" in options:
+        settings.evaluationDate = ql.Date(options["evaluationDate"])
+    else:
+        settings.resetEvaluationDate()
+
+
+def watch(ql: Any) -> None:
+    global library, version
+    library, version, native = ql, version + 1, vars(ql._QuantLib)
+    for name in native.keys() & _WRITERS:
+        native[name] = _counting(native[name])
+
+
+def _counting(write: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(write)
+    def write_and_count(*args: object, **kwargs: object) -> object:
+        global version
+        try:
+            return write(*args, **kwargs)
+        finally:
+            version += 1
+
+    return write_and_count
+
+
+def tables() -> Tables | None:
+    """`None` if this process has not imported QuantLib."""
+    global _read
+    if library is None:
+        return None
+    if _read[0] != (now := version):
+        _read = now, {"fixings": _checksums(_fixings()), "holidays": _checksums(_holidays())}
+    return _read[1]
+
+
+def _checksums(entries: Iterator[tuple[str, list[object]]]) -> dict[str, str]:
+    return {name: checksum(repr(it).encode()) for name, it in entries if it}
+
+
+def _fixings() -> Iterator[tuple[str, list[object]]]:
+    """A history belongs to an index's name, and an equity index can be given any name."""
+    manager = library.IndexManager.instance()
+    for name in manager.histories():
+        if hasattr(manager, "getHistory"):
+            series = manager.getHistory(name)
+        else:
+            series = library.EquityIndex(name, library.NullCalendar(), library.Currency()).timeSeries()
+        dates = (it.serialNumber() for it in series.dates())
+        yield name.upper(), list(zip(dates, series.values(), strict=True))
+
+
+def _holidays() -> Iterator[tuple[str, list[object]]]:
+    for name, calendar in _calendars():
+        added, removed = calendar.addedHolidays(), calendar.removedHolidays()
+        yield name, [it.serialNumber() for it in added] + [-it.serialNumber() for it in removed]
+
+
+@functools.cache
+def _calendars() -> list[tuple[str, Any]]:
+    """All calendars of one market share their holidays. A joint or bespoke one has its own."""
+    found = []
+    for kind in library.Calendar.__subclasses__():
+        if kind.__module__.startswith("QuantLib") and kind.__name__ not in (
+            "BespokeCalendar",
+            "JointCalendar",
+        ):
+            markets = {name: (it,) for name, it in vars(kind).items() if type(it) is int and name[0] != "_"}
+            for market, arguments in (markets or {"": ()}).items():
+                with contextlib.suppress(RuntimeError, TypeError):
+                    found.append((f"{kind.__name__}({market})", kind(*arguments)))
+    return found
+
+
+def compare(callers: Tables, *, may_have_more: bool) -> None:
+    """`may_have_more` is for a worker that has imported a module which its caller has not."""
+    for kind, own in (tables() or {}).items():
+        theirs, dotted = callers[kind], f"QuantLib.{kind}"
+        names = sorted(
+            it for it in {*theirs, *(() if may_have_more else own)} if own.get(it) != theirs.get(it)
+        )
+        if names and not declarations.is_local(dotted):
+            refusal.refuse(
+                f"QuantLib's {kind} differ between the caller and the worker, for {', '.join(names)}. Add them "
+                "in a function, and call that with tenure.setup(function, ...). If tasks add their own, or "
+                f'need none, add tenure.local("{dotted}").',
+                [dotted],
+            )

@@ -1,0 +1,103 @@
+"""The places in imported modules to which the script's source assigns, as in `mpmath.mp.dps = 50`.
+
+This is a guess, so it only chooses what `library_values` compares.
+"""
+
+import ast
+import contextlib
+import functools
+import sys
+import warnings
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from tenure._main_module import script_globals
+
+
+class Key(NamedTuple):
+    key: object
+
+
+Path = tuple[str | Key, ...]
+"""Attributes and keys, from a top-level module on."""
+
+_starred: dict[str, int] = {}
+"""How many names each module of a star import had when the script was read. That import may come later."""
+
+
+def paths() -> list[Path]:
+    """Every call asks, and most scripts assign nothing."""
+    script = script_globals()
+    if _starred and any(_count_names(module) != count for module, count in _starred.copy().items()):
+        _paths.cache_clear()
+    return _paths(script.get("__file__"), len(script.get("_ih", ())))
+
+
+@functools.lru_cache(maxsize=1)
+def _paths(file: object, cells: int) -> list[Path]:
+    """The second argument only keys the cache. A notebook has more cells after each that it runs."""
+    _starred.clear()
+    history = script_globals().get("_ih")
+    sources: list[str | bytes] = list(history) if type(history) is list else []
+    with contextlib.suppress(OSError), open(str(file), "rb") as script:
+        sources.append(script.read())
+    nodes = [it for source in sources for it in _outside_functions(source)]
+    first = dict(name for node in nodes for name in _imported_by(node))
+    for node in nodes:
+        first = dict(_aliased_by(node, first)) | first
+    found: dict[Path, None] = {}
+    latest = first.copy()  # A name may be bound again. The first meaning counts too, as in a branch.
+    for node in nodes:
+        latest.update([*_imported_by(node), *_aliased_by(node, latest)])
+        if isinstance(node, ast.Attribute | ast.Subscript) and type(node.ctx) is ast.Store:
+            found |= dict.fromkeys(filter(None, (_path_of(node, first), _path_of(node, latest))))
+    return list(found)
+
+
+@functools.lru_cache(maxsize=4096)
+def _outside_functions(source: str | bytes) -> list[ast.AST]:
+    """In the order of the text. A worker may run any function but `main` too, and so assign the same."""
+    try:
+        with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
+            nodes: list[ast.AST] = [ast.parse(source)]
+    except (SyntaxError, ValueError, RecursionError):
+        return []
+    for node in nodes:
+        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.name != "main"
+        nodes += (it for it in ast.iter_child_nodes(node) if not (is_function and isinstance(it, ast.stmt)))
+    kinds = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Attribute | ast.Subscript
+    return sorted((it for it in nodes if isinstance(it, kinds)), key=lambda it: (it.lineno, it.col_offset))
+
+
+def _count_names(module: str) -> int:
+    return len(getattr(sys.modules.get(module), "__dict__", ()))
+
+
+def _imported_by(node: ast.AST) -> Iterator[tuple[str, Path]]:
+    if isinstance(node, ast.Import):
+        for it in node.names:
+            parts = tuple(it.name.split("."))
+            yield (it.asname, parts) if it.asname else (parts[0], parts[:1])
+    elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+        names = {it.asname or it.name: it.name for it in node.names}
+        if names.pop("*", None):
+            _starred[node.module] = _count_names(node.module)
+            public = getattr(sys.modules.get(node.module), "__dict__", {}).copy()
+            names = {it: it for it in public.get("__all__") or public if it[:1] != "_"}
+        yield from ((name, (*node.module.split("."), it)) for name, it in names.items())
+
+
+def _aliased_by(node: ast.AST, known: dict[str, Path]) -> Iterator[tuple[str, Path]]:
+    match node:
+        case ast.Assign([ast.Name(name), *_], value) | ast.AnnAssign(ast.Name(name), _, ast.expr() as value):
+            if path := _path_of(value, known):
+                yield name, path
+
+
+def _path_of(node: ast.expr, known: dict[str, Path]) -> Path:
+    """Empty unless it begins with an imported name, and its keys are constants."""
+    if isinstance(node, ast.Attribute) and (start := _path_of(node.value, known)):
+        return *start, node.attr
+    if isinstance(node, ast.Subscript) and isinstance(node.slice, ast.Constant):
+        return (start := _path_of(node.value, known)) and (*start, Key(node.slice.value))
+    return known.get(node.id, ()) if isinstance(node, ast.Name) else ()
