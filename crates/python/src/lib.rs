@@ -15,6 +15,7 @@ mod driver;
 mod errors;
 mod files;
 mod fork;
+mod graph;
 mod handle;
 mod holds;
 mod insight;
@@ -59,6 +60,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
     module.add_class::<parts::Parts>()?;
+    module.add_class::<graph::Graph>()?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::is_disrupted, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::note_disrupted_task, module)?)?;
@@ -67,6 +69,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(listing::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(files::make_private_folder, module)?)?;
     module.add_function(wrap_pyfunction!(files::open_trusted_folder, module)?)?;
+    module.add_function(wrap_pyfunction!(graph::hash_label, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest_array, module)?)?;

@@ -1,0 +1,271 @@
+//! The mutable objects that a job's variables lead to, as a graph of numbers.
+//!
+//! Python reads each object once. Everything that is done for each variable is done here, since a thousand
+//! variables may lead to one large table.
+//!
+//! A variable's digest depends only on what it leads to, and the sharing between two modules only on those
+//! two. So a worker that loads some of its caller's modules gets the caller's numbers for them.
+
+use pyo3::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::xxh3_64;
+
+type NodeId = usize;
+/// Which part of its parent an object is. All members of a set have the same position.
+type Position = u64;
+/// The number of a module, and of one of its variables.
+type VariableId = (usize, usize);
+
+#[derive(Clone, Default)]
+struct Node {
+    /// The hash of everything in the object but its children.
+    label: u64,
+    children: Vec<(Position, NodeId)>,
+}
+
+#[pyclass(module = "tenure._native")]
+#[derive(Default)]
+pub struct Graph {
+    nodes: Vec<Node>,
+}
+
+/// What `Graph::survey` finds for one variable.
+#[derive(Default, IntoPyObject)]
+struct Finding(
+    /// Its digest.
+    u64,
+    /// For each variable that it shares objects with, a hash of their places in both.
+    FxHashMap<VariableId, u64>,
+    /// The wanted objects for which it stands in its module, with their places.
+    Vec<(NodeId, u64)>,
+);
+
+#[pyfunction]
+pub fn hash_label(label: &[u8]) -> u64 {
+    xxh3_64(label)
+}
+
+#[pymethods]
+impl Graph {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn set(&mut self, node: NodeId, label: u64, children: Vec<(Position, NodeId)>) {
+        let last = children.iter().fold(node, |last, &(_, child)| last.max(child));
+        if last >= self.nodes.len() {
+            self.nodes.resize(last + 1, Node::default());
+        }
+        self.nodes[node] = Node { label, children };
+    }
+
+    /// All that the roots lead to, without entering a barrier.
+    fn reachable(&self, roots: Vec<NodeId>, barriers: Vec<NodeId>) -> Vec<NodeId> {
+        let mut seen: FxHashSet<NodeId> = barriers.into_iter().collect();
+        let mut found: Vec<NodeId> = roots.into_iter().filter(|&root| seen.insert(root)).collect();
+        let mut next = 0;
+        while let Some(&node) = found.get(next) {
+            found.extend(self.nodes[node].children.iter().map(|it| it.1).filter(|&child| seen.insert(child)));
+            next += 1;
+        }
+        found
+    }
+
+    /// For each root, one of the targets that it leads to.
+    fn nearest(&self, roots: Vec<NodeId>, targets: Vec<NodeId>) -> Vec<Option<NodeId>> {
+        if roots.is_empty() || targets.is_empty() {
+            return vec![None; roots.len()];
+        }
+        let mut parents = vec![Vec::new(); self.nodes.len()];
+        for (parent, node) in self.nodes.iter().enumerate() {
+            node.children.iter().for_each(|&(_, child)| parents[child].push(parent));
+        }
+        let mut nearest = vec![None; self.nodes.len()];
+        targets.iter().for_each(|&target| nearest[target] = Some(target));
+        let mut queue = std::collections::VecDeque::from(targets);
+        while let Some(node) = queue.pop_front() {
+            for &parent in &parents[node] {
+                if nearest[parent].is_none() {
+                    nearest[parent] = nearest[node];
+                    queue.push_back(parent);
+                }
+            }
+        }
+        roots.into_iter().map(|root| nearest[root]).collect()
+    }
+
+    /// Each root's digest, and the wanted objects that it leads to, with their places.
+    fn digests(&self, roots: Vec<NodeId>, wanted: Vec<NodeId>) -> Vec<(u64, Vec<(NodeId, u64)>)> {
+        let (mut index, wanted) = (vec![0; self.nodes.len()], FxHashSet::from_iter(wanted));
+        let walks = roots.into_iter().map(|root| Walk::of(&self.nodes, root, &mut index));
+        let place_if_wanted = |it: &Visit| wanted.contains(&it.node).then_some((it.node, it.place));
+        walks.map(|walk| (walk.digest, walk.visits.iter().filter_map(place_if_wanted).collect())).collect()
+    }
+
+    /// `modules` has the objects of each module's variables, which are in the same order in every process.
+    fn survey(&self, modules: Vec<Vec<NodeId>>, wanted: Vec<NodeId>) -> Vec<Vec<Finding>> {
+        let mut index = vec![0; self.nodes.len()];
+        let mut claims = vec![Vec::<Claim>::new(); self.nodes.len()];
+        let mut findings = Vec::new();
+        for (module, roots) in modules.iter().enumerate() {
+            let each = roots.iter().enumerate().map(|(variable, &root)| {
+                Walk::of(&self.nodes, root, &mut index).claim((module, variable), &mut claims)
+            });
+            findings.push(each.collect::<Vec<_>>());
+        }
+        note_sharing_between_modules(&claims, &mut findings);
+        for node in wanted {
+            for Claim { owner: (module, variable), visit } in &claims[node] {
+                findings[*module][*variable].2.push((node, visit.place));
+            }
+        }
+        findings
+    }
+}
+
+/// An object as one variable sees it.
+#[derive(Clone, Copy)]
+struct Visit {
+    node: NodeId,
+    /// A hash of the shortest path to it, which is the same in every process.
+    place: u64,
+    /// The last object on that path, unless the path leads to several objects, as one through a set does.
+    parent: Option<NodeId>,
+    /// Whether another object has the same place, because nothing in this variable tells the two apart.
+    is_tied: bool,
+}
+
+/// The variable that stands for an object in one module. Comparing every two variables would be quadratic.
+#[derive(Clone)]
+struct Claim {
+    owner: VariableId,
+    visit: Visit,
+}
+
+struct Walk {
+    visits: Vec<Visit>,
+    digest: u64,
+}
+
+impl Walk {
+    /// `index` is scratch space, in which each visited node gets its position in `visits`.
+    fn of(nodes: &[Node], root: NodeId, index: &mut [usize]) -> Self {
+        let mut visits = breadth_first(nodes, root, index);
+        let mut colours: Vec<u64> = visits.iter().map(|it| mix(it.place, nodes[it.node].label)).collect();
+        let has_a_set = |it: &Visit| nodes[it.node].children.windows(2).any(|two| two[0].0 == two[1].0);
+        if !visits.iter().any(has_a_set) {
+            return Self { digest: sum(&refined(nodes, &visits, index, &colours)), visits };
+        }
+        // The members of a set have no order, so they are told apart by what they lead to and what leads to them.
+        let mut counts = count(colours.iter().copied());
+        loop {
+            colours = refined(nodes, &visits, index, &colours);
+            let before = std::mem::replace(&mut counts, count(colours.iter().copied())).len();
+            if counts.len() <= before {
+                break;
+            }
+        }
+        let places = count(visits.iter().map(|it| it.place));
+        for (visit, colour) in visits.iter_mut().zip(&colours).filter(|(it, _)| places[&it.place] > 1) {
+            *visit = Visit { node: visit.node, place: *colour, parent: None, is_tied: counts[colour] > 1 };
+        }
+        Self { digest: sum(&colours), visits }
+    }
+
+    /// Notes what it shares with earlier variables of its module, and claims the other objects.
+    fn claim(self, variable: VariableId, claims: &mut [Vec<Claim>]) -> Finding {
+        let mut finding = Finding(self.digest, FxHashMap::default(), Vec::new());
+        for visit in self.visits {
+            let own = Claim { owner: variable, visit };
+            match claims[visit.node].last_mut().filter(|it| it.owner.0 == variable.0) {
+                None => claims[visit.node].push(own),
+                Some(earlier) => {
+                    finding.note_shared(&visit, earlier);
+                    if earlier.visit.is_tied {
+                        *earlier = own;
+                    }
+                }
+            }
+        }
+        finding
+    }
+}
+
+impl Finding {
+    fn note_shared(&mut self, own: &Visit, other: &Claim) {
+        let places = self.1.entry(other.owner).or_default();
+        *places = places.wrapping_add(mix(own.place, other.visit.place));
+    }
+}
+
+/// Only the objects at which a module enters a shared part count. The rest of that part follows from those.
+fn note_sharing_between_modules(claims: &[Vec<Claim>], findings: &mut [Vec<Finding>]) {
+    for holders in claims.iter().filter(|it| it.len() > 1) {
+        for own in holders {
+            let of_parent = own.visit.parent.map_or(&[][..], |parent| &claims[parent]);
+            if of_parent.len() == holders.len() {
+                continue;
+            }
+            let (module, variable) = own.owner;
+            for other in holders.iter().filter(|it| it.owner.0 != module) {
+                if of_parent.binary_search_by_key(&other.owner.0, |it| it.owner.0).is_err() {
+                    findings[module][variable].note_shared(&own.visit, other);
+                }
+            }
+        }
+    }
+}
+
+fn breadth_first(nodes: &[Node], root: NodeId, index: &mut [usize]) -> Vec<Visit> {
+    let mut visits = vec![Visit { node: root, place: 1, parent: None, is_tied: false }];
+    index[root] = 0;
+    let mut level = 0..1;
+    while !level.is_empty() {
+        for at in level.clone() {
+            let Visit { node: parent, place, .. } = visits[at];
+            for &(position, node) in &nodes[parent].children {
+                let visit = Visit { node, place: mix(place, position), parent: Some(parent), is_tied: false };
+                match visits.get_mut(index[node]).filter(|it| it.node == node) {
+                    None => {
+                        index[node] = visits.len();
+                        visits.push(visit);
+                    }
+                    // The first path to be found would depend on the order of a set.
+                    Some(known) if index[node] >= level.end && visit.place < known.place => *known = visit,
+                    Some(known) if visit.place == known.place => known.parent = None,
+                    Some(_) => {}
+                }
+            }
+        }
+        level = level.end..visits.len();
+    }
+    visits
+}
+
+/// One round of colour refinement: each colour takes in those of the object's children and parents.
+fn refined(nodes: &[Node], visits: &[Visit], index: &[usize], colours: &[u64]) -> Vec<u64> {
+    let mut around = vec![0u64; visits.len()];
+    for (parent, visit) in visits.iter().enumerate() {
+        for &(position, node) in &nodes[visit.node].children {
+            let child = index[node];
+            around[parent] = around[parent].wrapping_add(mix(colours[child], position));
+            around[child] = around[child].wrapping_add(mix(colours[parent], !position));
+        }
+    }
+    colours.iter().zip(around).map(|(&colour, around)| mix(colour, around)).collect()
+}
+
+fn count(values: impl Iterator<Item = u64>) -> FxHashMap<u64, usize> {
+    let mut counts = FxHashMap::default();
+    values.for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
+}
+
+fn sum(values: &[u64]) -> u64 {
+    values.iter().fold(0, |sum, &value| sum.wrapping_add(value))
+}
+
+fn mix(first: u64, second: u64) -> u64 {
+    xxh3_64(&(u128::from(first) << 64 | u128::from(second)).to_le_bytes())
+}

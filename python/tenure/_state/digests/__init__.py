@@ -1,0 +1,32 @@
+"""Digests of the variables of a job's modules, so that two processes can prove that theirs are equal.
+
+Equal digests must mean equal state. So whatever cannot be read is reported as a difference, and a guess may
+only make two equal values look different.
+
+- `scope`: which modules are the job's, and what the user has declared `local` or `constant`.
+- `layouts`, `definitions`, `libraries` and `contents`: what one object consists of.
+- `objects`: the graph of those objects, and the exact check that none of them has changed.
+- `reader`: a digest for each variable, from that graph.
+- `comparison` and `descriptions`: which variables differ between two processes, and how.
+- `caches` and `results`: the caches of `functools`, which may differ in their keys but not in their results.
+"""
+
+from tenure._state.digests.caches import clearings, repeat_clearings
+from tenure._state.digests.comparison import Difference, ModuleDigest, Variable, describe, differences
+from tenure._state.digests.definitions import BOOKKEEPING
+from tenure._state.digests.reader import Reader, digest_of
+from tenure._state.digests.scope import Scope
+
+__all__ = [
+    "BOOKKEEPING",
+    "Difference",
+    "ModuleDigest",
+    "Reader",
+    "Scope",
+    "Variable",
+    "clearings",
+    "describe",
+    "differences",
+    "digest_of",
+    "repeat_clearings",
+]

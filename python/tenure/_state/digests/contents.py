@@ -1,0 +1,383 @@
+"""Reads one object: a hash of what it has in itself, and the mutable objects that it refers to.
+
+An immutable value that leads to nothing mutable is folded into the hash of whatever holds it. Every other
+object is a node of the graph, so it matters whether two of them are one object.
+"""
+
+import collections
+import datetime
+import decimal
+import functools
+import gc
+import logging
+import marshal
+import pathlib
+import re
+import sys
+import types
+import weakref
+from collections.abc import Callable, Iterable
+from itertools import chain
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from tenure._native import Buffer, ObjectRef, hash_label
+from tenure._state.digests import caches, definitions, libraries
+from tenure._state.digests.definitions import Cached
+from tenure._state.digests.layouts import Layout, layout_of, name_of_class, package_of
+from tenure._state.digests.scope import Exemptions, Scope, namespace_of
+
+Hold = Callable[[object], None]
+"""Notes what an object refers to. It is called before that is read, so that no change falls in between."""
+
+_ATOMS = frozenset({type(None), type(...), bool, bytes, complex, float, int, str})
+_DEEPEST_FOLD = 24
+"""An immutable value with more levels is a node, which keeps the stack shallow."""
+_DEEPEST_REDUCTION = 100
+_CHILD = ()
+_NO_NEEDS = frozenset[str]()
+
+
+class Content:
+    __slots__ = ("children", "height", "is_volatile", "label", "needs", "unreadable")
+
+    def __init__(self) -> None:
+        self.label = 0
+        self.children: list[tuple[int, object]] = []
+        """Each with its position. The members of a set have the same one."""
+        self.needs = _NO_NEEDS
+        """The job's modules whose definitions it names."""
+        self.unreadable: str | None = None
+        """Why it cannot be compared."""
+        self.is_volatile = False
+        """Whether only reading it again can show a change."""
+        self.height = 0
+        """How many levels of immutable values are folded into it."""
+
+
+class _Members(NamedTuple):
+    """The part of a set that has no order."""
+
+    items: list[object]
+
+
+class _TooDeepError(Exception):
+    pass
+
+
+class Contents:
+    def __init__(self, scope: Scope) -> None:
+        self.scope, self.exemptions = scope, Exemptions.of(scope)
+        self.names: dict[int, tuple[object, tuple[str, str] | None]] = {}
+        """The definitions that it has met, with their names at that time."""
+        self.has_met_results = False
+        """Whether it has met a handle or a view of the store."""
+        self._layouts: dict[int, tuple[type, Layout]] = {}
+        self._folded: dict[int, tuple[object, Content | None]] = {}
+        roots = sorted(scope.roots, key=len, reverse=True)
+        self._roots = [it.encode(errors="surrogatepass") for it in roots]
+        self._root_pattern = re.compile(f"(?:{'|'.join(map(re.escape, roots))})(?![\\w.-])")
+
+    def forget_values(self) -> None:
+        self._folded = {}
+
+    def have_names_changed(self) -> bool:
+        return any(definitions.name_of(it, self.scope.is_job) != name for it, name in self.names.values())
+
+    def layout(self, kind: type) -> Layout:
+        if (known := self._layouts.get(id(kind))) is None:
+            known = self._layouts[id(kind)] = kind, layout_of(kind, self.scope.is_job, self.exemptions)
+        return known[1]
+
+    def of_node(self, obj: Any, hold: Hold) -> Content:
+        content = Content()
+        try:
+            self._encode(self._parts(obj, hold, content), content, 0)
+        except Exception as error:
+            content = Content()
+            content.unreadable = f"{name_of_class(type(obj))} ({_first_line(error)})"
+            self._encode(["unreadable", type(obj).__name__], content, 0)
+        return content
+
+    def of_parts(self, parts: list[object]) -> Content:
+        return self._encode(parts, Content(), 0)
+
+    def _encode(self, parts: list[Any], content: Content, depth: int) -> Content:
+        if not _ATOMS.issuperset(map(type, parts)):
+            parts = [
+                it if type(it) in _ATOMS else self._token(it, at, content, depth)
+                for at, it in enumerate(parts)
+            ]
+        content.label = hash_label(self._dump(parts))
+        return content
+
+    def _dump(self, tokens: list[Any]) -> bytes:
+        data = marshal.dumps(tokens, 2)  # Later versions also record which strings are shared or interned.
+        for root in self._roots:
+            if root in data:
+                shorten = functools.partial(self._root_pattern.sub, "\0root")
+                return marshal.dumps([shorten(it) if type(it) is str else it for it in tokens], 2)
+        return data
+
+    def _token(self, part: Any, position: int, content: Content, depth: int) -> tuple[object, ...]:
+        if type(part) is _Members:
+            tokens = (
+                it if type(it) in _ATOMS else self._token(it, position, content, depth) for it in part.items
+            )
+            return tuple(sorted(self._dump([it]) for it in tokens))
+        if (folded := self._fold(part, depth)) is None:
+            content.children.append((position, part))
+            return _CHILD
+        if folded.needs:
+            content.needs = content.needs | folded.needs if content.needs else folded.needs
+        content.height = max(content.height, folded.height + 1)
+        return (folded.label,)
+
+    def _fold(self, value: Any, depth: int) -> Content | None:
+        """`None` for a node. The answer does not depend on the path by which the value was reached."""
+        if ((kind := type(value)) is dict or kind is list) and not _is_of_the_interpreter(value):
+            return None
+        if (known := self._folded.get(id(value))) is None:
+            if depth > _DEEPEST_FOLD:
+                raise _TooDeepError
+            try:
+                known = self._folded[id(value)] = value, self._read_value(value, kind, depth)
+            except _TooDeepError:
+                if depth:
+                    raise
+                return None
+        if (folded := known[1]) is not None and depth + folded.height > _DEEPEST_FOLD:
+            raise _TooDeepError
+        return folded
+
+    def _read_value(self, value: Any, kind: type, depth: int) -> Content | None:
+        content = Content()
+        try:
+            if (parts := self._parts_of_immutable(value, kind, content)) is None:
+                return None
+            self._encode(parts, content, depth + 1)
+        except _TooDeepError:
+            raise
+        except Exception:  # As a node, it is reported with the reason.
+            return None
+        return None if content.children else content
+
+    def _parts_of_immutable(self, value: Any, kind: type, content: Content) -> list[object] | None:
+        if (read := _IMMUTABLE.get(kind)) is not None:
+            self.has_met_results |= kind is ObjectRef
+            return read(value)
+        if definitions.is_definition(kind):
+            return self._parts_of_name(value, content)
+        if kind is dict or kind is list:
+            return (
+                ["of the interpreter", self._name_of_namespace(value)]
+                if _is_of_the_interpreter(value)
+                else None
+            )
+        if (layout := self.layout(kind)).is_of_each_process:
+            return ["of each process", _database_of(value)]
+        if issubclass(kind, logging.Logger):
+            return ["logger", value.name]
+        if issubclass(kind, pathlib.PurePath) and layout.is_immutable:
+            return [kind, str(value)]
+        if layout.is_immutable:
+            return [kind, *self._reduction(value)]
+        if kind.__name__ in ("Random", "RandomState") and libraries.is_global_generator(value):
+            return ["global generator", kind]
+        return None
+
+    def _name_of_namespace(self, value: Any) -> object:
+        return sys.modules.get(value.get("__name__", "")) if type(value) is dict else None
+
+    def _parts_of_name(self, definition: Any, content: Content) -> list[object] | None:
+        home, name = definitions.home_of(definition), definitions.name_of(definition, self.scope.is_job)
+        if home is None or "<" in home[1] or home[0] == "__main__":
+            return None if name is None else ["name", *name]
+        self.names[id(definition)] = definition, name
+        if name is not None and self.scope.is_job(name[0]):
+            content.needs = frozenset(name[:1])
+        return None if name is None else ["name", *name]
+
+    def _parts(self, obj: Any, hold: Hold, content: Content) -> list[object]:
+        if (kind := type(obj)) is dict:
+            hold(obj)
+            return ["dict", *chain.from_iterable(obj.copy().items())]
+        if kind is list:
+            hold(obj)
+            return ["list", *obj]
+        if kind is libraries.Memory:
+            base = obj.owner.base
+            self.has_met_results |= type(base.obj if type(base) is memoryview else base) is Buffer
+            return ["memory"]
+        if definitions.is_definition(kind):
+            return self._parts_of_definition(obj, hold)
+        if (parts := self._parts_of_immutable(obj, kind, content)) is not None:
+            return parts
+        if kind.__module__ == "tenure._remote" and kind.__name__ == "RemoteFunction":
+            return ["remote", obj._function.function, repr(obj._options)]
+        if issubclass(kind, weakref.ref):
+            content.is_volatile = True
+            return ["weak reference", weakref.ref.__call__(obj)]
+        layout = self.layout(kind)
+        if not layout.has_a_library_reducer and (read := _NATIVE_BASES.get(layout.native_base)) is not None:
+            attributes = self._attributes(obj, layout, hold, content)
+            return [kind, len(attributes), *attributes, *read(obj)]
+        hold(namespace_of(obj))
+        hold(obj)
+        content.is_volatile = True
+        self.has_met_results |= package_of(kind) in ("pandas", "polars", "pyarrow", "torch")
+        # A library's private attributes are its caches, unless its reducer shows them.
+        is_of_the_job = kind.__module__ == "__main__" or self.scope.is_job(kind.__module__)
+        attributes = [*chain(*self._named(obj, layout, with_private=is_of_the_job))]
+        read = libraries.reader_for(kind)
+        return [kind, len(attributes), *attributes, *(self._reduction(obj) if read is None else read(obj))]
+
+    def _attributes(self, obj: Any, layout: Layout, hold: Hold, content: Content) -> list[object]:
+        own = namespace_of(obj)  # This makes the `__dict__`, which is a change, so it comes first.
+        hold(obj)
+        is_whole = not layout.skipped and id(obj) not in self.exemptions.attributes and type(own) is dict
+        if is_whole and not layout.slots:  # The dict is a node, since a variable may share it.
+            return [own] if type(obj).__dictoffset__ else []
+        if type(obj).__dictoffset__:
+            hold(own)
+        return [*chain(*self._named(obj, layout, with_private=True))]
+
+    def _named(self, obj: Any, layout: Layout, with_private: bool) -> list[tuple[object, object]]:
+        found = [*dict(namespace_of(obj)).items()]
+        for name, slot in layout.slots:
+            try:
+                found.append((name, slot.__get__(obj)))
+            except AttributeError:
+                continue
+        skipped = layout.skipped | self.exemptions.attributes.get(id(obj), _NO_NEEDS)
+        return [
+            it for it in found if it[0] not in skipped and (with_private or not str(it[0]).startswith("_"))
+        ]
+
+    def _parts_of_definition(self, definition: Any, hold: Hold) -> list[object]:
+        if (kind := type(definition)) is Cached:
+            caches.watch_clearings(definition)
+            for part in definition, *(it for it in gc.get_referents(definition) if type(it) is dict):
+                hold(
+                    part
+                )  # Its table is watched even while it is empty, since a result may be changed later.
+            return ["cached", *chain(*caches.attributes_of(definition).items())]
+        own = namespace_of(definition)
+        hold(definition)
+        if issubclass(kind, type):
+            hold(*gc.get_referents(own))
+            members = definitions.members_of(definition, self.exemptions.names_in(definition.__mro__))
+            return ["class", definition.__qualname__, kind, definition.__bases__, *_sorted_items(members)]
+        hold(own)
+        skipped = self.exemptions.attributes.get(id(definition), _NO_NEEDS) | definitions.BOOKKEEPING
+        attributes = _sorted_items({name: it for name, it in dict(own).items() if name not in skipped})
+        if issubclass(kind, ModuleType):
+            return ["module", *attributes]
+        parts = definitions.parts_of_function(definition, hold)
+        return parts if parts[0] == "singledispatch" else [*parts, *attributes]
+
+    def _reduction(self, obj: Any) -> list[object]:
+        """What its reducer shows, with the containers that the reducer made for the occasion taken apart.
+
+        It reduces twice. What both reductions contain is an object of the program, and so may be shared.
+        """
+        first, second = libraries.reduced(obj), libraries.reduced(obj)
+        parts: list[object] = []
+        seen: dict[int, tuple[int, object]] = {}
+        level = [(first, second)]
+        for _ in range(_DEEPEST_REDUCTION):
+            pairs, level = level, []
+            for first, second in pairs:
+                parts.append(len(first))
+                for one, other in zip(first, second, strict=True):
+                    if one is other or type(one) in _ATOMS or type(one) is _Members:
+                        parts.append(one)
+                    elif id(one) in seen:
+                        parts.append(("again", seen[id(one)][0]))
+                    elif type(one) is not libraries.Memory:
+                        seen[id(one)] = len(seen), one
+                        parts.append(_CHILD)
+                        level.append((self._parts_of_temporary(one), self._parts_of_temporary(other)))
+            if not level:
+                return parts
+        raise RecursionError("its reducer makes new objects without end")
+
+    def _parts_of_temporary(self, obj: Any) -> list[object]:
+        if (kind := type(obj)) in _IMMUTABLE or kind in _NATIVE_BASES or definitions.is_definition(kind):
+            return self._parts(obj, hold_nothing, Content())
+        if (layout := self.layout(kind)).is_of_each_process:
+            return ["of each process"]
+        if layout.native_base in _NATIVE_BASES and not layout.has_a_library_reducer:
+            return self._parts(obj, hold_nothing, Content())
+        return [kind, *(libraries.reader_for(kind) or libraries.reduced)(obj)]
+
+
+def hold_nothing(obj: object) -> None:
+    pass
+
+
+def _is_of_the_interpreter(container: Any) -> bool:
+    """Whether it is a module's namespace, or one of the lists of `sys` that the runtime itself manages."""
+    if type(container) is list:
+        return container is sys.path or container is sys.argv
+    name = container.get("__name__")
+    return namespace_of(sys.modules.get(name)) is container if type(name) is str else container is sys.modules
+
+
+def _database_of(obj: Any) -> str | None:
+    """The one setting of SQLAlchemy's objects that decides what a query returns."""
+    is_engine = package_of(type(obj)) == "sqlalchemy" and type(obj).__name__ == "Engine"
+    return str(obj.url) if is_engine else None
+
+
+def _sorted_items(attributes: dict[str, Any]) -> Iterable[object]:
+    return chain.from_iterable(sorted(attributes.items(), key=lambda it: str(it[0])))
+
+
+def _first_line(error: Exception) -> str:
+    return (str(error) or type(error).__name__).partition("\n")[0][:100].rstrip(".")
+
+
+def _items(view: Iterable[tuple[object, object]]) -> list[object]:
+    return [*chain.from_iterable(list(view))]
+
+
+_IMMUTABLE: dict[type, Callable[[Any], list[object]]] = {
+    tuple: lambda it: ["tuple", *it],
+    frozenset: lambda it: ["frozenset", _Members([*it])],
+    ObjectRef: lambda it: ["handle", it.hex()],
+    datetime.date: lambda it: ["date", it.toordinal()],
+    datetime.datetime: lambda it: ["datetime", it.replace(tzinfo=None).isoformat(), it.fold, it.tzinfo],
+    decimal.Decimal: lambda it: ["decimal", *it.as_tuple()],
+    types.BuiltinFunctionType: lambda it: ["built-in", it.__qualname__, it.__self__],
+    types.CodeType: definitions.parts_of_code,
+    types.MappingProxyType: lambda it: ["mapping proxy", *gc.get_referents(it)],
+    types.MethodType: lambda it: ["method", it.__func__, it.__self__],
+    types.MethodWrapperType: lambda it: ["built-in", it.__qualname__, it.__self__],
+    **dict.fromkeys(
+        map(type, ({}.keys(), {}.values(), {}.items())), lambda it: [type(it), *gc.get_referents(it)]
+    ),
+}
+
+_NATIVE_BASES: dict[type, Callable[[Any], list[object]]] = {
+    object: lambda it: [],
+    bytes: lambda it: [bytes.__getitem__(it, slice(None))],
+    dict: lambda it: _items(dict.items(it)),
+    float: lambda it: [float.__float__(it)],
+    frozenset: lambda it: [_Members([*frozenset.__iter__(it)])],
+    int: lambda it: [int.__int__(it)],
+    list: lambda it: [*list.__iter__(it)],
+    set: lambda it: [_Members([*set.__iter__(it)])],
+    str: lambda it: [str.__str__(it)],
+    tuple: lambda it: [*tuple.__iter__(it)],
+    classmethod: lambda it: [it.__func__],
+    property: lambda it: [it.fget, it.fset, it.fdel],
+    staticmethod: lambda it: [it.__func__],
+    collections.OrderedDict: lambda it: _items(collections.OrderedDict.items(it)),
+    collections.defaultdict: lambda it: [it.default_factory, *_items(dict.items(it))],
+    collections.deque: lambda it: [it.maxlen, *collections.deque.__iter__(it)],
+    functools.partial: lambda it: [it.func, it.args, it.keywords],
+    types.CellType: gc.get_referents,
+    types.SimpleNamespace: lambda it: [],
+}
+"""The built-in classes whose whole state the collector sees, so that `Parts` can watch it."""

@@ -1,0 +1,122 @@
+"""Modules, classes and functions. One that can be imported counts by name, and is compared at its home."""
+
+import enum
+import functools
+import sys
+from collections.abc import Callable
+from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from typing import Any
+
+from tenure._state.digests.scope import namespace_of
+
+Cached = functools._lru_cache_wrapper
+
+BOOKKEEPING = frozenset(
+    {
+        *("__builtins__", "__cached__", "__file__", "__loader__", "__package__", "__path__", "__spec__"),
+        *("__annotations__", "__doc__", "__slotnames__", "__warningregistry__", "_abc_impl"),
+        *("__tenure_constant__", "__tenure_local__", "__tenure_send__"),
+    }
+)
+"""The names in a module or a class that the interpreter or the runtime keeps for itself."""
+
+_HEAP_TYPE = 1 << 9
+_DISPATCHER = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
+
+
+def is_definition(kind: type) -> bool:
+    return kind is FunctionType or kind is Cached or issubclass(kind, type | ModuleType)
+
+
+def home_of(definition: Any) -> tuple[str, str] | None:
+    """The module and the qualified name that it claims. A module's qualified name is empty."""
+    module: object
+    name: object
+    if issubclass(type(definition), ModuleType):
+        module, name = namespace_of(definition).get("__name__"), ""
+    elif issubclass(type(definition), type):
+        module = (
+            namespace_of(definition).get("__module__")
+            if definition.__flags__ & _HEAP_TYPE
+            else definition.__module__
+        )
+        name = type.__dict__["__qualname__"].__get__(definition)
+    else:
+        module, name = getattr(definition, "__module__", None), getattr(definition, "__qualname__", None)
+    return (module, name) if type(module) is str and type(name) is str else None
+
+
+def name_of(definition: Any, is_job: Callable[[str], bool]) -> tuple[str, str] | None:
+    """Its home, if that identifies it in every process."""
+    if (home := home_of(definition)) is None:
+        return None
+    module, name = home
+    if not name:  # A module that was made by hand has no home. A subclass is a library's lazy module.
+        return home if module in sys.modules or type(definition) is not ModuleType else None
+    if module == "__main__" or "<" in name:
+        return None
+    if not is_job(module):  # These keep their names even while the driver has patched the library.
+        if issubclass(type(definition), type) and not definition.__flags__ & _HEAP_TYPE:
+            return home
+        if type(definition) is FunctionType and definition.__code__.co_qualname == name:
+            return home if definition.__globals__.get("__name__") == module else None
+    found: object = sys.modules.get(module)
+    for part in name.split("."):
+        found = namespace_of(found).get(part)
+    return home if found is definition else None
+
+
+def members_of(cls: type, skipped: frozenset[str]) -> dict[str, Any]:
+    """The attributes of a class that are compared."""
+    if issubclass(cls, enum.Enum):
+        skipped |= {"_value2member_map_"}  # A `Flag` adds each combination that the program makes.
+    return {
+        name: member
+        for name, member in dict(namespace_of(cls)).items()
+        if name not in BOOKKEEPING
+        and name not in skipped
+        and not str(name).startswith("__pydantic_")
+        and not (type(member) in (MemberDescriptorType, GetSetDescriptorType) and member.__objclass__ is cls)
+    }
+
+
+def parts_of_code(code: CodeType) -> list[object]:
+    """pytest rewrites the `assert` statements of a test module, so a function of a file counts by its line.
+
+    A lambda has no statements and may share its line, and code that `exec` has compiled has no file. attrs
+    compiles the hash of a string into its methods, but it makes them from fields that are compared.
+    """
+    parts: list[object] = ["code", code.co_qualname, code.co_firstlineno]
+    is_compiled = code.co_filename.startswith("<") and not code.co_filename.startswith("<attrs ")
+    if is_compiled or code.co_name.startswith("<"):
+        parts += code.co_code, code.co_consts, code.co_names, code.co_varnames
+    return parts
+
+
+def parts_of_function(function: FunctionType, hold: Callable[[object], None]) -> list[object]:
+    if function.__code__ is _DISPATCHER:  # Its closure has a cache by class.
+        return ["singledispatch", vars(function).get("registry")]
+    namespace = function.__globals__
+    name = namespace.get("__name__")
+    parts = [
+        "function",
+        function.__code__,
+        function.__defaults__,
+        function.__kwdefaults__,
+        function.__closure__,
+    ]
+    if (
+        type(name) is str
+        and namespace_of(module := sys.modules.get(name)) is namespace
+        and name != "__main__"
+    ):
+        parts.append(module)
+    elif name != "__main__":  # The script's globals are copies, which the function's own pickle has.
+        hold(namespace)
+        parts.append(tuple((it, namespace[it]) for it in _names_in(function.__code__) if it in namespace))
+    return parts
+
+
+def _names_in(code: CodeType) -> list[str]:
+    inner = (name for it in code.co_consts if type(it) is CodeType for name in _names_in(it))
+    return sorted({*code.co_names, *inner} - BOOKKEEPING)

@@ -1,0 +1,143 @@
+"""Where the instances of a class keep their state, and the fixed lists of the libraries' special classes."""
+
+import copyreg
+import enum
+import functools
+import io
+import types
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from tenure._state.digests.scope import Exemptions, namespace_of
+
+_OF_EACH_PROCESS = {
+    "_abc._abc_data",
+    "_io._IOBase",
+    "_thread.RLock",
+    "_thread.lock",
+    "asyncio.events.AbstractEventLoop",
+    "concurrent.futures._base.Executor",
+    "_frozen_importlib.ModuleSpec",
+    "importlib._bootstrap.ModuleSpec",
+    "logging.Handler",
+    "logging.Manager",
+    "multiprocessing.pool.Pool",
+    "multiprocessing.synchronize.SemLock",
+    "os._Environ",
+    "random.SystemRandom",
+    "socket.socket",
+    "subprocess.Popen",
+    "tempfile._TemporaryFileWrapper",
+    "threading.Condition",
+    "threading.Thread",
+    # These are made from a model's fields, which are compared, and contain addresses.
+    "pydantic._internal._model_construction._PydanticWeakRef",
+    "pydantic_core._pydantic_core.SchemaSerializer",
+    "pydantic_core._pydantic_core.SchemaValidator",
+}
+"""The instances of these classes and their subclasses count as equal."""
+
+_PACKAGES_OF_EACH_PROCESS = {"sqlalchemy"}
+"""Their objects are full of addresses, and of caches that any query fills."""
+
+_IMMUTABLE = {
+    *("__future__", "_operator", "_struct", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
+    *("typing", "typing_extensions", "uuid", "zoneinfo", "numpy.dtypes"),
+    *("builtins.range", "builtins.slice", "builtins.NotImplementedType", "builtins.method_descriptor"),
+    *("builtins.wrapper_descriptor", "builtins.getset_descriptor", "builtins.member_descriptor"),
+    *("collections._tuplegetter", "_collections._tuplegetter", "decimal.Decimal", "re.Pattern"),
+    *("types.GenericAlias", "types.UnionType", "dataclasses._MISSING_TYPE", "dataclasses._FIELD_BASE"),
+    *("numpy.ufunc", "numpy._ArrayFunctionDispatcher"),
+    *("pandas.Period", "pandas.Timedelta", "pandas.Timestamp"),
+    *("pandas.api.typing.NAType", "pandas.api.typing.NaTType"),
+    *("pandas._libs.missing.NAType", "pandas._libs.tslibs.nattype.NaTType"),
+}
+"""Modules and classes. No call reads their instances again, and two equal ones count as one."""
+
+_READ_BY_ATTRIBUTES = {
+    "__main__",
+    "_weakrefset",
+    "collections",
+    "enum",
+    "inspect",
+    "pydantic.main",
+    "weakref",
+}
+"""The reducers of these modules' classes show no more than the attributes do, and are slower."""
+
+_REDUCERS = ("__getstate__", "__reduce__", "__reduce_ex__")
+_CACHES_OF_AN_ENUM = frozenset({"_inverted_", "_value2member_map_"})
+_HEAP_TYPE = 1 << 9
+
+
+class Layout(NamedTuple):
+    is_of_each_process: bool
+    is_immutable: bool
+    native_base: type
+    """The first class in the order of resolution that is not written in Python."""
+    has_a_library_reducer: bool
+    slots: list[tuple[str, Any]]
+    cached_properties: frozenset[str]
+    skipped: frozenset[str]
+    """The attributes that are not compared."""
+
+
+def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions) -> Layout:
+    bases, name = kind.__mro__, name_of_class(kind)
+    module = str(kind.__module__)
+    is_of_each_process = not exemptions.classes.isdisjoint(map(id, bases)) or (
+        (
+            not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, bases))
+            or package_of(kind) in _PACKAGES_OF_EACH_PROCESS
+        )
+        and not issubclass(kind, io.StringIO | io.BytesIO)
+    )
+    is_immutable = module in _IMMUTABLE or name in _IMMUTABLE
+    is_immutable |= (
+        module == "numpy" and name != "numpy.void" and "numpy.generic" in map(name_of_class, bases)
+    )
+
+    written_in_python = [it for it in bases if _is_written_in_python(it)]
+    members = [member for it in written_in_python for member in namespace_of(it).items()]
+    libraries = [
+        it
+        for it in written_in_python
+        if it.__module__ not in _READ_BY_ATTRIBUTES and not is_job(it.__module__)
+    ]
+    cached = frozenset(name for name, it in members if issubclass(type(it), functools.cached_property))
+    skipped = cached | exemptions.names_in(bases)
+    return Layout(
+        is_of_each_process,
+        is_immutable,
+        native_base=next(it for it in bases if not _is_written_in_python(it)),
+        has_a_library_reducer=any(name in namespace_of(it) for it in libraries for name in _REDUCERS)
+        or (kind in copyreg.dispatch_table and not is_job(module)),
+        slots=[(name, it) for name, it in members if type(it) is types.MemberDescriptorType],
+        cached_properties=cached,
+        skipped=skipped | _CACHES_OF_AN_ENUM if issubclass(kind, enum.Enum | enum.EnumMeta) else skipped,
+    )
+
+
+def name_of_class(kind: type) -> str:
+    return f"{kind.__module__}.{kind.__qualname__}"
+
+
+def package_of(kind: type) -> str:
+    return str(kind.__module__).partition(".")[0]
+
+
+def _is_written_in_python(cls: type) -> bool:
+    """A `class` statement adds only slots, a `__dict__` and a weak list to its base's memory."""
+    if not cls.__flags__ & _HEAP_TYPE or (base := cls.__base__) is None:
+        return False
+    members = namespace_of(cls).values()
+    if type(namespace_of(cls).get("__new__")) is types.BuiltinFunctionType and cls.__new__.__self__ is cls:  # type: ignore[attr-defined]
+        return False
+    native_methods = types.WrapperDescriptorType, types.MethodDescriptorType
+    if any(type(it) in native_methods and it.__objclass__ is cls for it in members):
+        return False
+    slots = sum(type(it) is types.MemberDescriptorType for it in members)
+    hidden = (cls.__weakrefoffset__ > 0 >= base.__weakrefoffset__) + (
+        bool(cls.__dictoffset__) > bool(base.__dictoffset__)
+    )
+    return cls.__basicsize__ <= base.__basicsize__ + tuple.__itemsize__ * (slots + hidden)

@@ -1,0 +1,136 @@
+"""The parts of objects that only their own library can read. Each call reads those again."""
+
+import contextvars
+import copyreg
+import itertools
+import sys
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from tenure._native import hash_pieces
+from tenure._state.digests.layouts import name_of_class
+
+
+class Memory:
+    """Stands for the memory under an array, which views of it share."""
+
+    def __init__(self, array: Any) -> None:
+        while isinstance(array.base, sys.modules["numpy"].ndarray):
+            array = array.base
+        self.owner = array
+
+    @property
+    def key(self) -> int:
+        """No object has an odd address."""
+        return id(self.owner) + 1
+
+
+def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
+    """For the classes whose reducers are missing, or show how the data is laid out and not just the data."""
+    if issubclass(kind, threading.local):
+        return _parts_of_thread_local
+    if any(
+        it.__name__ in ("DataFrame", "Series") and it.__module__.startswith("pandas") for it in kind.__mro__
+    ):
+        return _parts_of_frame
+    if kind.__module__.startswith("pandas") and kind.__name__.endswith("Index"):
+        return _parts_of_index
+    return _READERS.get(name_of_class(kind))
+
+
+def reduced(obj: Any) -> list[object]:
+    reduce = copyreg.dispatch_table.get(type(obj))
+    recipe = obj.__reduce_ex__(4) if reduce is None else reduce(obj)
+    if isinstance(recipe, str):
+        return [recipe]
+    return [*recipe[:3], *(None if items is None else list(items) for items in recipe[3:5])]
+
+
+def memory_under_frame(frame: Any) -> list[Memory]:
+    columns = [frame] if frame.ndim == 1 else [column for _, column in frame.items()]
+    return [Memory(it.to_numpy()) for it in columns if isinstance(it.dtype, sys.modules["numpy"].dtype)]
+
+
+def is_frame(kind: type) -> bool:
+    return reader_for(kind) is _parts_of_frame
+
+
+def is_global_generator(obj: object) -> bool:
+    """Every process seeds these for itself."""
+    homes = ("random", "_inst"), ("numpy.random.mtrand", "_rand")
+    return any(obj is getattr(sys.modules.get(module), name, None) for module, name in homes)
+
+
+def _cells_of(array: Any) -> list[object]:
+    """It leaves out strides and padding, which differ between equal arrays."""
+    dtype = array.dtype
+    if dtype.names:
+        return [array.shape, *(part for name in dtype.names for part in (name, *_cells_of(array[name])))]
+    if dtype.hasobject:
+        return [dtype.str, array.shape, *array.ravel().tolist()]
+    if dtype.char in "gG":
+        return [dtype.str, array.shape, *map(repr, array.ravel())]
+    return [dtype.str, array.shape, hash_pieces([array.ravel().view("u1")]) if array.nbytes else 0]
+
+
+def _parts_of_array(array: Any) -> list[object]:
+    return [Memory(array), *_cells_of(array)]
+
+
+def _parts_of_mapped_array(array: Any) -> list[object]:
+    """Processes that map one file see the same bytes, unless the mapping is private."""
+    if array.filename is None or array.mode == "c":
+        return _parts_of_array(array.view(sys.modules["numpy"].ndarray))
+    start = array.offset + array.ctypes.data - Memory(array).owner.ctypes.data
+    return [str(array.filename), start, array.dtype, array.shape, array.strides]
+
+
+def _parts_of_column(column: Any) -> list[object]:
+    dtype = column.dtype
+    if isinstance(dtype, sys.modules["numpy"].dtype):
+        return _cells_of(column.to_numpy())
+    if dtype.name == "category":
+        return [dtype.ordered, *_parts_of_index(dtype.categories), *_cells_of(column.array.codes)]
+    if hasattr(column.array, "asi8"):
+        return [str(dtype), *_cells_of(column.array.asi8)]
+    return [str(dtype), *_cells_of(column.to_numpy(dtype=object))]
+
+
+def _parts_of_index(index: Any) -> list[object]:
+    parts: list[object] = [index.nlevels, *index.names, getattr(index, "freqstr", None)]
+    for level in range(index.nlevels):
+        parts += _parts_of_column(index.get_level_values(level))
+    return parts
+
+
+def _parts_of_frame(frame: Any) -> list[object]:
+    """By column, since a pickle and many methods regroup a frame's blocks."""
+    parts = [frame.attrs, *_parts_of_index(frame.index)]
+    if frame.ndim == 1:
+        return [*parts, frame.name, *_parts_of_column(frame)]
+    parts += _parts_of_index(frame.columns)
+    for _, column in frame.items():
+        parts += _parts_of_column(column)
+    return parts
+
+
+def _parts_of_context_variable(variable: contextvars.ContextVar[object]) -> list[object]:
+    try:
+        return [variable.name, variable.get()]
+    except LookupError:
+        return [variable.name]
+
+
+def _parts_of_thread_local(local: threading.local) -> list[object]:
+    return list(itertools.chain.from_iterable(local.__dict__.copy().items()))
+
+
+_READERS: dict[str, Callable[[Any], list[object]]] = {
+    "_contextvars.ContextVar": _parts_of_context_variable,
+    "builtins.bytearray": lambda it: [bytes(it)],
+    "builtins.memoryview": lambda it: [it.format, it.shape, it.tobytes()],
+    "itertools.count": lambda it: [repr(it)],
+    "numpy.memmap": _parts_of_mapped_array,
+    "numpy.ndarray": _parts_of_array,
+}

@@ -1,0 +1,152 @@
+"""The graph of the objects that some values lead to, and the exact check that none of them has changed.
+
+Each object is read once, however many variables lead to it, and again only after it has changed.
+"""
+
+import functools
+import weakref
+from collections.abc import Collection, Iterable
+from typing import Any, NamedTuple
+
+from tenure._native import Graph, Parts
+from tenure._state.digests import libraries
+from tenure._state.digests.caches import Cache
+from tenure._state.digests.contents import Content, Contents, hold_nothing
+from tenure._state.digests.definitions import Cached
+from tenure._state.digests.libraries import Memory
+
+Node = int
+_Signature = tuple[int, frozenset[tuple[int, int]]]
+
+
+class Digest(NamedTuple):
+    digest: int
+    unreadable: str | None
+    caches: list[tuple[Node, int]]
+    """Those that the value leads to, with their places in it."""
+
+
+class Objects:
+    def __init__(self, contents: Contents, watches: bool) -> None:
+        self.contents, self.graph = contents, Graph()
+        self.objects: dict[Node, Any] = {}
+        self.needs: dict[Node, frozenset[str]] = {}
+        self.unreadable: dict[Node, str] = {}
+        self.caches: dict[Node, Cache] = {}
+        self.volatile: dict[Node, _Signature] = {}
+        """The objects whose changes `Parts` cannot see."""
+        self._watches = watches
+        self._nodes: dict[int, Node] = {}
+        self._free: list[Node] = []
+        self._parts = Parts(())
+        self._watched: set[Node] = set()
+        self._watched_volatile: list[tuple[Node, Any, _Signature]] = []
+
+    def node_of(self, obj: object) -> Node | None:
+        return self._nodes.get(_key_of(obj))
+
+    def add(self, obj: object) -> Node:
+        """Reads it and all that it leads to, as far as that is new."""
+        unread: list[Node] = []
+        node = self._node_for(obj, unread)
+        self._read(unread)
+        return node
+
+    def digests_of(
+        self, values: list[object], roots: list[Node], seen_caches: Collection[Node] | None = None
+    ) -> list[Digest]:
+        """Adds the values' nodes to the graph and to `roots`. It looks for caches only with `seen_caches`."""
+        contents = [self.contents.of_parts([it]) for it in values]
+        nodes = [self.add(it.children[0][1]) for it in contents if it.children]
+        roots += nodes
+        wanted = [] if seen_caches is None or not nodes else [*self.caches.keys() - seen_caches]
+        found = zip(
+            self.graph.digests(nodes, wanted), self.graph.nearest(nodes, [*self.unreadable]), strict=True
+        )
+        digests = (
+            Digest(it, None if node is None else self.unreadable[node], caches)
+            for (it, caches), node in found
+        )
+        return [next(digests) if it.children else Digest(it.label, None, []) for it in contents]
+
+    def _node_for(self, obj: object, unread: list[Node]) -> Node:
+        if (node := self._nodes.get(key := _key_of(obj))) is None:
+            node = self._nodes[key] = self._free.pop() if self._free else len(self._nodes)
+            self.objects[node] = obj
+            unread.append(node)
+        return node
+
+    def _read(self, unread: list[Node]) -> None:
+        while unread:
+            obj = self.objects[node := unread.pop()]
+            hold = functools.partial(self._parts.add, node) if self._watches else hold_nothing
+            content = self.contents.of_node(obj, hold)
+            children = [(position, self._node_for(it, unread)) for position, it in content.children]
+            self.graph.set(node, content.label, children)
+            self.needs[node] = content.needs
+            if content.unreadable is not None:
+                self.unreadable[node] = content.unreadable
+            if content.is_volatile:
+                self.volatile[node] = _signature_of(content)
+            if (kind := type(obj)) is Cached:
+                self.caches[node] = Cache(obj, frozenset())
+            elif kind is not dict and (properties := self.contents.layout(kind).cached_properties):
+                self.caches[node] = Cache(obj, properties)
+
+    def has_changed(self) -> bool:
+        return self._parts.have_changed() or (bool(self._watched_volatile) and bool(self._changed_volatile()))
+
+    def _changed_volatile(self) -> list[Node]:
+        try:
+            read = functools.partial(self.contents.of_node, hold=hold_nothing)
+            return [node for node, obj, known in self._watched_volatile if _signature_of(read(obj)) != known]
+        finally:
+            self.contents.forget_values()
+
+    def read_changed(self) -> None:
+        changed = {*self._parts.changed_tags(), *self._changed_volatile()}
+        self._parts = self._parts.only([*self._watched - changed])
+        for node in changed:
+            self._drop_notes(node)
+        self._read([*changed])
+
+    def keep(self, roots: list[Node], constants: list[Node]) -> None:
+        """Lets go of what the roots no longer lead to, and stops watching what only a constant leads to."""
+        live = self.graph.reachable(roots, [])
+        for node in self.objects.keys() - live:
+            del self._nodes[_key_of(self.objects.pop(node))]
+            self._drop_notes(node)
+            self.graph.set(node, 0, [])
+            self._free.append(node)
+        self._watched = set(self.graph.reachable(roots, constants) if constants else live)
+        self._parts = self._parts.only([*self._watched])
+        self._watched_volatile = [
+            (node, self.objects[node], known)
+            for node, known in self.volatile.items()
+            if node in self._watched
+        ]
+        self.contents.forget_values()
+
+    def _drop_notes(self, node: Node) -> None:
+        for notes in self.needs, self.unreadable, self.caches, self.volatile:
+            notes.pop(node, None)
+
+    def keeps_alive(self, roots: list[Node]) -> bool:
+        """Whether it holds an object to which the roots have only weak references."""
+        weak = [it for it in self.volatile if issubclass(type(self.objects[it]), weakref.ref)]
+        return bool(weak) and len(self.graph.reachable(roots, weak)) + len(weak) < len(self.objects)
+
+    def frames_over_arrays(self) -> Iterable[tuple[Node, Node]]:
+        """Each frame whose columns lie in the memory of an array of the graph, with that memory."""
+        for node in self.volatile:
+            if libraries.is_frame(type(frame := self.objects[node])):
+                memories = {self.node_of(it) for it in libraries.memory_under_frame(frame)}
+                yield from ((node, it) for it in memories if it is not None)
+
+
+def _key_of(obj: object) -> int:
+    return obj.key if type(obj) is Memory else id(obj)
+
+
+def _signature_of(content: Content) -> _Signature:
+    return content.label, frozenset((position, _key_of(it)) for position, it in content.children)

@@ -1,0 +1,193 @@
+"""Makes a digest for each variable and class attribute of some modules, and tells when one has changed."""
+
+import gc
+from collections.abc import Iterator, Mapping
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from tenure._native import Parts
+from tenure._state.digests import definitions
+from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
+from tenure._state.digests.contents import Contents
+from tenure._state.digests.descriptions import outline_of
+from tenure._state.digests.objects import Node, Objects
+from tenure._state.digests.results import CacheCheck, results_in
+from tenure._state.digests.scope import Scope, namespace_of, resolve
+
+
+class _Root(NamedTuple):
+    """A variable, before its digest is known."""
+
+    value: object
+    node: Node | None
+    label: int
+    """The digest of a value that is no node."""
+    needs: frozenset[str]
+
+
+class Reader:
+    def __init__(self, watches: bool = True) -> None:
+        """Without `watches`, it keeps nothing alive but caches, and always reports a change."""
+        self._watches = watches
+        self.clear()
+
+    def clear(self) -> None:
+        """Lets go of every object. It reports a change until the next reading."""
+        self._objects: Objects | None = None
+        self._namespaces = Parts(())
+        self._nodes: dict[Place, Node] = {}
+        self._cache_checks: dict[str, CacheCheck] = {}
+
+    @property
+    def holds_results(self) -> bool:
+        """Whether it may keep a handle or a view of the store alive after the program has dropped it."""
+        return self._objects is not None and self._objects.contents.has_met_results
+
+    def has_changed(self) -> bool:
+        objects = self._objects
+        return objects is None or self._namespaces.have_changed() or objects.has_changed()
+
+    def holder_of(self, obj: object) -> Place | None:
+        if self._objects is None or (node := self._objects.node_of(obj)) is None:
+            return None
+        return next(iter(self._holders_of([node], self._objects)), None)
+
+    def cache_differences(self, callers: Mapping[str, ModuleDigest]) -> list[Difference]:
+        checks = self._cache_checks.items()
+        return [it for name, check in checks if name in callers for it in check.differences(callers[name])]
+
+    def read(self, modules: Mapping[str, ModuleType], scope: Scope) -> dict[str, ModuleDigest]:
+        """`modules` are in the order of their imports."""
+        objects, contents = self._objects, Contents(scope)
+        self.clear()  # An interrupted reading must not be built upon.
+        if objects is None or not _can_build_on(objects.contents, contents):
+            objects = Objects(contents, self._watches)
+        objects.read_changed()
+        search = _Search(objects, self._namespaces)
+        roots = {name: dict(search.roots_in(name, module)) for name, module in modules.items()}
+        self._nodes = {
+            (name, path): it.node for name in roots for path, it in roots[name].items() if it.node is not None
+        }
+        kept = [*self._nodes.values()]
+        digests = self._digests(roots, objects, kept)
+        if self._watches:
+            objects.keep(kept, self._constants(objects, scope))
+            if not objects.keeps_alive(kept):  # Otherwise each call reads everything again.
+                self._objects = objects
+        if self._objects is None:
+            self._namespaces = Parts(())
+        return digests
+
+    def _constants(self, objects: Objects, scope: Scope) -> list[Node]:
+        named = [node for place, node in self._nodes.items() if scope.is_constant(".".join(place))]
+        inner = (objects.node_of(resolve(it)[2]) for it in scope.constant)
+        return named + [it for it in inner if it is not None]
+
+    def _digests(
+        self, roots: Mapping[str, Mapping[str, _Root]], objects: Objects, kept: list[Node]
+    ) -> dict[str, ModuleDigest]:
+        variables, caches = self._survey(roots, objects)
+        digests, beside = {}, frozenset(roots)
+        for module, each in roots.items():
+            nodes = objects.graph.reachable([it.node for it in each.values() if it.node is not None], [])
+            needs = {*map(objects.needs.__getitem__, nodes), *(it.needs for it in each.values())}
+            results = results_in(caches[module], objects, kept) if self._watches else {}
+            needed = frozenset[str]().union(*needs) - {module}
+            digests[module] = ModuleDigest(variables[module], needed, beside, results)
+            if own := {key: objects.caches[node] for key, node in caches[module].items()}:
+                self._cache_checks[module] = CacheCheck(module, own, objects.contents.scope)
+        return digests
+
+    def _survey(
+        self, roots: Mapping[str, Mapping[str, _Root]], objects: Objects
+    ) -> tuple[dict[str, dict[str, Variable]], dict[str, dict[CacheKey, Node]]]:
+        """Each module's variables, and the caches that they lead to."""
+        places = [[(name, path) for path in roots[name] if (name, path) in self._nodes] for name in roots]
+        found = objects.graph.survey([[self._nodes[it] for it in each] for each in places], [*objects.caches])
+        unreadable, frames = self._holders_of([*objects.unreadable], objects), self._frames(objects)
+        variables = {
+            name: {path: Variable(it.label, outline_of(path, it.value)) for path, it in each.items()}
+            for name, each in roots.items()
+        }
+        caches: dict[str, dict[CacheKey, Node]] = {name: {} for name in roots}
+        for each, findings in zip(places, found, strict=True):
+            for (name, path), (digest, shared, inner_caches) in zip(each, findings, strict=True):
+                shares = {places[module][variable]: it for (module, variable), it in shared.items()}
+                for other in frames.get((name, path), ()):
+                    shares[other] = shares.get(other, 0) + 1
+                reason = objects.unreadable[unreadable[name, path]] if (name, path) in unreadable else None
+                outline = variables[name][path].outline
+                variables[name][path] = Variable(digest, outline, reason, tuple(sorted(shares.items())))
+                caches[name] |= {(path, place): node for node, place in inner_caches}
+        return variables, caches
+
+    def _frames(self, objects: Objects) -> dict[Place, set[Place]]:
+        """For each variable with a frame, the variables with an array whose memory that frame uses."""
+        found: dict[Place, set[Place]] = {}
+        for frame, memory in objects.frames_over_arrays():
+            for place in self._holders_of([frame], objects):
+                found.setdefault(place, set()).update(self._holders_of([memory], objects))
+        return found
+
+    def _holders_of(self, targets: list[Node], objects: Objects) -> dict[Place, Node]:
+        found = objects.graph.nearest([*self._nodes.values()], targets)
+        return {place: node for place, node in zip(self._nodes, found, strict=True) if node is not None}
+
+
+class _Search:
+    """Lists the variables that are compared, and adds their objects to the graph."""
+
+    def __init__(self, objects: Objects, namespaces: Parts) -> None:
+        self._objects, self._namespaces, self._scope = objects, namespaces, objects.contents.scope
+        self._local_values = set[tuple[str, int]]()
+
+    def roots_in(self, module: str, owner: ModuleType) -> Iterator[tuple[str, _Root]]:
+        """Sorted, since the first variable that leads to an object stands for it in every process."""
+        namespace = namespace_of(owner)
+        if not self._scope.is_local(module) or any(it.startswith(f"{module}.") for it in self._scope.sent):
+            self._namespaces.add(0, namespace)
+        variables = {name: it for name, it in dict(namespace).items() if str(name).isidentifier()}
+        for name in sorted(variables.keys() - definitions.BOOKKEEPING):
+            value, dotted = variables[name], f"{module}.{name}"
+            if issubclass(type(value), ModuleType) and namespace_of(value).get("__name__") == dotted:
+                continue  # An import adds a submodule to its package, and the worker may not need it.
+            if self._scope.is_local(dotted):
+                self._local_values.add((name, id(value)))
+            elif (name, id(value)) in self._local_values and self._objects.contents.of_parts(
+                [value]
+            ).children:
+                continue  # After `from rates import _memo`, this is as local as the first.
+            yield from self._roots_at(module, name, value)
+
+    def _roots_at(self, module: str, path: str, value: Any) -> Iterator[tuple[str, _Root]]:
+        is_home = definitions.is_definition(type(value)) and definitions.home_of(value) == (module, path)
+        is_local = self._scope.is_local(f"{module}.{path}")
+        compared, needs = value, frozenset[str]()
+        if is_home and issubclass(type(value), type) and (self._scope.sent or not is_local):
+            yield from self._members(module, path, value)
+            compared = type(value), value.__bases__
+            homes = map(definitions.home_of, type.__subclasses__(value))
+            needs = frozenset(it[0] for it in homes if it and "<" not in it[1] and self._scope.is_job(it[0]))
+        if is_local:
+            return
+        content = self._objects.contents.of_parts([compared])
+        is_node = content.children or (is_home and compared is value)
+        node = self._objects.add(compared) if is_node else None
+        yield path, _Root(value, node, content.label, needs | content.needs)
+
+    def _members(self, module: str, path: str, cls: type) -> Iterator[tuple[str, _Root]]:
+        for part in cls, *gc.get_referents(namespace_of(cls)):
+            self._namespaces.add(0, part)
+        members = definitions.members_of(cls, self._objects.contents.exemptions.names_in(cls.__mro__))
+        for name in sorted(members, key=str):
+            yield from self._roots_at(module, f"{path}.{name}", members[name])
+
+
+def digest_of(value: object, scope: Scope) -> Variable:
+    """What a variable with this value would have, apart from what it shares."""
+    [(digest, unreadable, _)] = Objects(Contents(scope), watches=False).digests_of([value], [])
+    return Variable(digest, outline_of("", value), unreadable)
+
+
+def _can_build_on(old: Contents, new: Contents) -> bool:
+    return old.scope == new.scope and old.exemptions == new.exemptions and not old.have_names_changed()

@@ -1,0 +1,106 @@
+"""Digests of the results in the caches of `functools`, and the worker's comparison of those with its own.
+
+A cache is known by its place in a variable. One inside a cached result is known by its place in that result.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
+
+from tenure._state.digests.caches import Cache
+from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Variable, describe
+from tenure._state.digests.contents import Contents
+from tenure._state.digests.descriptions import outline_of
+from tenure._state.digests.objects import Node, Objects
+from tenure._state.digests.scope import Scope
+
+Results = Mapping[CacheKey, Mapping[int, Variable]]
+
+
+class _Entry(NamedTuple):
+    cache: CacheKey
+    key: int
+    result: Variable
+    inner_caches: dict[CacheKey, Node]
+
+
+def results_in(caches: dict[CacheKey, Node], objects: Objects, roots: list[Node]) -> Results:
+    """It adds the keys and the results to `roots`, since a change to one is a change of state."""
+    results: dict[CacheKey, dict[int, Variable]] = {}
+    seen = set[Node]()
+    while caches:
+        seen.update(caches.values())
+        level, caches = {key: objects.caches[node] for key, node in caches.items()}, {}
+        for entry in _entries(level, objects, roots, seen, None):
+            results.setdefault(entry.cache, {})[entry.key] = entry.result
+            caches |= entry.inner_caches
+    return results
+
+
+class CacheCheck:
+    """Compares each result once, so that a later change to it by a task is that task's own."""
+
+    def __init__(self, module: str, caches: dict[CacheKey, Cache], scope: Scope) -> None:
+        self._module, self._caches, self._scope = module, caches, scope
+        self._callers: Results = {}
+        self._waiting: dict[CacheKey, dict[int, Variable]] = {}
+        """The caller's results that this process has not yet computed."""
+        self._versions: dict[CacheKey, object] = {}
+        self._equal = set[tuple[CacheKey, int, int]]()
+        self._differences: dict[str, Difference] = {}
+
+    def differences(self, callers: ModuleDigest) -> Collection[Difference]:
+        if callers.results is not self._callers:
+            self._expect(callers.results)
+        while grown := self._grown():
+            objects = Objects(Contents(self._scope), watches=False)
+            for entry in _entries(grown, objects, [], (), self._waiting):
+                self._caches |= {key: objects.caches[node] for key, node in entry.inner_caches.items()}
+                self._compare(entry)
+        return self._differences.values()
+
+    def _expect(self, results: Results) -> None:
+        self._callers, self._versions, self._differences = results, {}, {}
+        self._waiting = {
+            cache: {key: it for key, it in each.items() if (cache, key, it.digest) not in self._equal}
+            for cache, each in results.items()
+        }
+
+    def _grown(self) -> dict[CacheKey, Cache]:
+        grown = {}
+        for key, waiting in list(self._waiting.items()):
+            if not waiting:
+                del self._waiting[key]
+            elif (cache := self._caches.get(key)) and (version := cache.version()) != self._versions.get(key):
+                self._versions[key], grown[key] = version, cache
+        return grown
+
+    def _compare(self, entry: _Entry) -> None:
+        callers, own = self._callers[entry.cache][entry.key], entry.result
+        self._waiting[entry.cache].pop(entry.key, None)
+        if callers.digest == own.digest and not callers.unreadable and not own.unreadable:
+            self._equal.add((entry.cache, entry.key, own.digest))
+        else:
+            name = f"{self._module}.{entry.cache[0]}"
+            how = f"has a cached result that {describe(callers, own)}"
+            self._differences[name] = Difference(name, how, "cache")
+
+
+def _entries(
+    caches: Mapping[CacheKey, Cache],
+    objects: Objects,
+    roots: list[Node],
+    seen: Collection[Node],
+    wanted: Results | None,
+) -> Iterator[_Entry]:
+    """All at once, since each question to the graph takes time for its whole size."""
+    entries = [(place, *entry) for place, cache in caches.items() for entry in cache.entries()]
+    keys = objects.digests_of([key for _, key, _ in entries], roots)
+    chosen = [
+        (place, key.digest, result)
+        for (place, _, result), key in zip(entries, keys, strict=True)
+        if wanted is None or key.digest in wanted[place]
+    ]
+    found = objects.digests_of([result for *_, result in chosen], roots, seen_caches=seen)
+    for ((path, at), key, result), (digest, unreadable, inner) in zip(chosen, found, strict=True):
+        inner_caches = {(path, hash((at, key, place))): node for node, place in inner}
+        yield _Entry((path, at), key, Variable(digest, outline_of(path, result), unreadable), inner_caches)

@@ -1,0 +1,77 @@
+"""What is compared, and how the dotted names in `local` and `constant` are resolved."""
+
+import sys
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from types import ModuleType
+from typing import Any, NamedTuple
+
+ABSENT = object()
+
+
+class Scope(NamedTuple):
+    is_job: Callable[[str], bool]
+    """Whether the module of that name is compared."""
+    roots: Sequence[str] = ()
+    """The folders of the job's code. A path under one of them counts as relative to it."""
+    local: frozenset[str] = frozenset()
+    constant: frozenset[str] = frozenset()
+    sent: frozenset[str] = frozenset()
+    """These are compared even inside a module or a class that is local."""
+
+    def is_local(self, name: str) -> bool:
+        """The most specific declaration decides."""
+        while self.local and name:
+            if name in self.local or name in self.sent:
+                return name in self.local
+            name = name.rpartition(".")[0]
+        return False
+
+    def is_constant(self, name: str) -> bool:
+        while self.constant and name and name not in self.constant:
+            name = name.rpartition(".")[0]
+        return name in self.constant
+
+
+class Exemptions(NamedTuple):
+    """What `local` names inside objects. It exempts a place and not its value, which a setting may share."""
+
+    attributes: Mapping[int, frozenset[str]]
+    """By the `id` of an object, or of a class for itself, its subclasses and all their instances."""
+    classes: frozenset[int]
+    """The `id`s of the classes whose instances all count as equal."""
+
+    @staticmethod
+    def of(scope: Scope) -> "Exemptions":
+        attributes: dict[int, frozenset[str]] = {}
+        classes = set()
+        for name in scope.local:
+            owner, last, value = resolve(name)
+            if issubclass(type(value), type) and value.__name__ == last:
+                classes.add(id(value))
+            if owner is not ABSENT:
+                attributes[id(owner)] = attributes.get(id(owner), frozenset()) | {last}
+        return Exemptions(attributes, frozenset(classes))
+
+    def names_in(self, owners: Iterable[object]) -> frozenset[str]:
+        return frozenset[str]().union(*(self.attributes.get(id(it), ()) for it in owners))
+
+
+def resolve(name: str) -> tuple[Any, str, Any]:
+    """The owner of the last part, that part, and its value. It imports nothing and calls no hook."""
+    parts = name.split(".")
+    for length in range(len(parts) - 1, 0, -1):
+        if issubclass(type(owner := sys.modules.get(".".join(parts[:length]))), ModuleType):
+            for part in parts[length:-1]:
+                owner = namespace_of(owner).get(part, ABSENT)
+            return owner, parts[-1], namespace_of(owner).get(parts[-1], ABSENT)
+    return ABSENT, parts[-1], ABSENT
+
+
+def namespace_of(owner: Any) -> Mapping[str, Any]:
+    """Like `vars`, but it calls no hook, which could load a lazy module or resolve a proxy."""
+    try:
+        if issubclass(type(owner), type):
+            return type.__dict__["__dict__"].__get__(owner)  # type: ignore[no-any-return]
+        return object.__getattribute__(owner, "__dict__")  # type: ignore[no-any-return]
+    except (AttributeError, TypeError):
+        return {}
