@@ -11,6 +11,8 @@ import contextlib
 import itertools
 import os
 import re
+from collections.abc import Iterator
+from pathlib import Path
 
 from tenure._code.packages import Inventory
 
@@ -71,14 +73,31 @@ def _processor() -> dict[str, str]:
 
 
 def _cores() -> dict[str, str]:
-    """Libraries divide their work by one or another: those that it may use, all, or its container's quota."""
-    quota = ""
-    with contextlib.suppress(OSError), open("/sys/fs/cgroup/cpu.max") as file:
-        quota = file.read()
+    """Libraries divide their work by one or another: those that it may use, all, or its CPU quota."""
+    memberships = ""
+    with contextlib.suppress(OSError):
+        memberships = Path("/proc/self/cgroup").read_text(errors="surrogateescape")
+    quotas = sorted(set(_cpu_quotas(Path("/sys/fs/cgroup"), memberships)))
     return {
         "cores": f"{len(os.sched_getaffinity(0))}/{os.cpu_count()}",
-        "quota": "" if "max" in quota else quota,
+        "quota": " ".join(f"{quota:g}" for quota in quotas),
     }
+
+
+def _cpu_quotas(mount: Path, memberships: str) -> Iterator[float]:
+    """In CPUs, for this process's control group and its ancestors. A container mounts only the top one."""
+    for controllers, path in re.findall(r"^\d+:(.*?):/(.*)$", memberships, re.MULTILINE):
+        for group in (Path(path), *Path(path).parents):
+            if not controllers:
+                files = [mount / group / "cpu.max"]
+            elif "cpu" in controllers.split(","):  # Version 1 of control groups has a file for each number.
+                files = [mount / "cpu" / group / f"cpu.cfs_{name}_us" for name in ("quota", "period")]
+            else:
+                break
+            with contextlib.suppress(OSError):
+                quota, period = " ".join(file.read_text() for file in files).split()
+                if quota not in ("max", "-1"):
+                    yield int(quota) / int(period)
 
 
 def _c_library() -> dict[str, str]:

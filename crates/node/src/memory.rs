@@ -24,7 +24,8 @@ struct Group {
 #[derive(Debug)]
 struct Layout {
     controller: &'static str,
-    limit: &'static str,
+    /// The lowest of these counts.
+    limits: &'static [&'static str],
     usage: &'static str,
     caches: [&'static str; 2],
     kills: &'static str,
@@ -33,14 +34,15 @@ struct Layout {
 const LAYOUTS: [Layout; 2] = [
     Layout {
         controller: "",
-        limit: "memory.max",
+        // Above `memory.high` the kernel kills nothing, but slows the whole group, the node too, almost to a stop.
+        limits: &["memory.max", "memory.high"],
         usage: "memory.current",
         caches: ["inactive_file", "active_file"],
         kills: "memory.events",
     },
     Layout {
         controller: "memory",
-        limit: "memory.limit_in_bytes",
+        limits: &["memory.limit_in_bytes"],
         usage: "memory.usage_in_bytes",
         caches: ["total_inactive_file", "total_active_file"],
         kills: "memory.oom_control",
@@ -81,7 +83,7 @@ impl Memory {
 impl Group {
     fn read(&self) -> Option<MemoryReading> {
         let number = |file| fs::read_to_string(self.path.join(file)).ok()?.trim().parse::<u64>().ok();
-        let total_bytes = number(self.layout.limit)?;
+        let total_bytes = self.layout.limits.iter().copied().filter_map(number).min()?;
         let stat = fs::read_to_string(self.path.join("memory.stat")).ok()?;
         let cached: u64 = self.layout.caches.iter().filter_map(|name| field(&stat, name)).sum();
         let used = number(self.layout.usage)?.saturating_sub(cached);
@@ -184,6 +186,20 @@ mod tests {
             readings("0::/pod/app\n", &files),
             [MemoryReading { total_bytes: 1000, available_bytes: 400 }]
         );
+    }
+
+    #[test]
+    fn the_lower_of_the_hard_limit_and_the_throttling_limit_counts() {
+        for (max, high) in [("max", "1000"), ("2000", "1000"), ("1000", "2000"), ("1000", "max")] {
+            let files = [
+                ("unit/memory.max", max),
+                ("unit/memory.high", high),
+                ("unit/memory.current", "1100"),
+                ("unit/memory.stat", "anon 1100"),
+            ];
+            let found = readings("0::/unit\n", &files);
+            assert_eq!(found, [MemoryReading { total_bytes: 1000, available_bytes: 0 }], "{max} and {high}");
+        }
     }
 
     #[test]
