@@ -42,10 +42,32 @@ which has the hash of the job's files and was in a closed folder. A `--dir` outs
 Giving tasks `/proc/PID/fd/N` as the path would close it. But `__file__` would then differ in each worker, so results that contain it could
 not be rebuilt, and `Path.resolve` and `os.getcwd` lead back to the name.
 
+## Closing it by default
+
+No check can protect a subprocess that imports by path, so the path itself must be one that nobody else can take. That holds if no folder
+above it is writable by others, sticky or not. A node whose folder fails that test now takes a second folder for code alone
+(`protect_code` in `crates/node/src/folder.rs`). It is a default folder like any other, so it is locked, and removed by its node or by the next to start.
+
+| Place | Verdict |
+|---|---|
+| `XDG_CACHE_HOME`, then `~/.cache` | First. It is on disk, and cron and batch systems set `HOME`. |
+| `XDG_RUNTIME_DIR` | Last. It is memory, a tenth of it by default, and goes at logout. |
+| A home on a network file system | Skipped. Every machine of a fleet would unpack, lock and import there. |
+| `/run` or `/var/cache` for root | Not used. `/run` is small and often `noexec`, and root has a home. |
+| Moving the whole node's folder | No. The spill file needs the large disk, and is reached by descriptor. |
+
+It applies to a `--dir` too, since `/scratch` is as shared as `/tmp`. It costs a start a few system calls, and the home up to 2 GiB of unused code.
+
+What is left is a node with no such place, which warns in its log, and the copy in `/dev/shm` that a full disk causes. A cluster that `init` starts has no log, and gives no warning.
+
+The open case `subprocess_that_is_already_running` planted its module in the temporary folder, and its node had a home below `/tmp`.
+`test_no_other_user_can_plant_code_for_a_subprocess_that_is_already_running` replaces it. It has the same task and cleaner, gives the node an ordinary home,
+and plants at whichever path the subprocess imports from. Its three cases lose the secret at c2763174. Its first version passed there too: it planted beside
+`model.__file__`, which on one machine is the driver's own folder. `test_a_node_warns_if_every_place_for_code_is_below_a_shared_folder` pins the limit.
+
 ## Tests
 
-`after_a_cleaner_has_emptied` in `tests/bugs/test_machines.py`, and `tests/bugs/test_trusted_folders.py`. The open case is
-`subprocess_that_is_already_running` there.
+`after_a_cleaner_has_emptied` in `tests/bugs/test_machines.py`, and `tests/bugs/test_trusted_folders.py`.
 
 ## Cost
 

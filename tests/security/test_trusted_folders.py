@@ -4,6 +4,7 @@ import os
 import pathlib
 import shutil
 import subprocess
+import tempfile
 
 import pytest
 from cluster import MIB, Machine, program, wait_until
@@ -132,33 +133,29 @@ def test_the_drivers_folder_is_not_imported_from_by_way_of_another_users_link(tm
     assert folders.shared_path(str(way), folders.identity(str(real))) == str(real if user else way)
 
 
-OPEN = pytest.mark.xfail(reason="R5: a subprocess imports by path, whatever has become of that", strict=True)
-
-
-@pytest.mark.parametrize(
-    "loader", ["import", "subprocess", pytest.param("subprocess_that_is_already_running", marks=OPEN)]
-)
-def test_a_running_task_loads_nothing_from_a_folder_that_has_replaced_its_copy(site, loader):
-    temporary = shared_folder(site.root / "temporary")
-    command = ["env", "-C", "/", f"TMPDIR={temporary}", program("tenure"), "node", "--cpus=1"]
+def add_default_node(site, temporary, *variables):
+    """It has no `--dir`. The test's own home is below a shared folder, so it is no place for code."""
+    command = ["env", "-C", "/", f"TMPDIR={temporary}", *variables, program("tenure"), "node", "--cpus=1"]
     command += [f"--address={site.cluster.address}", "--store-memory=64MiB"]
     site.cluster.nodes.append(Machine("n0", command, site.root / "n0"))
+    return site.cluster.nodes[-1]
+
+
+@pytest.mark.parametrize("loader", ["import", "subprocess"])
+def test_a_running_task_loads_nothing_from_a_folder_that_has_replaced_its_copy(site, loader):
+    temporary = shared_folder(site.root / "temporary")
+    add_default_node(site, temporary)
     site.write("home/job/model.py", "RATE = 5")
     driver = site.start(f"""
         import model, subprocess
         def task():
             command = [sys.executable, "-c", "print(flush=True); input(); import colorsys"]
-            if {loader.endswith("running")}:
-                child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-                child.stdout.readline()
             open("{site.root}/begun", "w").close()
             pause()
             if {loader == "import"}:
                 __import__("colorsys")
-            elif {loader == "subprocess"}:
-                subprocess.run(command, input=b"\\n")
             else:
-                child.communicate(b"\\n")
+                subprocess.run(command, input=b"\\n")
             return model.RATE
         report(run(task, max_retries=0))
         """)
@@ -171,6 +168,67 @@ def test_a_running_task_loads_nothing_from_a_folder_that_has_replaced_its_copy(s
     assert driver.read() == 5, driver.output()
     assert not (temporary / "loot").exists()
     assert [it.name for it in (temporary / files.parts[0]).rglob("*") if it.is_file()] == ["colorsys.py"]
+
+
+@pytest.fixture
+def closed_folder():
+    """As a home is: others can look into it, but can write neither there nor anywhere above it."""
+    with tempfile.TemporaryDirectory(dir="/var/lib", prefix="tenure-test-") as folder:
+        os.chmod(folder, 0o755)
+        yield pathlib.Path(folder)
+
+
+@pytest.mark.parametrize("variable", ["HOME", "XDG_CACHE_HOME", "XDG_RUNTIME_DIR"])
+def test_no_other_user_can_plant_code_for_a_subprocess_that_is_already_running(closed_folder, site, variable):
+    temporary = shared_folder(site.root / "temporary")
+    add_default_node(site, temporary, f"{variable}={closed_folder}")
+    site.write("home/job/model.py", "RATE = 5")
+    driver = site.start("""
+        import model, subprocess
+        def task():
+            command = [sys.executable, "-c", "print(flush=True); input(); import colorsys"]
+            child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            child.stdout.readline()
+            if not os.path.exists(sys.argv[1] + "/go"):
+                report(next(it for it in os.environ["PYTHONPATH"].split(":") if "tenure.code" in it))
+            pause()
+            child.communicate(b"\\n")
+            return model.RATE
+        report(run(task, max_retries=0))
+        """)
+    files = pathlib.Path(driver.read())
+    for cleaned in [*temporary.iterdir(), *closed_folder.iterdir()]:
+        shutil.rmtree(cleaned)
+    # That user cannot pass through the test's own folders, so a path below those must be relative.
+    way = files.relative_to(temporary) if files.is_relative_to(temporary) else files
+    planted = LEAKS_THE_SECRET.format(loot=str(temporary / "loot")).encode()
+    as_another_user(temporary, f"mkdir -p {way} && cat > {way}/colorsys.py", planted)
+    driver.go_on()
+    assert driver.read() == 5, driver.output()
+    assert not (temporary / "loot").exists()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_code_in_the_home_goes_when_its_node_stops_or_another_starts(closed_folder, site, is_killed):
+    node = add_default_node(site, shared_folder(site.root / "temporary"), f"HOME={closed_folder}")
+    site.write("home/job/book.py", "def where(): return __file__")
+    script = "import book; tenure.init(runtime_env={'working_dir': '.'}); report(run(book.where))"
+    file = pathlib.Path(site.start(script).read())
+    assert file.is_relative_to(closed_folder / ".cache/tenure") and file.exists()
+    assert "another user" not in node.log.read_text()
+    if is_killed:
+        node.kill()
+        node.start()
+    else:
+        node.process.terminate()
+    assert site.watch(lambda: not file.parents[3].exists(), 60)
+
+
+def test_a_node_warns_if_every_place_for_code_is_below_a_shared_folder(site):
+    home = make(shared_folder(site.root / "shared") / "home")
+    node = add_default_node(site, shared_folder(site.root / "temporary"), f"HOME={home}")
+    assert site.watch(lambda: "Give --dir or XDG_CACHE_HOME" in node.log.read_text(), 60)
+    assert list(home.iterdir()) == []
 
 
 # Rules from the folders above a job

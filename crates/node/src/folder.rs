@@ -5,7 +5,9 @@
 //! seen only by the machine that holds it, so a folder's name says which machine made it, and others leave it alone.
 //!
 //! The node reaches its folder only by descriptor, since another user may take its name once a cleaner has removed
-//! it. Workers that cannot keep code there use a folder in memory, which is removed whenever this one is cleared.
+//! it. Tasks and their subprocesses must reach code by name, so that goes to a second folder of the same kind if
+//! this one is below a shared folder. Workers that cannot keep code on disk use a folder in memory, which is removed
+//! whenever this one is cleared.
 
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-use rustix::fs::{FlockOperation, FsWord, flock, statfs};
+use rustix::fs::{FlockOperation, FsWord, StatVfsMountFlags, flock, statfs, statvfs};
 use rustix::io::Errno;
 use tenure_core::NodeId;
 use tenure_store::{Team, Trusted, checksum};
@@ -25,6 +27,18 @@ const LOCK_FILE: &str = "tenure.lock";
 const MEMORY: &str = "/dev/shm";
 const DEFAULT_PREFIX: &str = "node-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+/// NFS, SMB, CIFS, FUSE, Lustre, GPFS, Ceph, BeeGFS and AFS, as `statfs` names them.
+const NETWORK_MAGICS: [u32; 9] = [
+    0x6969,
+    0xfe53_4d42,
+    0xff53_4d42,
+    0x6573_5546,
+    0x0bd0_0bd0,
+    0x4750_4653,
+    0x00c3_6400,
+    0x1983_0326,
+    0x5346_414f,
+];
 /// A node that was killed a moment ago keeps its lock until the kernel has taken back its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -35,6 +49,8 @@ pub struct Folder {
     node: NodeId,
     opened: Trusted,
     origin: Origin,
+    /// Where the jobs' code goes, if not here.
+    for_code: Option<Box<Self>>,
     _lock: File,
 }
 
@@ -51,7 +67,7 @@ impl Folder {
         let path = std::path::absolute(path)?;
         let opened = Trusted::make_folder(&path)?;
         let _lock = lock_given(&opened)?;
-        let folder = Self { path, node, opened, origin: Origin::Given, _lock };
+        let folder = Self { path, node, opened, origin: Origin::Given, for_code: None, _lock };
         folder.clear().map(|()| folder)
     }
 
@@ -70,9 +86,30 @@ impl Folder {
                 made => made?,
             };
             if try_lock(&lock) != Err(Errno::WOULDBLOCK) && is_still_at(&lock, &path) {
-                return Ok(Self { path, node, opened, origin: Origin::Default, _lock: lock });
+                return Ok(Self { path, node, opened, origin: Origin::Default, for_code: None, _lock: lock });
             }
             thread::yield_now();
+        }
+    }
+
+    /// Finds the jobs' code a path that no other user can take, even after a cleaner has removed it. A subprocess that
+    /// is already running would otherwise import what that user had put there.
+    pub fn protect_code(&mut self) {
+        let Err(why) = Trusted::make_closed_folder(&self.path) else { return };
+        let home = env::var_os("HOME").map(PathBuf::from).filter(|home| home.is_dir());
+        let variable = |name| env::var_os(name).map(PathBuf::from);
+        let places =
+            [variable("XDG_CACHE_HOME"), home.map(|it| it.join(".cache")), variable("XDG_RUNTIME_DIR")];
+        let roots = places.into_iter().flatten().filter(|it| it.is_absolute()).map(|it| it.join("tenure"));
+        self.for_code = roots
+            .filter(|root| suits_code(root))
+            .find_map(|root| Self::under(&root, self.node).ok().map(Box::new));
+        if self.for_code.is_none() {
+            tracing::warn!(
+                "jobs' code is kept in {}, where another user could put their own if a cleaner removed it ({why}). \
+                 Give --dir or XDG_CACHE_HOME a local folder that is not below a shared one.",
+                self.code_path().display()
+            );
         }
     }
 
@@ -88,7 +125,7 @@ impl Folder {
 
     /// The first worker that needs it makes it.
     pub fn code_path(&self) -> PathBuf {
-        self.path.join(CODE_FOLDER)
+        self.for_code.as_deref().unwrap_or(self).path.join(CODE_FOLDER)
     }
 
     /// Likewise. The node's id is random, so other users cannot take the name beforehand.
@@ -100,10 +137,17 @@ impl Folder {
         remove_code_in_memory(&self.path, &self.opened);
         // Workers trust nothing that they find there, so what is left is no reason to stay down.
         if let Err(error) = remove_own_folder(&self.opened, CODE_FOLDER) {
-            tracing::warn!(%error, path = %self.code_path().display(), "cannot remove the files of earlier jobs");
+            tracing::warn!(%error, path = %self.path.display(), "cannot remove the files of earlier jobs");
         }
         unless_missing(fs::remove_file(self.spill_path()))
     }
+}
+
+/// Makes the folder if it is safe. A network file system would take the imports and locks of every machine.
+fn suits_code(root: &Path) -> bool {
+    Trusted::make_closed_folder(root).is_ok()
+        && statfs(root).is_ok_and(|stats| !NETWORK_MAGICS.contains(&(stats.f_type as u32)))
+        && statvfs(root).is_ok_and(|stats| !stats.f_flag.contains(StatVfsMountFlags::NOEXEC))
 }
 
 /// Locks a file, since any user who can read the folder could lock that, and keep every node from starting.

@@ -41,7 +41,10 @@ pub struct RunningNode {
 /// Returns once the node listens. It joins the cluster in the background.
 pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     let id = random_id()?;
-    let folder = claim_folder(options.dir.as_deref(), id)?;
+    let mut folder = claim_folder(options.dir.as_deref(), id)?;
+    if options.cpus != Some(0.0) || !options.resources.is_empty() {
+        folder.protect_code();
+    }
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
     let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());
     let (order, orders) = orders::channel(1);

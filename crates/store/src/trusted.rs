@@ -44,6 +44,8 @@ pub struct Trusted {
 enum Missing {
     Fail,
     MakeFolder,
+    /// Also refuses a sticky folder to which other users can add, before it makes anything there.
+    MakeClosedFolder,
 }
 
 impl Trusted {
@@ -54,6 +56,12 @@ impl Trusted {
     /// Makes the folders that are missing, for this user alone.
     pub fn make_folder(path: &Path) -> io::Result<Self> {
         Self::root(Team::default())?.walk(&std::path::absolute(path)?, Missing::MakeFolder)
+    }
+
+    /// As [`Self::make_folder`], but every folder on the way must be [closed](Self::closed). No other user can then
+    /// take this path, whatever is removed, so it is safe to use by name.
+    pub fn make_closed_folder(path: &Path) -> io::Result<Self> {
+        Self::root(Team::default())?.walk(&std::path::absolute(path)?, Missing::MakeClosedFolder)
     }
 
     /// Judges a folder but not the way to it, which is for a caller whose user has chosen to work below it.
@@ -121,7 +129,7 @@ impl Trusted {
             let part = Self::new(self.open_part(&name, missing)?, self.path.join(&name), self.team)?;
             part.check(Some(&self))?;
             if !part.status.is_symlink() {
-                self = part;
+                self = if missing == Missing::MakeClosedFolder { part.closed()? } else { part };
                 continue;
             }
             links += 1;
@@ -141,12 +149,10 @@ impl Trusted {
             // The kernel makes the links in /proc, and their text may not say where they lead.
             Err(Errno::NOTDIR) if fstatfs(&self.handle)?.f_type == PROC_SUPER_MAGIC => open(OFlags::empty()),
             Err(Errno::NOTDIR) => open(OFlags::NOFOLLOW),
-            Err(Errno::NOENT) if missing == Missing::MakeFolder => {
-                match mkdirat(&self.handle, name, Mode::RWXU) {
-                    Ok(()) | Err(Errno::EXIST) => open(OFlags::NOFOLLOW),
-                    Err(error) => Err(error),
-                }
-            }
+            Err(Errno::NOENT) if missing != Missing::Fail => match mkdirat(&self.handle, name, Mode::RWXU) {
+                Ok(()) | Err(Errno::EXIST) => open(OFlags::NOFOLLOW),
+                Err(error) => Err(error),
+            },
             opened => opened,
         }
     }
