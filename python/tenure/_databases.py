@@ -39,10 +39,8 @@ def _is_named(path: str) -> bool:
 class Guard:
     """For one import, with those within it. `is_the_drivers` is asked only before rows would be removed."""
 
-    def __init__(
-        self, is_the_drivers: Callable[[str], bool], is_watched: Callable[[str], bool] = _is_named
-    ) -> None:
-        self._is_the_drivers, self._is_watched, self._refused = is_the_drivers, is_watched, ""
+    def __init__(self, is_the_drivers: Callable[[str], bool]) -> None:
+        self._is_the_drivers, self._refused = is_the_drivers, ""
         self._watched: list[tuple[Any, weakref.ref[Any]]] = []
         kind = getattr(sys.modules.get("sqlite3"), "Connection", ())
         for it in gc.get_objects() if _of_earlier_imports else ():
@@ -96,7 +94,7 @@ class Guard:
         with contextlib.suppress(Exception):  # It is closed, or another thread's.
             cursor = sys.modules["sqlite3"].Cursor(connection)
             path = os.fsdecode(cursor.execute("pragma database_list").fetchall()[0][2])
-            if self._is_watched(path):
+            if _is_named(path):
                 connection.set_authorizer(authorize)
                 self._watched.append((connection, weakref.ref(authorize)))
                 _of_earlier_imports[id(connection)] = is_shared

@@ -220,11 +220,6 @@ def protecting_the_drivers(module: str) -> Iterator[None]:
             names.pop()
 
 
-def is_left_to_imports(path: str) -> bool:
-    """Whether a change to it is an import's, and so is dealt with here, or is to no data."""
-    return bool(getattr(_importing, "names", None) or _NOT_DATA.search(path))
-
-
 def protecting(files: Files) -> contextlib.AbstractContextManager[None]:
     def look_up(path: str, status: os.stat_result) -> _Claim | None:
         if (known := files.get((os.path.basename(path), status.st_ino))) is None or _client is None:

@@ -17,7 +17,7 @@ import pickle
 import sys
 import zlib
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
@@ -120,9 +120,8 @@ class Copy:
         self.has_callers_modules = False
         """Whether the modules began with the caller's changes."""
         self.is_only_worker = False
-        """Then any later worker goes on from this one's values, and so cannot disagree with it."""
+        """Then no other worker can disagree with its values."""
         self._holders: dict[int, Any] = {}
-        self._ids_of_holders: set[int] = set()
         self._filled: set[int] = set()
         """The holders that have been given their variables."""
         self._variables: dict[tuple[int, str], _Variable] = {}
@@ -165,7 +164,6 @@ class Copy:
     def holder(self, key: int) -> Any:
         if key not in self._holders:
             self._holders[key] = self._piece(self._state.holders[key]).value
-            self._ids_of_holders.add(id(self._holders[key]))
         return self._holders[key]
 
     def note_initializer(self, state: State) -> None:
@@ -177,33 +175,6 @@ class Copy:
 
     def keys_by_id(self) -> dict[int, int]:
         return {id(holder): key for key, holder in self._holders.items()}
-
-    def is_holder(self, obj: object) -> bool:
-        return id(obj) in self._ids_of_holders
-
-    def pieces(self) -> dict[int, _Piece]:
-        return dict(self._pieces.items())  # Not by their keys, since one may be collected meanwhile.
-
-    def variables(self) -> Iterator[tuple[int, str, object]]:
-        """Holder, name and value. They include those that only this worker has."""
-        names = dict.fromkeys(self._variables)
-        for key, holder in self._holders.items():
-            own = holder if isinstance(holder, dict) else getattr(holder, "__dict__", ["cell_contents"])
-            names |= dict.fromkeys((key, name) for name in list(own) if not name.startswith("__"))
-        values = ((key, name, _read(self._holders[key], name)) for key, name in names)
-        return (variable for variable in values if variable[2] is not _MISSING)
-
-    def is_callers(self, key: int, name: str) -> bool:
-        """Whether the caller was the last to set or delete the variable."""
-        last = self._variables.get((key, name))
-        return _read(self._holders[key], name) is (_MISSING if last is None else last.value)
-
-    def load(self, parcel: Parcel) -> Any:
-        """A value that may refer to any piece that is loaded."""
-        return _Unpickler(parcel, self.pieces()).load()
-
-    def assign(self, key: int, name: str, value: object) -> None:
-        _write(self._holders[key], name, value)
 
     def _delete(self, key: int, name: str) -> None:
         """Unless this worker's calls or initializer have made it their own."""

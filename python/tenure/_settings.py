@@ -20,12 +20,10 @@ DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "inv
 _DEFAULT_PRINTING = {"precision": 8, "threshold": 1000, "suppress": False, "legacy": False, "linewidth": 75}
 
 
-def of_this_process(*, with_defaults: bool = False) -> list[Callable[[], object]]:
+def of_this_process() -> list[Callable[[], object]]:
     """Calls that make them in another. A new process has the defaults already."""
     found = ((name, values) for name in _SETTINGS if (values := _read(name)) is not None)
-    return [
-        functools.partial(_make, name, values) for name, values in found if with_defaults or not values[1]
-    ]
+    return [functools.partial(_make, name, values) for name, values in found if not values[1]]
 
 
 def seed_of_this_process() -> list[Callable[[], object]]:

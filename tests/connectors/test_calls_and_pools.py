@@ -197,10 +197,7 @@ def test_a_function_that_a_call_returns_is_the_scripts_own(printed, pool):
 
 @pytest.mark.parametrize("way", ["control", "executor", "threads"])
 def test_a_cancelled_task_starts_no_more_calls(local, trace, way):
-    """Its pool goes on to submit every queued call, and they all run to their ends.
-
-    An `Executor(1)` would hide that: its cancelled call leaves no checkpoint, so the later ones raise.
-    """
+    """Its pool goes on to submit every queued call, and they all run to their ends."""
     at_once = 2 if way == "executor" else 1
 
     def step(number):

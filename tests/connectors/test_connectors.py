@@ -238,26 +238,22 @@ def six_calls(site, function, event):
 
 @pytest.mark.parametrize("event", ["killed", "busy", "control"])
 @pytest.mark.parametrize("function", ["view", "shared_object", "key"])
-def test_a_pool_of_one_worker_keeps_shared_objects_shared_in_a_new_worker(site, function, event):
-    """Its node is killed, or is only busy with another task. The new worker gets copies of the changed
-    variables, parted from all else: a slice from its array, an attribute or a key from the global that it
-    was. Later calls give wrong numbers with no error, such as 1 2 3 3 3 3 for 1 2 3 4 5 6."""
+def test_a_pool_of_one_worker_keeps_shared_objects_shared_unless_its_node_is_killed(site, function, event):
     expected, got = six_calls(site, function, event)
-    assert got in (expected, "broken")
+    assert got == ("broken" if event == "killed" else expected)
 
 
 @pytest.mark.parametrize("event", ["killed", "control"])
 @pytest.mark.parametrize("function", ["closure", "default_argument", "cached_object", "default_factory"])
-def test_a_pool_of_one_worker_keeps_what_a_modules_functions_hold_in_a_new_worker(site, function, event):
-    """The count starts again with no error, 1 2 3 1 2 3, though it is plain data that can be pickled."""
+def test_a_pool_of_one_worker_keeps_what_a_modules_functions_hold_unless_its_node_is_killed(
+    site, function, event
+):
     expected, got = six_calls(site, function, event)
-    assert got in (expected, "broken")
+    assert got == ("broken" if event == "killed" else expected)
 
 
 @pytest.mark.parametrize("assigns", [pytest.param(True, id="assigned"), pytest.param(False, id="control")])
-def test_a_pool_of_one_worker_moves_with_a_global_that_the_script_has_assigned_again(site, assigns):
-    """The next call raises `BrokenProcessPool`, with a number for its reason, though nothing has failed and
-    everything can be pickled."""
+def test_a_pool_of_one_worker_goes_on_with_a_global_that_the_script_has_assigned_again(site, assigns):
     site.add_nodes(2)
     driver = site.start(f"""
         HISTORY, SCENARIO = [], {{"number": 0}}
@@ -283,8 +279,6 @@ def test_a_pool_of_one_worker_moves_with_a_global_that_the_script_has_assigned_a
     "kept", [pytest.param("error", id="error"), pytest.param("str(error)", id="control")]
 )
 def test_a_pool_of_one_worker_stays_small_when_its_calls_keep_their_exceptions(site, kept):
-    """The worker's memory and each call's time double with every failure, to over 1 GiB by the 16th. Each
-    exception is given its call's checkpoint, which has all the earlier exceptions with theirs."""
     site.add_nodes()
     driver = site.start(f"""
         import resource

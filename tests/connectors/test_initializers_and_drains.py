@@ -90,7 +90,7 @@ def test_a_drain_ends_a_thread_that_the_exit_stops(site, stop):
 
 
 @pytest.mark.parametrize("case", ["replaces_connect", "renames_its_own_folder", "control"])
-def test_an_initializers_second_run_does_what_its_first_did(printed, case):
+def test_a_call_that_kills_its_worker_does_not_run_the_initializer_again(printed, case):
     main = """
         import functools, pathlib, sqlite3, tempfile
 
@@ -113,9 +113,10 @@ def test_an_initializers_second_run_does_what_its_first_did(printed, case):
         with tenure.Executor(1, begin) as pool:
             first = pool.submit(level).result()
             second = pool.submit(die_once)
-            print(second.exception() or second.result() == first)
+            print(first, type(second.exception()).__name__, len(list(pathlib.Path().glob("installed*"))))
         """
-    assert printed(main, case) == "True"
+    level = "None " if case == "replaces_connect" else ""
+    assert printed(main, case) == f"{level}BrokenProcessPool {int(case == 'renames_its_own_folder')}"
 
 
 FEES = """

@@ -148,7 +148,6 @@ def test_a_pool_of_one_keeps_the_finalizer_that_a_call_has_registered(site, how)
 
 @pytest.mark.parametrize("how", ["drain", "kill", "control"])
 def test_a_pool_of_one_keeps_what_a_calls_thread_has_loaded(site, how):
-    """The checkpoint was taken as the call returned, and says nothing of the thread."""
     node, begin, end = site.cluster.add_node(), site.root / "begin", site.root / "end"
     driver = site.start(f"""
         import pathlib, threading
@@ -187,7 +186,6 @@ def test_a_pool_of_one_keeps_what_a_calls_thread_has_loaded(site, how):
 @pytest.mark.parametrize("how", ["drain", "control"])
 @pytest.mark.parametrize("writer", ["file", "logging"])
 def test_a_pool_of_one_does_not_empty_the_file_that_its_finished_calls_have_written(site, writer, how):
-    """The initializer runs again, even in a worker that then finds that it cannot go on."""
     node, path = site.cluster.add_node(), site.root / "rows"
     driver = site.start(f"""
         import contextlib, logging
@@ -221,7 +219,6 @@ def test_a_pool_of_one_does_not_empty_the_file_that_its_finished_calls_have_writ
 
 @pytest.mark.parametrize("how", ["drain", "kill", "control"])
 def test_a_pool_of_one_goes_on_with_what_its_initializer_drew(site, how):
-    """Only what calls have changed is moved, so it now stands beside another draw."""
     node = site.cluster.add_node()
     driver = site.start("""
         import hashlib, secrets

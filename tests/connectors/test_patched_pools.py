@@ -103,9 +103,12 @@ def test_a_pool_of_one_goes_on_from_an_object_with_an_attribute_that_cannot_be_s
             return app.DESK.rate
         with tenure.Executor(1) as pool:
             pool.submit(count).result()
+            print(pool.submit(lambda: app.DESK.rate).result())
             show(lambda it: pool.submit(it, pathlib.Path(app.__file__ + ".died")).result(), die_once)
         """
-    assert run(main, app="class Desk: rate = 1\nDESK = Desk()") == "2"
+    assert run(main, app="class Desk: rate = 1\nDESK = Desk()").startswith(
+        "2\nThis executor's only worker was lost"
+    )
 
 
 UNSENDABLE = {

@@ -741,7 +741,7 @@ def test_it_does_so_too_if_a_node_is_killed(cluster, run, tmp_path, library):
 
 
 WITH_ONE_WORKER = """
-    import config, pathlib, signal, threading
+    import config, signal, threading
     BOOK, TABLE = {"trades": [], "limits": {"desk": 1}}, None
     TRADES, LIMITS = BOOK["trades"], BOOK["limits"]
     @dataclasses.dataclass
@@ -762,31 +762,20 @@ WITH_ONE_WORKER = """
     def draw(): return random.random(), np.random.random(), config.GENERATOR.random(), config.RATE
     def desk(): return os.environ["TRADES"]
     def report(): return TRADES, TRADES[0] == Trade(TRADES[0].size), Trade.made, LIMITS is BOOK["limits"]
-    def lose_the_worker(pool):
-        if IS_STANDARD: return
-        if "TENURE_ADDRESS" not in os.environ: return os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
-        pathlib.Path(FOLDER, "stopped").touch()
-        while not os.path.exists(f"{FOLDER}/go"): time.sleep(0.02)
     start()
     with Pool(initializer=set_up) as pool:
         for call in (trade, draw, draw, trade, report, trade, report, draw, desk):
             print(pool.submit(call).result())
-            lose_the_worker(pool)
+        os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
+        try:
+            pool.submit(draw).result()
+        except concurrent.futures.BrokenExecutor as error:
+            print(type(error).__name__)
     """
 
 
-def test_a_pool_of_one_worker_goes_on_from_where_each_lost_worker_was(run):
+def test_a_pool_of_one_worker_goes_on_and_breaks_as_the_standard_one_does(run):
     assert run(WITH_ONE_WORKER, "tenure").succeed(within_s=90) == run(WITH_ONE_WORKER, "standard").succeed()
-
-
-def test_a_pool_of_one_worker_goes_on_from_where_a_lost_node_was(cluster, run, tmp_path):
-    [first] = cluster.add_nodes(1, cpus=1)
-    program = run(WITH_ONE_WORKER, "tenure", TENURE_ADDRESS=cluster.address)
-    eventually((tmp_path / "stopped").exists, "the first call to end")
-    first.kill()
-    cluster.add_nodes(2, cpus=1)
-    (tmp_path / "go").touch()
-    assert program.succeed(within_s=90) == run(WITH_ONE_WORKER, "standard").succeed()
 
 
 def test_a_pool_of_one_worker_breaks_if_what_its_calls_made_cannot_move(run):
@@ -846,11 +835,12 @@ WITH_AN_UNPICKLABLE = """
         return %s
     start()
     with Pool(initializer=set_up) as pool:
+        for _ in range(3):
+            print(pool.submit(use).result())
+        os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
         try:
-            for _ in range(3):
-                print(pool.submit(use).result())
-                if not IS_STANDARD: os.kill(pool.submit(os.getpid).result(), signal.SIGKILL)
-        except (concurrent.futures.BrokenExecutor, sqlite3.Error) as error:
+            pool.submit(use).result()
+        except concurrent.futures.BrokenExecutor as error:
             print(type(error).__name__)
     """
 
@@ -866,26 +856,17 @@ WITH_AN_UNPICKLABLE = """
         ("(day for day in range(9))", "bool(it)"),
         ("(lambda days: (yield))(globals().setdefault('DAYS', []))", "DAYS.append(1) or len(DAYS)"),
         ("on_disk()", "(it.in_transaction or it.execute('begin')) and count(it)"),
-    ],
-    ids=" ".join,
-)
-def test_a_pool_of_one_worker_goes_on_with_an_object_that_cannot_be_pickled(run, parts):
-    program = WITH_AN_UNPICKLABLE % parts
-    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
-
-
-@pytest.mark.parametrize(
-    "parts",
-    [
         ("on_disk()", "insert(it)"),
         ("database(':memory:', 20 << 20)", "commit(it)"),
         ("(0 for _ in range(9))", "next(it)"),
         ("hashlib.sha256()", "it.update(b'1')"),
+        ("database(':memory:')", "insert(it) == [3] and it.rollback()"),
     ],
     ids=" ".join,
 )
-def test_a_pool_of_one_worker_breaks_if_a_call_has_changed_an_object_that_cannot_move(run, parts):
-    assert run(WITH_AN_UNPICKLABLE % parts, "tenure").succeed().splitlines()[1:] == ["BrokenProcessPool"]
+def test_a_pool_of_one_worker_goes_on_and_breaks_with_an_object_that_cannot_be_pickled(run, parts):
+    program = WITH_AN_UNPICKLABLE % parts
+    assert run(program, "tenure").succeed() == run(program, "standard").succeed()
 
 
 def test_a_pool_of_one_worker_does_not_go_on_with_an_empty_compressor_of_bz2(run):
@@ -906,14 +887,8 @@ def test_a_pool_of_one_worker_does_not_go_on_with_an_empty_compressor_of_bz2(run
     assert run(program, "tenure").succeed() == run(program, "standard").succeed()
 
 
-def test_a_transaction_that_has_moved_raises_rather_than_roll_back_only_a_part(run):
-    program = WITH_AN_UNPICKLABLE % ("database(':memory:')", "insert(it) == [3] and it.rollback()")
-    assert run(program, "tenure").succeed().splitlines() == ["False", "DatabaseError"]
-
-
 def test_a_pool_of_one_worker_keeps_moves_deletions_and_what_a_failed_call_changed(run):
     program = """
-        import signal
         SHOCK, CALLS = 1, []
         def move(): os.chdir("/usr")
         def tune():
@@ -932,9 +907,7 @@ def test_a_pool_of_one_worker_keeps_moves_deletions_and_what_a_failed_call_chang
         def draw(): return CALLS, random.random()
         start()
         with Pool() as pool:
-            worker = pool.submit(os.getpid).result()
             errors = [pool.submit(call).exception() for call in (move, tune, delete, fail)]
-            if not IS_STANDARD: os.kill(worker, signal.SIGKILL)
             print(pool.submit(draw).result(), pool.submit(read).result())
             print(repr(pool.submit(shock).exception()), errors, vars(errors[-1]))
         """

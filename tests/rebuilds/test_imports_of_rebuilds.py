@@ -97,33 +97,6 @@ def test_a_late_attempt_with_a_log_submits_no_child_that_empties_a_finished_file
     assert not site.watch(lambda: prices.read_text() != "rows", 4)
 
 
-MODELS = {
-    "control": "np.ones(6 << 20)",
-    "closure": "(lambda weights: lambda: weights)(np.ones(6 << 20))",
-    "columns": "np.ones((3 << 10, 4 << 10))[:, ::2]",
-}
-
-
-@pytest.mark.parametrize("model", MODELS)
-def test_a_new_worker_has_a_large_variable_that_shares_nothing(script, tmp_path, model):
-    program = script(f"""
-        import os, numpy as np, tenure
-        def fit():
-            global MODEL
-            MODEL = {MODELS[model]}
-        def use():
-            if not os.path.exists(mark := "{tmp_path}/killed"):
-                open(mark, "w").close()
-                os.kill(os.getpid(), 9)
-            return MODEL is not None
-        tenure.init(num_cpus=1, object_store_memory=512 << 20)
-        with tenure.Executor(1) as pool:
-            pool.submit(fit).result()
-            print(repr(pool.submit(use).exception()))
-        """)
-    assert program.succeed().splitlines()[-1] == "None"
-
-
 @pytest.mark.parametrize("pool", POOLS)
 def test_a_function_that_a_call_has_kept_has_a_global_that_the_script_then_deletes(script, pool):
     program = script(f"""
@@ -169,6 +142,4 @@ def test_a_calls_exit_keeps_its_code(script, way):
 OPEN_CASES = {
     "test_results_are_not_all_doubted_for_a_folder_that_the_drivers_import_added_too[dot]": "R21",
     "test_a_late_attempt_with_a_log_submits_no_child_that_empties_a_finished_file[w]": "R23?",
-    "test_a_new_worker_has_a_large_variable_that_shares_nothing[closure]": "R51",
-    "test_a_new_worker_has_a_large_variable_that_shares_nothing[columns]": "R51",
 }

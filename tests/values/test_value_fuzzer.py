@@ -25,7 +25,7 @@ from scipy import sparse, stats
 import tenure
 from support.scenes.stores import permissions
 from support.tasks import get
-from tenure import _builtin_values, _columns, _digests, _native, _pickling, _task_errors, _unpicklable
+from tenure import _builtin_values, _columns, _digests, _native, _pickling, _task_errors
 
 PICKLERS = {
     "value": _pickling.dump_value,
@@ -299,14 +299,6 @@ def test_what_no_copy_could_stand_for_is_refused(route):
             with pytest.raises(TypeError):
                 delivered(value, route)
     assert delivered(logging.getLogger("risk"), route) is logging.getLogger("risk")
-
-
-def test_a_checkpoint_moves_a_text_files_position(tmp_path):
-    (path := tmp_path / "amounts.csv").write_bytes("amount €\r\n125\r\n".encode())
-    with open(path, encoding="utf-8") as old, open(path, encoding="utf-8") as new:
-        old.readline()
-        _unpicklable.put_contents(*_unpicklable.found_in([new]), _unpicklable.contents_of(old))
-        assert new.read() == "125\n"
 
 
 def test_every_reducer_of_data_is_fuzzed_here():

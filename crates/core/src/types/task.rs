@@ -34,7 +34,8 @@ pub struct Template {
     pub needs: Resources,
     /// `None` is the job's ordinary workers.
     pub group: Option<WorkerGroup>,
-    /// The node whose worker has the state that this task goes on from. The task waits for it, however busy it is.
+    /// The node whose worker has the state that this task goes on from. The task can succeed nowhere else, so it waits for
+    /// that node, however busy or silent it is, until the node leaves or is declared dead.
     pub home: Option<NodeId>,
     /// `None` is no limit.
     pub max_retries: Option<u32>,

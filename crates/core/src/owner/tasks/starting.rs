@@ -364,7 +364,7 @@ fn reconsider(state: &OwnerState, seq: TaskSeq, choice: Choice, services: &mut S
     let (task, policy) = (state.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
     let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
     let should_move = task.run.as_deref().is_some_and(should_move);
-    if task.template.home == Some(choice.node) && !should_move {
+    if task.template.home == Some(choice.node) {
         return Some(choice);
     }
     if task.template.spread || should_move {

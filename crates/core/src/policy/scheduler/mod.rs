@@ -461,16 +461,20 @@ impl Scheduler {
     }
 
     /// Whether there is a better node for the task than this one. Any that answers is better than one that is long silent.
+    /// A task never leaves its [home](Template::home) on suspicion, since it would only fail elsewhere.
     pub fn can_move_from(&self, node: NodeId, template: &Template) -> bool {
         let is_long_silent = self.fleet.runner(node).is_some_and(RunnerState::is_long_silent);
-        (self.has_well_node_for(template) && template.home != Some(node))
-            || (is_long_silent && self.fleet.can_run(&template.needs, |runner| !runner.is_suspect))
+        template.home != Some(node)
+            && (self.has_well_node_for(template)
+                || (is_long_silent && self.fleet.can_run(&template.needs, |runner| !runner.is_suspect)))
     }
 
-    /// The task's [home](Template::home), unless that has left, has long been silent, or is to be avoided after a failure.
+    /// The task's [home](Template::home), unless that has left. If the task has failed on a home that cannot start
+    /// workers, its own worker has gone, and only another node can tell it so.
     fn home_of(&self, template: &Template, constraints: &Constraints) -> Option<&RunnerState> {
-        let runner = self.fleet.runner(template.home?)?;
-        (constraints == Constraints::NONE && !runner.is_long_silent()).then_some(runner)
+        let home = self.fleet.runner(template.home?)?;
+        let has_no_worker = home.health.doubts(Reason::NoWorkers(template.job.id));
+        (constraints == Constraints::NONE || !has_no_worker).then_some(home)
     }
 
     pub fn has_well_node_for(&self, template: &Template) -> bool {
