@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import time
 from pathlib import Path
 
 import cluster as acceptance
@@ -13,6 +14,9 @@ from support.trace import eventually
 
 # Tasks with these options run on whichever node offers a model, so that a rebuild can move.
 ON_MODEL = {"resources": {"model": 1}}
+
+# A node may have its log turned down, so the wait for a line in it is short.
+LOG_PATIENCE_S = 2
 
 
 def own_loopback() -> str:
@@ -47,9 +51,22 @@ def disk_bytes(folder: Path) -> int:
                 raise
 
 
+def is_joining(node: acceptance.Machine) -> bool:
+    """Some tests make the log a pipe, which must not be read."""
+    is_logging = node.process.poll() is None and node.log.is_file()
+    return is_logging and b"joined the cluster" not in node.log.read_bytes()
+
+
 class Cluster(acceptance.Cluster):
-    def __init__(self):
-        super().__init__("tenure", own_loopback())
+    def __init__(self, host: str | None = None):
+        super().__init__("tenure", host or own_loopback())
+
+    def wait_for_nodes(self) -> None:
+        """Each `tenure status` starts Python, so it is first asked once the nodes' logs say that they joined."""
+        deadline = time.monotonic() + LOG_PATIENCE_S
+        while any(map(is_joining, self.nodes)) and time.monotonic() < deadline:
+            time.sleep(0.02)
+        super().wait_for_nodes()
 
     def start(self, count: int = 1, cpus: int = 2, **options) -> list[acceptance.Machine]:
         """Add nodes, and be a driver of the cluster once they have joined."""

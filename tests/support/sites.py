@@ -8,9 +8,9 @@ import sys
 import textwrap
 import time
 
-from cluster import MIB, Cluster, Machine, kill_all, program, wait_until
+from cluster import MIB, Machine, kill_all, program, wait_until
 
-from support.clusters import own_loopback
+from support.clusters import Cluster
 
 UNSHARE = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"])]
 
@@ -134,7 +134,7 @@ class Site:
 
 @contextlib.contextmanager
 def running_site(root, host=None):
-    with Cluster("tenure", host or own_loopback()) as cluster:
+    with Cluster(host) as cluster:
         site = Site(cluster, root)
         try:
             yield site
