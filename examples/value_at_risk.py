@@ -9,6 +9,7 @@ held are rebuilt from their recipes. The job has no code for that, and its answe
 
 import argparse
 import os
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -145,7 +146,9 @@ def run_on_cluster(market: Market, book: Book, batches: int, cluster: LocalClust
         if finished == batches * 3 // 4:
             victim = cluster.nodes[0]
             victim.kill()
-            print(f"\n  Killed a node (process {victim.pid}), and with it every result that it held.")
+            if sys.stdout.isatty():
+                print()  # Ends the bar's line.
+            print(f"  Killed a node (process {victim.pid}), and with it every result that it held.")
 
     values = [revalue.remote(paths, shared_book, HORIZON_DAYS) for paths in scenarios]
     for _ in progress("Revaluing", values):
@@ -160,7 +163,11 @@ def progress(label: str, handles: Sequence[tenure.ObjectRef[Any]]) -> Iterator[i
         _, pending = tenure.wait(pending, fetch_local=False)
         finished = len(handles) - len(pending)
         bar = "#" * (40 * finished // len(handles))
-        print(f"\r{label:11}[{bar:40}] {finished}/{len(handles)} batches", end="", flush=True)
+        line = f"{label:11}[{bar:40}] {finished}/{len(handles)} batches"
+        if sys.stdout.isatty():
+            print(f"\r{line}", end="", flush=True)
+        elif not pending:  # A file or a pipe cannot redraw a line, so it gets only the full bar.
+            print(line, end="", flush=True)
         yield finished
     print()
 

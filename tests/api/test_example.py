@@ -15,5 +15,6 @@ def test_the_demo_rebuilds_what_it_lost_and_leaves_nothing(tmp_path):
     assert "Killed a node" in output
     assert re.search(r"Rebuilt: [1-9]", output)
     assert "equals the serial run" in output
+    assert b"\r" not in (tmp_path / "demo.out").read_bytes()
     assert started_by_this_test() == []
     assert [*(tmp_path / "tmp").iterdir(), *(tmp_path / "home").iterdir()] == []
