@@ -47,7 +47,7 @@ from sklearn import gaussian_process, linear_model, model_selection, preprocessi
 from support import corpus, marks
 from tenure._native import digest
 
-pytestmark = marks.REPRODUCTION
+pytestmark = [*marks.REPRODUCTION, pytest.mark.own_process]
 
 # The values
 

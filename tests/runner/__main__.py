@@ -1,0 +1,84 @@
+"""The stages of `make test` and of `make quick`, and their order."""
+
+import argparse
+import os
+import shutil
+import sys
+
+from runner import RESULTS
+from runner.report import report
+from runner.stages import Stage, run_stages
+
+# With fewer cores, one stage would disturb the time limits of another, so they run one at a time.
+SIDE_BY_SIDE_CORES = 16
+
+
+def everything(versions: list[str], cores: list[int]) -> list[Stage]:
+    """The wheel's build leaves most cores idle, so all that does not need the wheel runs beside it."""
+    first = [
+        Stage("build-tools"),
+        Stage("build", needs=["build-tools"]),
+        Stage("tools", needs=["build-tools"]),
+        Stage("install", needs=["build"], after=["tools"]),
+        *(Stage(f"tools-{it}", needs=["build-tools"]) for it in versions),
+        Stage("lint-rust", needs=["build-tools"], niceness=19),
+        Stage("lint-python", needs=["install", "tools"], niceness=10),
+        Stage("test-rust", needs=["build-tools"], niceness=5),
+        Stage("test-sim", niceness=19),
+    ]
+    installed = ["install", "tools"]
+    queue = [
+        Stage("test-python", needs=installed),
+        Stage("test-own-process", needs=installed),
+        *(Stage(f"test-python-{it}", needs=["build", f"tools-{it}"]) for it in versions),
+    ]
+    # These measure promised time limits, so they wait until the machine is quiet and get cores of their own.
+    quiet = [it.target for it in first + queue]
+    alone, chaos, scenarios = divide(cores)
+    return [
+        *first,
+        *queue,
+        Stage("test-scenarios", needs=installed, after=quiet, cores=scenarios),
+        Stage("test-chaos-once", needs=installed, after=quiet, cores=chaos),
+        Stage("test-alone", needs=installed, after=quiet, cores=alone),
+    ]
+
+
+def divide(cores: list[int]) -> tuple[list[int], list[int], list[int]]:
+    """The cores of the `alone` cases, of the chaos run and of the scenarios."""
+    if len(cores) < SIDE_BY_SIDE_CORES:
+        return cores, cores, cores
+    alone = max(4, len(cores) // 8)
+    return cores[:alone], cores[alone : alone + 4], cores[alone + 4 :]
+
+
+def quick() -> list[Stage]:
+    return [
+        Stage("tools"),
+        Stage("quick-install", needs=["tools"]),
+        Stage("ruff", needs=["tools"]),
+        Stage("quick-core", needs=["tools"], niceness=10),
+        Stage("quick-python", needs=["quick-install", "tools"]),
+    ]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plan", choices=["test", "quick"])
+    parser.add_argument("versions", nargs="*", help="the other versions of Python to test on")
+    options = parser.parse_args()
+    os.environ.pop("PYTHONPATH", None)  # The Makefile sets it only to find this package.
+    cores = sorted(os.sched_getaffinity(0))
+    if options.plan == "quick":
+        stages, logs = quick(), RESULTS / "quick"
+    else:
+        stages, logs = everything(options.versions, cores), RESULTS / "test"
+    at_once = len(stages) if options.plan == "quick" or len(cores) >= SIDE_BY_SIDE_CORES else 1
+    shutil.rmtree(logs, ignore_errors=True)
+    logs.mkdir(parents=True)
+    print(f"{len(stages)} stages on {len(cores)} cores. Their output is in {logs}.", flush=True)
+    return 0 if report(run_stages(stages, logs, at_once)) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
