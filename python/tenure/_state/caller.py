@@ -1,0 +1,165 @@
+"""Takes the snapshot for each call. A task is the caller of its children, and adds to what it was given."""
+
+import os
+import sys
+import threading
+from collections.abc import Callable
+from types import ModuleType
+from typing import ParamSpec, TypeVar
+
+from tenure import _expiry
+from tenure._native import checksum
+from tenure._state import declarations, digests, history, modules, proof, references, sent, set_ups
+from tenure._state.snapshot import EMPTY, Facts, Snapshot
+
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
+
+_lock = threading.RLock()
+_set_ups: list[set_ups.SetUp] = []
+
+
+def current() -> Snapshot:
+    """The state of the job's modules now. It is the same object for as long as nothing has changed."""
+    if (taken := _taken) is not None and taken.is_current():
+        return taken.snapshot
+    return _take()
+
+
+def setup(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
+    """Calls the function now, and in each worker before any task that is submitted later.
+
+    Use it for whatever fills a module's variables or sets up a library. Workers repeat set-ups in their order,
+    and then compare their modules with the caller's. If the function raises here, nothing is recorded.
+
+    Returns:
+        What the function returns in this process.
+    """
+    if not callable(function):
+        kind = type(function).__name__
+        raise TypeError(f"setup() takes a function and its arguments, as in setup(load, path), not a {kind}.")
+    if history.is_repeated():
+        return function(*args, **kwargs)
+    set_up = set_ups.describe(function, args, kwargs, current().values)
+    with history.repeated():
+        result = function(*args, **kwargs)
+    _set_ups.append(set_up)
+    return result
+
+
+def forget() -> None:
+    """A session has ended. Its handles are of no use to the next, and nor are the set-ups that have any."""
+    with _lock:
+        _let_go()
+        _set_ups[:] = [it for it in _set_ups if not it.call.handles]
+
+
+def _stamp() -> tuple[object, ...]:
+    versions = modules.version, history.version, declarations.version
+    return len(sys.modules), versions, len(_set_ups), id(proof.worker.snapshot)
+
+
+class _Taken:
+    def __init__(self, snapshot: Snapshot, stamp: object) -> None:
+        self.snapshot, self._stamp = snapshot, stamp
+
+    def is_current(self) -> bool:
+        if self._stamp != _stamp() or _reader.has_changed() or _sender.has_changed():
+            return False
+        is_same = self.snapshot.facts.clearings == digests.clearings and all(map(modules.is_lazy, modules.lazy))
+        return is_same and self is _taken  # Otherwise the reader has answered for another thread's reading.
+
+    def expire(self) -> bool:
+        """The program may have dropped a handle or a view, and may never call again."""
+        with _lock:
+            history.forget_overwritten()
+            if _taken is self and not self.is_current():
+                _let_go()
+            # In a worker, a timer that went on would hide that a task hangs.
+            return _taken is self and proof.worker.snapshot is None
+
+
+_taken: _Taken | None = None
+_reader, _sender = digests.Reader(), sent.Sender()
+
+
+def _let_go() -> None:
+    global _taken, _sender
+    _taken, _sender = None, sent.Sender()
+    _reader.clear()
+
+
+def end_task() -> None:
+    """The task may have dropped a handle or a view that an earlier one's snapshot still has."""
+    if (taken := _taken) is not None and (_reader.holds_results or taken.snapshot.handles):
+        taken.expire()
+
+
+def _take() -> Snapshot:
+    global _taken
+    with _lock:
+        if (last := _taken) is not None and last.is_current():
+            return last.snapshot
+        _taken, job = None, _settled_modules()
+        stamp, given = _stamp(), proof.worker.snapshot or EMPTY
+        # Modules that this worker has not loaded are still as its own caller had them.
+        job = {name: job[name] for name in given.facts.digests if name in job} | job
+        roots = modules.roots(job) | given.facts.roots
+        scope = declarations.scope(declarations.in_force, roots)
+        facts = Facts(
+            began={name: history.began[name] for name in job} | given.facts.began,
+            digests=given.facts.digests | _reader.read(job, scope),
+            declared=declarations.in_force,
+            roots=roots,
+            clearings=digests.clearings.copy(),
+        )
+        references.forget_places()
+        values = _values(given, job, scope)
+        snapshot = Snapshot(facts, values, (*given.set_ups, *_set_ups), _group(given, values))
+        if last is not None and last.snapshot == snapshot:
+            snapshot = last.snapshot
+        _taken = _Taken(snapshot, stamp)
+        if given is EMPTY and (_reader.holds_results or snapshot.handles):
+            _expiry.expire_soon(_taken)
+        return snapshot
+
+
+def _settled_modules() -> dict[str, ModuleType]:
+    job = modules.job_modules()
+    history.note_unseen(job)
+    history.forget_overwritten()
+    declarations.gather(job)
+    return job
+
+
+def _values(given: Snapshot, job: dict[str, ModuleType], scope: digests.Scope) -> sent.Values:
+    """A task passes on a value that it was given in the same pickle, so that its children share its workers."""
+    values = _sender.values(job, scope)
+    for place, versions in given.values.items():
+        last = versions[-1]
+        if place[0] not in job or last.author in job:
+            values.setdefault(place, versions)
+        elif place not in history.assigned and proof.worker.receiver.is_untouched(place):
+            now = _sender.version(place, last.time, modules.read(place), scope)
+            is_same = now.digest == last.digest and not (last.copy and last.copy.has_script_code)
+            values[place] = versions if is_same else (*versions[:-1], last._replace(copy=now.copy, digest=now.digest))
+    _sender.finish()
+    return values
+
+
+def _group(given: Snapshot, values: sent.Values) -> int:
+    """The digests are left out. A worker that does not match them passes the task to a fresh one."""
+    keys = [(place, [(it.time, it.key, it.author) for it in each]) for place, each in sorted(values.items())]
+    local = sorted(declarations.called.local - given.facts.declared.local)
+    if given is not EMPTY and values == given.values and not _set_ups and not local:
+        return given.group
+    parts = keys, [it.key for it in _set_ups], local, given.group
+    return int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
+
+
+def _after_fork_in_child() -> None:
+    global _lock
+    _lock = threading.RLock()  # Whichever thread held it did not come along.
+
+
+os.register_at_fork(after_in_child=_after_fork_in_child)

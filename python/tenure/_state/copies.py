@@ -1,0 +1,96 @@
+"""The pickles of what travels with a snapshot: assigned values, sent values and the calls of set-ups.
+
+A part that is itself a variable of a job's module travels as that variable's name, so it stays shared.
+"""
+
+import io
+import pickle
+import threading
+from collections.abc import Callable, Mapping
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from tenure import _globals, _pickling, _process, _wrappers
+from tenure._native import ObjectRef, checksum, unpickle
+from tenure._state import references
+from tenure._state.modules import Place
+
+_LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+_PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes, tuple})
+
+Finder = Callable[[str, str], object]
+
+
+class Copy(NamedTuple):
+    data: bytes
+    handles: tuple[ObjectRef[Any], ...]
+    key: str
+    """Equal for equal pickles with equal handles."""
+    has_script_code: bool
+
+    def load(self, find: Finder = references.value_at) -> Any:
+        # The native function makes the handles available while it loads, also to a nested unpickler.
+        _loading.finders.append(find)
+        try:
+            return unpickle(self.data, None, list(self.handles))
+        finally:
+            _loading.finders.pop()
+
+
+class _Loading(threading.local):
+    def __init__(self) -> None:
+        self.finders: list[Finder] = []
+
+
+_loading = _Loading()
+
+
+@_pickling.despite_threads
+def dump(value: object, places: Mapping[int, Place | None] = {}) -> Copy:
+    """`places` overrides, by their `id`, where some objects are to be found. With `None` one is copied."""
+    pickler = _Pickler(file := io.BytesIO(), places)
+    handles = tuple(_pickling.dump(pickler, value))
+    data = pickle.dumps(_Nested(file.getvalue()), protocol=5)
+    key = checksum(data) + "".join(it.hex() for it in handles)
+    return Copy(data, handles, key, pickler.has_script_code)
+
+
+class _Pickler(_pickling.FunctionPickler):
+    skips_new = keeps_views = True
+
+    def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
+        super().__init__(file, protocol=5)
+        self._places = places
+        self.has_script_code = False
+
+    def persistent_id(self, obj: object) -> Place | None:
+        if type(obj) in _PLAIN_TYPES:
+            return None
+        return self._places[id(obj)] if id(obj) in self._places else references.place_of(obj)
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) in _LOCKS:
+            return _LOCKS[type(obj)], ()
+        reduced = _process.reduce(obj) or super().reducer_override(obj)
+        if type(obj) is not FunctionType or not _globals.is_of_the_script(obj) or _wrappers.is_wrapper(obj):
+            return reduced
+        self.has_script_code = True
+        make, (code, _, *others), (attributes, slots), *rest = reduced
+        slots["__globals__"] = _globals.to_send(slots["__globals__"])
+        return make, (code, _globals.of_held_functions, *others), (attributes, slots), *rest
+
+
+class _Nested(NamedTuple):
+    data: bytes
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _load_nested, (self.data,)
+
+
+def _load_nested(data: bytes) -> object:
+    return _Unpickler(io.BytesIO(data)).load()
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, place: Place) -> object:
+        return _loading.finders[-1](*place)

@@ -1,0 +1,221 @@
+"""A worker imports the job's modules itself, and proves that they equal its caller's.
+
+**No task's result counts unless each module that the worker has loaded matched the task's snapshot.** What is
+compared is each module as imports, set-ups and sent values have left it. Tasks' own changes are left out.
+"""
+
+import contextlib
+import importlib
+import sys
+import threading
+from types import TracebackType
+
+from tenure._state import declarations, digests, history, modules, received, refusal
+from tenure._state.set_ups import SetUp
+from tenure._state.snapshot import Snapshot
+
+
+class Worker:
+    def __init__(self) -> None:
+        self.snapshot: Snapshot | None = None
+        """That of the latest task. A driver has none."""
+        self.receiver = received.Receiver(self._scope)
+        self.is_loading = False
+        """Whether a task is still being loaded. Its error then waits, so that it can name every variable."""
+        self._proven: dict[str, digests.ModuleDigest] = {}
+        self._reader = digests.Reader(watches=False)
+        self._before: dict[str, digests.ModuleDigest] | None = None
+        """The digests from before the changes that are yet to be proven."""
+        self._is_loading_function = False
+        self._stamp: object = None
+        self._changers = 0
+        self._lock = threading.RLock()
+        self._latest = history.LAST
+        """While a set-up runs, its time. Modules that the caller imported after it must wait."""
+        self._failed_imports: dict[str, str] = {}
+        self._is_compared = False
+
+    def enter(self, snapshot: Snapshot) -> None:
+        self.is_loading = self._is_loading_function = True
+        if snapshot is self.snapshot:
+            return
+        is_first, self.snapshot, self._is_compared = self.snapshot is None, snapshot, False
+        modules.check_modules(snapshot.facts.began)
+        declarations.inherit(snapshot.facts.declared)
+        history.time = max(history.time, *snapshot.facts.began.values(), 0)
+        digests.repeat_clearings(snapshot.facts.clearings)
+        if is_first:
+            self._begin(snapshot)
+        self._stamp = None
+
+    def finish_loading_function(self) -> None:
+        """Its imports are read together. What the task's arguments do as they load is the task's own."""
+        self._is_loading_function = False
+        if self._before is not None:
+            self._prove()
+
+    def check(self) -> None:
+        """Raises if a module differs. It is called before a task's code runs."""
+        self.is_loading = False
+        self.finish_loading_function()
+        if (snapshot := self.snapshot) is not None:
+            if self._stamp != _stamp():
+                self._catch_up()
+            if not self._is_compared:
+                self._compare(snapshot)
+            if found := self._reader.cache_differences(snapshot.facts.digests):
+                refusal.note(found)
+        refusal.raise_if_refused()
+
+    def outcome_of(self, error: BaseException, is_first_task: bool) -> BaseException | None:
+        """As `refusal.outcome_of`. The task may have raised because of a difference that nobody has seen yet."""
+        if self._latest == history.LAST:  # Otherwise a set-up has raised, which explains any difference.
+            with contextlib.suppress(Exception):
+                self.check()
+        return refusal.outcome_of(error, is_first_task)
+
+    # Imports
+
+    def is_due(self, name: str) -> bool:
+        """Whether an import of this module is one to repeat as the caller made it."""
+        return self.snapshot is not None and name in self.snapshot.facts.began and name not in sys.modules
+
+    def before(self, name: str) -> list[str]:
+        """The modules to import before this one."""
+        assert self.snapshot is not None
+        needs = self.snapshot.needs(name)
+        return needs[: needs.index(name)]
+
+    def import_all(self, names: list[str]) -> None:
+        assert self.snapshot is not None
+        for name in names:
+            if self.is_due(name) and self.snapshot.facts.began[name] <= self._latest:
+                try:
+                    importlib.import_module(name)
+                except (Exception, SystemExit) as error:  # It is reported if a loaded module needs this one.
+                    self._failed_imports[name] = f"{type(error).__name__}: {error}"
+
+    def __enter__(self) -> None:
+        """Whatever changes the modules from here on is part of what is compared."""
+        with self._lock:
+            self._changers += 1
+            if self._before is None:
+                self._before = self._read() if self._proven else {}
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
+        is_proven = False
+        try:
+            self._complete()
+            if self._changers == 1 and not self._is_loading_function:
+                self._prove()
+            is_proven = True
+        finally:
+            with self._lock:
+                self._changers -= 1
+            if not is_proven:
+                refusal.spoil()
+
+    def end_import(self) -> None:
+        if not self.is_loading and not self._changers and self.snapshot is not None:
+            self._compare(self.snapshot)
+            refusal.raise_if_refused()
+
+    def _complete(self) -> None:
+        """Imports the plugins of what is loaded, and gives the variables that travel their values."""
+        known: list[str] | None = None
+        while known != (loaded := self._loaded()):  # Loading a value may import more.
+            known = loaded
+            self.import_all(self._missing(loaded))
+            self.receiver.show()
+
+    def _loaded(self) -> list[str]:
+        assert self.snapshot is not None
+        began = self.snapshot.facts.began
+        return [it for it in began if it in sys.modules and modules.is_ready(sys.modules[it])]
+
+    def _missing(self, loaded: list[str]) -> list[str]:
+        assert self.snapshot is not None
+        return [it for it in self.snapshot.needs(*loaded) if it not in sys.modules]
+
+    def _catch_up(self) -> None:
+        """For modules that came by another way than `import`, and for plugins that are new in this snapshot."""
+        assert self.snapshot is not None
+        if self._missing(loaded := self._loaded()) or not self._proven.keys() >= set(loaded):
+            with self:
+                pass
+        self._stamp = _stamp()
+
+    # Set-ups
+
+    def _begin(self, snapshot: Snapshot) -> None:
+        if handles := snapshot.handles:
+            from tenure import _session  # That module needs this one.
+
+            _session.client().note_group_handles(handles)
+        if not snapshot.set_ups:
+            self.receiver.replace(snapshot.values)
+            return
+        with self, contextlib.ExitStack() as unless_finished:
+            unless_finished.callback(refusal.spoil)
+            for set_up in snapshot.set_ups:
+                self._repeat(set_up)
+            self._latest = history.LAST
+            self.receiver.replace(snapshot.values)
+            unless_finished.pop_all()
+
+    def _repeat(self, set_up: SetUp) -> None:
+        assert self.snapshot is not None
+        self._latest = set_up.time
+        set_up.surroundings.before_imports()
+        self.receiver.replace(set_up.values)
+        try:
+            if set_up.importer in self.snapshot.facts.began:
+                importlib.import_module(set_up.importer)
+                return
+            self._complete()
+            function, args, kwargs = set_up.call.load()
+            with history.repeated():
+                function(*args, **kwargs)
+        except Exception as error:
+            error.add_note(f"A worker was repeating tenure.setup({set_up.name}, ...), before this task.")
+            raise
+
+    # The comparison
+
+    def _scope(self) -> digests.Scope:
+        assert self.snapshot is not None
+        roots = self.snapshot.facts.roots | modules.roots(modules.job_modules())
+        return declarations.scope(self.snapshot.facts.declared, roots)
+
+    def _read(self) -> dict[str, digests.ModuleDigest]:
+        assert self.snapshot is not None
+        job, names = modules.job_modules(), [*self.snapshot.facts.digests, *self._proven]
+        return self._reader.read({it: job[it] for it in names if it in job}, self._scope())
+
+    def _prove(self) -> None:
+        with self._lock:
+            before, now = self._before or {}, self._read()
+            for name, after in now.items():
+                if name not in self._proven or name not in before:
+                    self._proven[name] = after
+                elif before[name] != after:
+                    self._proven[name] = self._proven[name].updated(before[name], after)
+            # Another thread may still be importing.
+            self._before, self._is_compared = now if self._changers > 1 else None, False
+
+    def _compare(self, snapshot: Snapshot) -> None:
+        found = digests.differences(snapshot.facts.digests, self._proven)
+        failures = {it: versions[-1].failure for it, versions in snapshot.values.items() if versions[-1].failure}
+        authors = {it: each[-1].author for it, each in snapshot.values.items() if each[-1].author in sys.modules}
+        refusal.note(found, refusal.Circumstances(snapshot, failures | self.receiver.failures, authors))
+        for name in self._missing(list(self._proven)):
+            why = self._failed_imports.get(name, "it was not found")
+            refusal.note_failed_import(name, why)
+        self._is_compared = True
+
+
+def _stamp() -> object:
+    return len(sys.modules), modules.version, all(map(modules.is_lazy, modules.lazy))
+
+
+worker = Worker()

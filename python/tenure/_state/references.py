@@ -1,0 +1,121 @@
+"""Pickles that refer to what a job's module has, so that the reader gets its own module's and not a copy."""
+
+import importlib
+import sys
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from tenure import _process, _wrappers
+from tenure._state import declarations, history, modules
+from tenure._state.modules import ABSENT, Place
+
+_homes: dict[int, Place] | None = None
+"""By an object's `id`, the variable through which a worker finds its own. It is made on first use."""
+
+
+def reduce(obj: Any) -> Any:
+    """For a job's module, and for its closures, lambdas and decorated tasks. `None` for anything else."""
+    if type(obj) is history.Watched:
+        return obj.__reduce__()
+    if type(obj) is not FunctionType or (home := module_of(obj)) is None:
+        return None
+    if cloudpickle._should_pickle_by_reference(obj) or _wrappers.is_wrapper(obj):
+        return None
+    if (place := place_of_decorated(obj)) is not None:
+        return _decorated, place
+    state, slots = cloudpickle._function_getstate(obj)
+    # Its code may use a submodule through the package, without importing it.
+    slots["__globals__"] = {}
+    cells = obj.__closure__ and tuple(cloudpickle._make_empty_cell() for _ in obj.__closure__)
+    arguments = obj.__code__, home, obj.__name__, cells
+    return _function, arguments, (state, slots), None, None, cloudpickle._function_setstate
+
+
+def module_of(function: FunctionType) -> str | None:
+    """The job's module whose globals it has. A reader gives it the globals of its own import of that."""
+    name = function.__globals__.get("__name__")
+    if not isinstance(name, str) or not modules.is_job(name):
+        return None
+    module = sys.modules[name]
+    return name if modules.namespace_of(module) is function.__globals__ and modules.is_ready(module) else None
+
+
+def place_of_decorated(function: FunctionType) -> Place | None:
+    """Where `remote` has taken the function's name, so that pickle cannot find it there."""
+    place = str(function.__module__), function.__qualname__
+    if not modules.is_job(place[0]) or not modules.is_ready(sys.modules[place[0]]):
+        return None
+    found = modules.read(place)
+    return place if _is_remote(found) and found._function.function is function else None
+
+
+def _function(code: CodeType, module: str, name: str, closure: Any) -> FunctionType:
+    return FunctionType(code, vars(importlib.import_module(module)), name, None, closure)
+
+
+def _decorated(module: str, path: str) -> object:
+    found = value_at(module, path)
+    return found._function.function if _is_remote(found) else found
+
+
+def _is_remote(value: object) -> bool:
+    return type(value).__module__ == "tenure._remote"
+
+
+def is_definition(value: object) -> bool:
+    kinds = ModuleType | FunctionType | BuiltinFunctionType | type | property | classmethod | staticmethod
+    return issubclass(type(value), kinds) or type(value) is _wrappers.Cached or _is_remote(value)
+
+
+def has_identity(value: object) -> bool:
+    """False if any equal object would do as well, or if a pickle of it gives the reader's own anyway."""
+    if value is None or type(value).__hash__ not in (None, object.__hash__) or is_definition(value):
+        return False
+    return type(value).__module__ not in ("__future__", "logging", "typing") and not _process.reduce(value)
+
+
+def forget_places() -> None:
+    global _homes
+    _homes = None
+
+
+def homes() -> dict[int, Place]:
+    """Of the variables that have an object, the one that has had it since its import is preferred."""
+    global _homes
+    if (found := _homes) is None:
+        ranked = [
+            ((declarations.is_local(f"{name}.{path}"), *_doubts((name, path), it)), id(it), (name, path))
+            for name, module in modules.job_modules().items()
+            if not declarations.is_local(name)
+            for path, it in modules.variables_of(module)
+            if has_identity(it)
+        ]
+        ranked.sort(key=lambda it: it[0])
+        found = _homes = {key: place for _, key, place in reversed(ranked)}
+    return found
+
+
+def _doubts(place: Place, value: object) -> tuple[bool, bool]:
+    return place in history.assigned, not history.is_as_imported(place, value)
+
+
+def place_of(obj: object, name: str | None = None) -> Place | None:
+    """The variable of a job's module that has this very object, as of the latest snapshot.
+
+    Nothing proves that a worker's local variable has the same thing, as a cache of the last curve shows. So
+    a local one counts only if its import made the object, and `name` shows that it was imported from there.
+    """
+    if (place := homes().get(id(obj))) is None or modules.read(place) is not obj:
+        return None
+    if not declarations.is_local(".".join(place)):
+        return place
+    return place if name == place[1] and history.is_as_imported(place, obj) else None
+
+
+def value_at(module: str, path: str) -> Any:
+    importlib.import_module(module)
+    if (value := modules.read((module, path))) is ABSENT:
+        raise AttributeError(f"The caller has {module}.{path}, and this process does not.")
+    return value

@@ -1,0 +1,124 @@
+"""The caller's side of the variables that travel: those that were assigned from outside, and those in `send`."""
+
+from collections.abc import Iterator
+from types import ModuleType
+from typing import NamedTuple
+
+from tenure._contents import PickleWatch
+from tenure._state import copies, declarations, digests, history, modules, references
+from tenure._state.history import LAST
+from tenure._state.modules import ABSENT, Place
+
+
+class Version(NamedTuple):
+    time: int
+    """Imports that began after this time have seen it."""
+    copy: copies.Copy | None
+    """`None` for the value that the import gave, and for one that cannot be sent."""
+    digest: int | None = None
+    """A worker whose own value has this digest keeps that."""
+    author: str | None = None
+    is_in_place: bool = False
+    is_deletion: bool = False
+    failure: str = ""
+    """Why it cannot be sent."""
+
+    @property
+    def key(self) -> str | None:
+        """`None` if the worker is to have what its import gave."""
+        return "deleted" if self.is_deletion else self.copy and self.copy.key
+
+
+Values = dict[Place, tuple[Version, ...]]
+
+
+class _Kept(NamedTuple):
+    value: object
+    watch: PickleWatch
+    version: Version
+
+
+class Sender:
+    """It keeps each pickle until the value changes, or a script's function or class in it does."""
+
+    def __init__(self) -> None:
+        self._kept: dict[tuple[Place, int], _Kept] = {}
+        self._before: dict[tuple[Place, int], _Kept] = {}
+        self._with_script_code: list[PickleWatch] = []
+
+    def has_changed(self) -> bool:
+        """The digests show all other changes."""
+        return any(it.has_changed() for it in self._with_script_code) if self._with_script_code else False
+
+    def values(self, job: dict[str, ModuleType], scope: digests.Scope) -> Values:
+        self._before, self._kept, self._with_script_code = self._kept, {}, []
+        found: Values = {}
+        for place, known in history.assigned.copy().items():
+            if place[0] in job and not declarations.is_local(".".join(place)):
+                found[place] = tuple(self._assigned(place, known, it, scope) for it in known.steps)
+        for place in _declared_places(job):
+            value, earlier = modules.read(place), found.get(place, ())
+            is_in_place = "." in place[1] or history.is_as_imported(place, value)
+            last = self.version(place, LAST, value, scope)._replace(is_in_place=is_in_place and not earlier)
+            found[place] = (*earlier, last)
+        return found
+
+    def finish(self) -> None:
+        """Lets go of the values that no longer travel."""
+        self._before = {}
+
+    def _assigned(
+        self, place: Place, known: history.Assigned, step: history.Assignment, scope: digests.Scope
+    ) -> Version:
+        if step.value is known.original or step.value is history.UNKNOWN:
+            return Version(step.time, None)
+        return self.version(place, step.time, step.value, scope)._replace(author=step.author)
+
+    def version(self, place: Place, time: int, value: object, scope: digests.Scope) -> Version:
+        if value is ABSENT:
+            return Version(time, None, is_deletion=True)
+        kept = self._kept.get((place, time)) or self._before.get((place, time))
+        if kept is None or kept.value is not value or kept.watch.has_changed():
+            kept = _pickled(place, time, value, scope)
+        self._kept[place, time] = kept
+        if kept.version.copy and kept.version.copy.has_script_code:
+            self._with_script_code.append(kept.watch)
+        return kept.version
+
+
+def _pickled(place: Place, time: int, value: object, scope: digests.Scope) -> _Kept:
+    home = references.place_of(value)
+    is_alias = home not in (None, place) and not (time == LAST and history.is_as_imported(place, value))
+    watch = PickleWatch(follows_code=True)
+    watch.begin(value)
+    try:
+        copy = copies.dump(value, {id(value): home if is_alias else None})
+    except Exception as error:  # The comparison names the variable, if a task needs its module.
+        return _Kept(value, watch, Version(time, None, failure=f"{type(error).__name__}: {error}"))
+    digest = None if is_alias or copy.has_script_code else digests.digest_of(value, scope).digest
+    return _Kept(value, watch, Version(time, copy, digest))
+
+
+def _declared_places(job: dict[str, ModuleType]) -> Iterator[Place]:
+    for name in sorted(declarations.in_force.send):
+        for place in _places_under(name, job):
+            if not declarations.is_local(".".join(place)) and modules.owner_of(place)[0] is not ABSENT:
+                yield place
+
+
+def _places_under(name: str, job: dict[str, ModuleType]) -> Iterator[Place]:
+    """A package, a module and a class each stand for all their data."""
+    module, path = modules.split(name)
+    is_class = isinstance(value := modules.read((module, path)), type) and value.__qualname__ == path
+    if path and not (is_class and value.__module__ == module):
+        yield from [(module, path)] if module in job else []
+        return
+    for each in [module] if path else [it for it in job if name in modules.prefixes(it)]:
+        for inner, it in modules.variables_of(job[each]) if each in job else ():
+            if name in modules.prefixes(f"{each}.{inner}") and not _is_code(it):
+                yield each, inner
+
+
+def _is_code(value: object) -> bool:
+    is_descriptor = hasattr(type(value), "__get__")
+    return references.is_definition(value) or is_descriptor or type(value).__module__ in ("__future__", "typing")

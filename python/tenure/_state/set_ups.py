@@ -1,0 +1,69 @@
+"""Calls that the program has made through `tenure.setup`, and that each worker repeats before its tasks."""
+
+import sys
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+from tenure._native import checksum
+from tenure._state import copies, history, modules, references, surroundings
+from tenure._state.modules import Place
+from tenure._state.sent import Values
+
+
+class SetUp(NamedTuple):
+    name: str
+    call: copies.Copy
+    values: Values
+    """Those that travelled at that moment."""
+    surroundings: surroundings.Surroundings
+    time: int
+    importer: str | None
+    """The job's module whose import made the call. Importing that repeats it."""
+
+    @property
+    def key(self) -> str:
+        keys = [(place, [it.key for it in versions]) for place, versions in sorted(self.values.items())]
+        return checksum(repr((self.call.key, keys, self.surroundings.group)).encode())
+
+
+def describe(function: Any, args: tuple[object, ...], kwargs: dict[str, object], values: Values) -> SetUp:
+    name = getattr(function, "__qualname__", None) or type(function).__name__
+    given = [function, getattr(function, "__self__", None), *args, *kwargs.values()]
+    try:
+        call = copies.dump((function, args, kwargs), _homes_of(given))
+    except Exception as error:
+        error.add_note(f"Workers repeat the call of {name}, so setup() must be able to pickle it.")
+        raise
+    return SetUp(name, call, values, surroundings.current(), history.time, _importer())
+
+
+def _homes_of(objects: Iterable[object]) -> dict[int, Place | None]:
+    """A set-up is there to change things. If it is given a module's object, to change a copy would do nothing.
+
+    So here a local variable counts, and so does a library's, as in `setup(setattr, mpmath.mp, "dps", 50)`.
+    """
+    wanted = {id(it) for it in objects if references.has_identity(it)}
+    found: dict[int, Place | None] = {}
+    for key in wanted & references.homes().keys():
+        place = references.homes()[key]
+        if history.is_as_imported(place, modules.read(place)):
+            found[key] = place
+    wanted -= references.homes().keys()
+    for name, module in sorted(sys.modules.copy().items(), key=lambda it: len(it[0])) if wanted else ():
+        if name.partition(".")[0] not in ("__main__", "__mp_main__", "builtins", "tenure"):
+            is_importable = "__spec__" in (namespace := modules.namespace_of(module)) and namespace["__spec__"]
+            for variable, value in namespace.copy().items() if is_importable and modules.is_ready(module) else ():
+                if id(value) in wanted and not variable.startswith("_"):
+                    found.setdefault(id(value), (name, variable))
+    return found
+
+
+def _importer() -> str | None:
+    frame: Any = sys._getframe()
+    while frame is not None:
+        name = frame.f_globals.get("__name__")
+        is_importing = getattr(frame.f_globals.get("__spec__"), "_initializing", False)
+        if frame.f_code.co_name == "<module>" and is_importing and modules.is_job(name):
+            return str(name)
+        frame = frame.f_back
+    return None

@@ -1,0 +1,70 @@
+"""What a call carries of its caller's modules: their digests, the set-ups, and the values that travel."""
+
+import dataclasses
+import functools
+import pickle
+import weakref
+import zlib
+from typing import Any, NamedTuple
+
+from tenure._native import ObjectRef, checksum
+from tenure._state import digests
+from tenure._state.declarations import Declared
+from tenure._state.sent import Values
+from tenure._state.set_ups import SetUp
+
+
+class Facts(NamedTuple):
+    """The part that has no handles, and so is pickled once however many functions carry it."""
+
+    began: dict[str, int]
+    """For each of the job's modules, the time at which the caller's import of it began."""
+    digests: dict[str, digests.ModuleDigest]
+    """In the order in which the imports ended."""
+    declared: Declared
+    roots: frozenset[str]
+    clearings: Any
+
+
+@dataclasses.dataclass(frozen=True)
+class Snapshot:
+    facts: Facts
+    values: Values
+    set_ups: tuple[SetUp, ...]
+    group: int
+    """Calls share workers only if this is equal. It covers what a worker cannot take back."""
+
+    @functools.cached_property
+    def handles(self) -> list[ObjectRef[Any]]:
+        tables = self.values, *(it.values for it in self.set_ups)
+        copies = [it.copy for table in tables for versions in table.values() for it in versions if it.copy]
+        return [handle for it in (*copies, *(each.call for each in self.set_ups)) for handle in it.handles]
+
+    @functools.cached_property
+    def _packed(self) -> bytes:
+        return zlib.compress(pickle.dumps(self.facts, protocol=5), 1)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _load, (self._packed, self.values, self.set_ups, self.group)
+
+    def needs(self, *names: str) -> list[str]:
+        """The modules that must be imported with these, themselves included, in the caller's order."""
+        began, found, pending = self.facts.began, set[str](), list(names)
+        while pending:
+            if (each := pending.pop()) in began and each not in found:
+                found.add(each)
+                pending += [each.rpartition(".")[0], *self.facts.digests[each].needs]
+        return sorted(found, key=began.__getitem__)
+
+
+EMPTY = Snapshot(Facts({}, {}, Declared(), frozenset(), {}), {}, (), 0)
+
+_loaded: "weakref.WeakValueDictionary[tuple[str, int], Snapshot]" = weakref.WeakValueDictionary()
+
+
+def _load(packed: bytes, values: Values, set_ups: tuple[SetUp, ...], group: int) -> Snapshot:
+    """Functions that were sent with one snapshot share it, so that a worker has nothing to do between them."""
+    key = checksum(packed), group
+    if (snapshot := _loaded.get(key)) is None:
+        snapshot = _loaded[key] = Snapshot(pickle.loads(zlib.decompress(packed)), values, set_ups, group)
+    return snapshot

@@ -1,0 +1,63 @@
+"""The script's classes that a task may ask for with `__subclasses__()`, though nothing else refers to them.
+
+They cost a pickle each, so they are sent only if some of the job's code has that name in it.
+"""
+
+import functools
+from collections.abc import Iterable
+from types import CodeType, FunctionType
+
+from tenure._main_module import script_globals
+from tenure._native import checksum
+from tenure._state import modules
+
+_NAME = "__subclasses__"
+
+
+def roots(script_code: Iterable[CodeType], script_classes: Iterable[type]) -> list[type]:
+    """The classes whose subclasses to send with this code. It is empty for most programs."""
+    job = modules.job_modules()
+    files = (modules.namespace_of(it)["__spec__"].origin for it in job.values())
+    if not any(map(_is_in_code, script_code)) and not any(map(_is_in_file, files)):
+        return []
+    values = ((name, it) for name, module in job.items() for _, it in modules.variables_of(module))
+    own = [it for name, it in values if issubclass(type(it), type) and vars(it).get("__module__") == name]
+    return [*own, *script_classes]
+
+
+def under(classes: Iterable[type]) -> list[type]:
+    """The script's, each after its bases and in the order in which `__subclasses__()` lists them."""
+    found: dict[int, type] = {}
+    pending = list(classes)
+    for cls in pending:
+        new = [it for it in type.__subclasses__(cls) if it.__module__ == "__main__" and id(it) not in found]
+        found.update((id(it), it) for it in new)
+        pending += new
+    return list(found.values())
+
+
+def group_of(classes: list[type]) -> int:
+    """A worker keeps a class that it has loaded, so calls that have other subclasses need other workers."""
+    names = [(it.__qualname__, it.__base__ and it.__base__.__qualname__) for it in classes]
+    return int(checksum(repr(names).encode())[:16], 16) if names else 0
+
+
+def of_the_script() -> list[type]:
+    """For a pool, whose workers may run any of the script's code."""
+    values = list(script_globals().copy().values())
+    classes = [it for it in values if issubclass(type(it), type) and it.__module__ == "__main__"]
+    members = [getattr(it, "__func__", it) for cls in classes for it in vars(cls).values() if callable(it) or type(it) is classmethod]
+    return under(roots((it.__code__ for it in values + members if type(it) is FunctionType), classes))
+
+
+def _is_in_code(code: CodeType) -> bool:
+    return _NAME in code.co_names or any(_is_in_code(it) for it in code.co_consts if type(it) is CodeType)
+
+
+@functools.cache
+def _is_in_file(path: str) -> bool:
+    try:
+        with open(path, "rb") as file:
+            return _NAME.encode() in file.read()
+    except OSError:  # It is in an archive, or has been removed.
+        return True
