@@ -24,11 +24,11 @@ from importlib.machinery import PathFinder
 from types import ModuleType
 from typing import Any, NoReturn
 
-from tenure import _environment, _import_context, _settings
 from tenure._code import cache, folders, local, packages, questions
 from tenure._code.sources import Source
 from tenure._native import add_audit_hook, checksum, die_with_node, make_private_folder
 from tenure._setup import Setup
+from tenure._state import surroundings
 
 VARIABLE = "TENURE_PRELOAD"
 """The node names the modules to its fork server in this, with commas between."""
@@ -42,8 +42,6 @@ _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
 _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 # SciPy draws the examples in its docstrings. The others are renewed in a forked process, or meant for it.
 _HARMLESS_CALLERS = {"multiprocessing.process", "scipy.stats._distribution_infrastructure", "tempfile"}
-# The runtime notes the directory and the arguments around each import of a module that is not installed.
-_HARMLESS_CALLERS |= {"tenure._code.folders", "tenure._command_line"}
 _PASS_CALLS_ON = {__name__, "posixpath", "random", "secrets", "uuid"}
 _PASS_CALLS_ON |= {"pathlib", "pathlib._abc", "pathlib._local"}
 _UNREPEATABLE_EVENTS = {
@@ -174,7 +172,9 @@ class _Inputs:
     def _note_unrepeatable(self, what: str) -> None:
         if self._is_importing:
             callers = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
-            if (caller := next(it for it in callers if it not in _PASS_CALLS_ON)) not in _HARMLESS_CALLERS:
+            caller = next(str(it) for it in callers if it not in _PASS_CALLS_ON)
+            # The runtime itself notes the directory and the arguments around each import.
+            if caller not in _HARMLESS_CALLERS and not caller.startswith("tenure."):
                 self.unrepeatable.add(f"{what} (in {caller})")
 
     def _note_event(self, event: str, args: tuple[Any, ...]) -> None:
@@ -270,7 +270,7 @@ def fork() -> int:
 
 def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
     """Returns what is wrong, if workers must not be forked from this process any longer."""
-    before, settings = _shared_state(), _process_settings()
+    before, settings = _shared_state(), surroundings.of_each_job()
     # If the import kills this process, the node starts another, which finds this file.
     marker = f"preloading.{name}"
     with contextlib.suppress(OSError), folders.held(make_private_folder(cache.on_disk())) as folder:
@@ -293,23 +293,9 @@ def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
         return f"forked workers could not share what importing it leaves: {', '.join(left)}."
     if inputs.unrepeatable:
         return f"its import {', and '.join(sorted(inputs.unrepeatable))}."
-    if changed := sorted({name for name, _ in _process_settings().items() ^ settings.items()}):
+    if changed := sorted({name for name, _ in surroundings.of_each_job().items() ^ settings.items()}):
         return f"its import changes what belongs to each job: {', '.join(changed)}."
     return None
-
-
-def _process_settings() -> dict[str, str]:
-    """Those that a worker takes from its driver, and the states of the global generators."""
-    parts = _import_context.snapshot().parts
-    variables = {
-        f"${os.fsdecode(name)}": it
-        for name, it in parts.pop("environment").items()
-        if not _environment._OF_ONE_PROCESS.fullmatch(name)
-    }
-    options = {
-        f"{name} options": it for name, (it, is_default) in _settings.options().items() if not is_default
-    }
-    return {name: repr(it) for name, it in (parts | variables | options).items()}
 
 
 def _shared_state() -> set[str]:

@@ -10,7 +10,6 @@ import sys
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure import _command_line, _open_files
 from tenure._code import folders, imports, local, packages, parcels, unsent
 from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
@@ -80,8 +79,6 @@ class Setup(NamedTuple):
         """Prepares a worker, and returns the watch on its files."""
         imports.stop_recording()
         sys.argv[:] = self.command_line or sys.argv
-        _command_line.follow_driver()
-        _open_files.follow_driver(client)
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
         guard = Guard(client, self.job_key)

@@ -21,10 +21,6 @@ MISSED_KEY = "missed"
 
 class Pins(NamedTuple):
     late_names: tuple[str, ...] = ()
-    command_lines: str = ""
-    """See `_command_line.for_workers`."""
-    reloads: int = 0
-    """How often the driver has imported a module again, which may then have read other files."""
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
@@ -33,18 +29,12 @@ class Pins(NamedTuple):
 _current = Pins()
 _driver: Client | None = None
 _asked_in: str | None = None
-reloads_seen = 0
 
 
 def enter(pins: Pins) -> None:
     """The driver's calls carry these from now on, or this worker's task has brought them."""
     global _current
     _current = pins
-
-
-def note_reload() -> None:
-    global reloads_seen
-    reloads_seen += 1
 
 
 def follow_driver(client: Client) -> None:
@@ -56,7 +46,7 @@ def now() -> Pins:
     """The driver offers them before it submits a call that needs them, so once a task is often enough."""
     global _asked_in
     if _driver and _driver.is_open and ((task := _driver.running_task()) is None or task[0] != _asked_in):
-        late_names, *rest = json.loads(_driver.want(KEY))
-        enter(Pins(tuple(late_names), *rest))
+        [late_names] = json.loads(_driver.want(KEY))
+        enter(Pins(tuple(late_names)))
         _asked_in = task and task[0]
     return _current

@@ -12,7 +12,6 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `text/...` | A file that a worker has found by itself: see `first_texts` |
 | `pins`, `missed`, `first/NAME` | What has changed since earlier calls: see `pins` |
-| `work_folders` | Those in which the driver's imports removed files: see `_open_files` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
@@ -31,7 +30,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from zipimport import zipimporter
 
-from tenure import _command_line, _main_module, _open_files
+from tenure import _main_module
 from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
@@ -74,12 +73,8 @@ class Sender:
             self._offer(archive)
         client.offer("names", b"[]")
         client.offer(pins.MISSED_KEY, b"[]")
-        self._command_line = list(map(str, sys.argv))
         self._missed: list[str] = []
         self._pin(pins.Pins())
-        self._earlier_reloads = pins.reloads_seen
-        self._work_folders = b""
-        self._offer_command_lines()
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
         client.offer("packages", installed.encode())
@@ -111,9 +106,6 @@ class Sender:
             self._list_folders()
             if (count := len(sys.modules)) != self._module_count:
                 self._freeze_imported()
-                self._offer_command_lines()
-            elif reloads.suspects:  # A reload adds no module, but may have had another command line.
-                self._offer_command_lines()
             if len(self._names) != len(self._names_offered):
                 self._offer_names(self._names - self._names_offered)
                 self._names_offered = set(self._names)
@@ -130,17 +122,6 @@ class Sender:
         if late := {it for it in new if not self._client.offer(pins.LISTED_PREFIX + it, b"listed")}:
             self._pin(pins.now()._replace(late_names=tuple(sorted(late.union(pins.now().late_names)))))
         self._client.offer("names", json.dumps(sorted(self._names)).encode())
-
-    def _offer_command_lines(self) -> None:
-        lines, count = (
-            _command_line.for_workers(self._command_line),
-            pins.reloads_seen - self._earlier_reloads,
-        )
-        if (latest := pins.now()._replace(command_lines=lines, reloads=count)) != pins.now():
-            self._pin(latest)
-        if (folders := _open_files.work_folders()) != self._work_folders:
-            self._client.offer(_open_files.KEY, folders)
-            self._work_folders = folders
 
     def _check_not_too_late(self, new_names: set[str]) -> None:
         """A worker gives up a module of its node's for the driver's only as it starts."""

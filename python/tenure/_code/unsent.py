@@ -4,7 +4,6 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 
 - the job's own code lists a folder that stands for one of the driver's, and the driver would find more;
 - that code looks for a file that only the driver has, and the task ends without having made it;
-- an import looks for such a file, and gives its module other values than the driver's has;
 - it reads a file in the node's own checkout, and the driver's at that path differs;
 - it reads one by a relative path, its caller has moved to a folder that the node lacks, and that one differs.
 """
@@ -86,8 +85,6 @@ _compared: dict[str, object] = {}
 """The files of a checkout that the running task may read, each with its stamp at that time."""
 missed: dict[str, str] = {}
 """The files that the running task has looked for in vain, each with the path that it has for the driver."""
-missed_by_imports: dict[str, dict[str, str]] = {}
-"""The same for each module's import, in any task."""
 
 
 class UnsentDataError(RuntimeError):
@@ -241,11 +238,11 @@ class _Lookup:
         try:
             found = self.__wrapped__(path, *args, **options)
             if _withheld and isinstance(found, os.stat_result) and options.get("dir_fd") is None:
-                return _status_for_the_job(path, _past_stand_ins(sys._getframe().f_back)) or found
+                return _status_for_the_job(path, sys._getframe().f_back) or found
             return found
         finally:
             if found is False and options.get("dir_fd") is None:
-                _note_if_missed(path, _past_stand_ins(sys._getframe().f_back))
+                _note_if_missed(path, sys._getframe().f_back)
 
     def __reduce__(self) -> str:
         return self.__name__
@@ -344,24 +341,14 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
         _check_reading(args[0])
     elif event in _LISTINGS and _is_called_by_the_job(_past_wrappers(sys._getframe().f_back)):
         _check_listing(*_pattern_of(event, args))
-    elif (missed or missed_by_imports) and event in _REMOVALS and (path := _text(args[0])):
+    elif missed and event in _REMOVALS and (path := _text(args[0])):
         with contextlib.suppress(OSError):
-            for files in (missed, *missed_by_imports.values()):
-                files.pop(os.path.abspath(path), None)  # It was a scratch file.
+            missed.pop(os.path.abspath(path), None)  # It was a scratch file.
 
 
 def _past_wrappers(frame: FrameType | None) -> FrameType | None:
-    """`os.scandir` may be wrapped, and so is `open` during an import."""
-    while frame is not None and (
-        frame.f_code is _Scan.__call__.__code__ or frame.f_globals.get("__name__") == "tenure._open_files"
-    ):
-        frame = frame.f_back
-    return frame
-
-
-def _past_stand_ins(frame: FrameType | None) -> FrameType | None:
-    """`os.stat` is wrapped in an import that has removed a file of the driver's."""
-    while frame is not None and frame.f_code.co_qualname in ("_Opened.look", "_StandIn.__call__"):
+    """`os.scandir` may be wrapped."""
+    while frame is not None and frame.f_code is _Scan.__call__.__code__:
         frame = frame.f_back
     return frame
 
@@ -579,10 +566,9 @@ def _note_if_missed(file: object, frame: FrameType | None) -> None:
     """It does not raise, since a task also looks for an output or a cache that it is about to make."""
     if (frame := _asking_frame(frame)) is None or not (path := _text(file)) or os.path.exists(path):
         return
-    if (drivers := _drivers_file(path)) is not None:
-        module = _importing_module(frame)
-        files = missed if module is None else missed_by_imports.setdefault(module, {})
-        files[os.path.abspath(path)] = drivers
+    # What the lack of a file does to an import shows when its module is compared with the caller's.
+    if (drivers := _drivers_file(path)) is not None and _importing_module(frame) is None:
+        missed[os.path.abspath(path)] = drivers
 
 
 def _asking_frame(frame: FrameType | None) -> FrameType | None:
@@ -633,26 +619,6 @@ def _keep_only_the_drivers(files: dict[str, str]) -> None:
     existing = {path for batch in batches for path in questions.ask(_client, "existing", batch) or ()}
     for path in [path for path, drivers in files.items() if drivers not in existing]:
         del files[path]
-
-
-def has_any_import_missed_a_file() -> bool:
-    for files in list(missed_by_imports.values()):
-        _keep_only_the_drivers(files)
-    return any(missed_by_imports.values())
-
-
-def check_import(module: str) -> None:
-    """Raises if the lack of a file has changed a variable that tasks can reach."""
-    from tenure._code import import_results  # That module needs this one.
-
-    assert _client is not None
-    _keep_only_the_drivers(files := missed_by_imports[module])
-    for path, drivers in list(files.items())[:1]:
-        if name := import_results.first_difference(questions.ask(_client, "imported", module) or []):
-            raise UnsentDataError(
-                f"The import of {module} went on without {path}, where the driver found {drivers}, and "
-                f"{name} has another value than in the driver. {_not_sent()}"
-            )
 
 
 def check_missed(files: dict[str, str]) -> None:

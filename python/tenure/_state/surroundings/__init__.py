@@ -7,7 +7,9 @@ What cannot travel is compared, and a difference refuses the task.
 
 import contextlib
 import importlib
+import os
 import pickle
+import random
 import sys
 import threading
 from collections.abc import Callable, Container, Hashable, Iterable
@@ -230,9 +232,9 @@ class _QuantLibOfWorker:
         last, self._function = self._function, function
         if quantlib.library is None or last is None or last == function:
             return
-        if quantlib.read_settings(quantlib.library) != self._settings:
-            if not declarations.is_local("QuantLib.Settings"):
-                refusal.refuse("An earlier task has changed QuantLib's Settings.", ["QuantLib.Settings"])
+        has_changed = quantlib.read_settings(quantlib.library) != self._settings
+        if has_changed and not declarations.is_local("QuantLib.Settings"):
+            refusal.refuse("An earlier task has changed QuantLib's Settings.", ["QuantLib.Settings"])
 
 
 _quantlib = _QuantLibOfWorker()
@@ -281,5 +283,17 @@ def variables_at_imports(names: Iterable[str]) -> list[tuple[str, str | None]] |
     for start in imports.settings_at(names):
         if options.without_defaults(start.options):
             return None
-        found |= {(name.decode(errors="surrogateescape"), it) for name, it in start.variables.items()}
+        found |= {(os.fsdecode(name), it) for name, it in start.variables.items()}
     return [(name, None if it is None else checksum(it)) for name, it in found]
+
+
+def of_each_job() -> dict[str, str]:
+    """The settings that a worker takes from its caller, and the states of the global generators."""
+    now, numpy = moment.now(), sys.modules.get("numpy.random")
+    found: dict[str, object] = {"random": random.getstate(), "folder": now.place}
+    found["numpy.random"] = numpy and pickle.dumps(numpy.get_state(legacy=False))
+    found |= {f"{name} options": it for name, it in options.without_defaults(now.options).items()}
+    found |= {f"{name} options": it for name, it in inherited.read().items() if name != "warnings"}
+    shared = (it for it in os.environb if not variables.OF_ONE_MACHINE.fullmatch(it))
+    found |= {f"${os.fsdecode(it)}": os.environb[it] for it in shared}
+    return {name: repr(it) for name, it in found.items()}

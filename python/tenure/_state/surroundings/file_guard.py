@@ -35,7 +35,7 @@ _thread = _Guarded()
 
 @contextlib.contextmanager
 def guarding(module: str | None, written: Iterable[native_writes.Written]) -> Iterator[None]:
-    """`module` is `None` for an installed package, which may well keep a cache up to date as it is imported."""
+    """`module` is `None` for an installed package, whose import may well keep a cache up to date."""
     if module is not None and declarations.is_local(module):
         module = None
     outer = _thread.module, _thread.made
@@ -90,6 +90,7 @@ def _refuse(harm: str) -> NoReturn:
     module = str(_thread.module)
     refusal.refuse(
         f"The caller has imported {module}, and a worker that imports it again would {harm}. Do that in a "
-        f'function, and not at import. If it is meant to happen in each process, add tenure.local("{module}").',
+        "function, and not at import. If it is meant to happen in each process, add "
+        f'tenure.local("{module}").',
         [module],
     )

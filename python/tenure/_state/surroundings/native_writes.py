@@ -1,7 +1,7 @@
 """The files that a caller's import has written in native code or in a command.
 
-No hook can stop a worker's import from emptying those, so the worker refuses the import beforehand. The caller
-can look only at files that it knows of: those that its command line or a command names, and those left open.
+No hook can stop a worker's import from emptying those, so the worker refuses the import beforehand. The
+caller looks only at the files that its command line or a command names, and at those that are left open.
 """
 
 import contextlib

@@ -134,8 +134,8 @@ def compare(callers: Tables, *, may_have_more: bool) -> None:
         )
         if names and not declarations.is_local(dotted):
             refusal.refuse(
-                f"QuantLib's {kind} differ between the caller and the worker, for {', '.join(names)}. Add them "
-                "in a function, and call that with tenure.setup(function, ...). If tasks add their own, or "
-                f'need none, add tenure.local("{dotted}").',
+                f"QuantLib's {kind} differ between the caller and the worker, for {', '.join(names)}. Add "
+                "them in a function, and call that with tenure.setup(function, ...). If tasks add their own, "
+                f'or need none, add tenure.local("{dotted}").',
                 [dotted],
             )
