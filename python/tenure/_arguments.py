@@ -23,8 +23,9 @@ from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals, _put_globals, _put_members, _quoted, _twins
 from tenure._bytecode import defined_in, steps_of
+from tenure._bytecode import uses_in
+from tenure._globals import has_identity
 from tenure._main_module import script_globals
-from tenure._reach import has_identity, uses_in
 
 _MOST_PARTS = 10_000
 

@@ -12,8 +12,8 @@ from collections.abc import Sized
 from operator import is_
 from types import FunctionType
 
-from tenure import _classes, _sources
-from tenure._reach import uses_in
+from tenure import _classes
+from tenure._bytecode import uses_in
 
 _LOCKS = type(threading.Lock()), type(threading.RLock())
 
@@ -48,7 +48,10 @@ def _are_of_one_process(function: FunctionType, attributes: dict[str, object]) -
     if not all(type(it) in _LOCKS or (type(it) is int and it == os.getpid()) for it in attributes.values()):
         return False
     code = function.__code__
-    tree = _sources.parse("".join(linecache.getlines(code.co_filename)))
+    try:
+        tree = ast.parse("".join(linecache.getlines(code.co_filename)))
+    except SyntaxError:
+        return False
     for node in ast.walk(tree):
         if type(node) is ast.FunctionDef and (node.lineno, node.name) == (
             code.co_firstlineno,

@@ -162,3 +162,36 @@ def _check_this_python() -> None:
             f"tenure cannot read the bytecode of Python {sys.version.split()[0]}, so it cannot tell what a "
             "task needs. Use Python 3.11, 3.12 or 3.13."
         )
+
+
+MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
+
+
+class Uses(NamedTuple):
+    """What a function does with names that outlast its call."""
+
+    read: set[str]
+    assigned: set[str]
+    filled: set[str]
+    """The globals that it changes as `CACHE[key] = value` does."""
+    attributes: set[str]
+    """Those of `self`, or of a global, that it assigns to or fills."""
+    attributes_read: set[str]
+
+
+@functools.lru_cache(maxsize=4096)
+def uses_in(code: CodeType) -> Uses:
+    steps = steps_of(code)
+    reads = [step for step in steps if step.opname == "LOAD_GLOBAL"]
+    instance = code.co_varnames[:1] if code.co_argcount and "." in code.co_qualname else ()
+    own = (step for step in steps if step.opname in ("LOAD_DEREF", "LOAD_FAST") and step.argval in instance)
+    roots = {step.start for step in (*reads, *own)}
+    fills = {step.start for step in steps if step.opname == "STORE_SUBSCR" or step.argval in MUTATORS}
+    places = {"STORE_ATTR": roots, "LOAD_ATTR": roots & fills}
+    return Uses(
+        {step.argval for step in reads},
+        {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
+        {step.argval for step in reads if step.start in fills},
+        {step.argval for step in steps if step.start in places.get(step.opname, ())},
+        {step.argval for step in steps if step.opname == "LOAD_ATTR"},
+    )

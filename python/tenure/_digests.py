@@ -103,6 +103,7 @@ class _ResultPickler(ValuePickler):
     """Keeps out of the digest what cloudpickle records about the process rather than about the value."""
 
     parts_frames = True
+    refers_to_modules = False
 
     def __init__(self, notes: _Notes, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)

@@ -5,7 +5,7 @@ An object that the script has taken from one of the job's modules is not copied.
 
 import contextlib
 from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType, NoneType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -22,6 +22,11 @@ def is_of_the_script(function: FunctionType) -> bool:
 
 def is_code(value: object) -> bool:
     return issubclass(type(value), ModuleType | FunctionType | BuiltinFunctionType | type) or is_remote(value)
+
+
+def has_identity(value: object) -> bool:
+    """Equal numbers and strings may be one object by chance."""
+    return not issubclass(type(value), int | float | str | bytes | tuple | NoneType)
 
 
 def is_remote(value: object) -> bool:

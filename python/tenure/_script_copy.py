@@ -6,6 +6,8 @@ object in two, or keep only some of the caller's changes to a part that the work
 call raises. `_script_settings` has the one exception.
 """
 
+from __future__ import annotations
+
 import builtins
 import contextlib
 import enum
@@ -25,7 +27,6 @@ from weakref import WeakValueDictionary
 from tenure import (
     _classes,
     _main_module,
-    _modules,
     _native,
     _pickling,
     _script_settings,

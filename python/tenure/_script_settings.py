@@ -5,13 +5,15 @@ is harmless for a cache or a count. But the two must not disagree on a *setting*
 reads by its name and does not keep up itself, such as `SETTINGS["paths"]` or `MODEL.rate`.
 """
 
+from __future__ import annotations
+
 import functools
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure import _import_reads, _modules, _reach
+
 from tenure._bytecode import Step, defined_in, steps_of
 
 _MISSING: Any = object()

@@ -43,13 +43,7 @@ def is_wrapper(obj: object) -> bool:
 def recipe_for(wrapper: Any) -> tuple[Any, ...]:
     """The copy starts with an empty cache, and without `attributes_of` the wrapper."""
     if type(wrapper) is Cached:
-        from tenure import _library_values  # That module needs this one.
-
-        function = wrapper.__wrapped__
-        if values := _library_values.inside(wrapper):
-            writer = functools.partial(_library_values.call_and_write, function, values)
-            function = functools.update_wrapper(writer, function)
-        return _cache, (function, wrapper.cache_parameters())
+        return _cache, (wrapper.__wrapped__, wrapper.cache_parameters())
     return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))
 
 
@@ -144,12 +138,7 @@ def _new_type(name: str, supertype: object) -> object:
 
 
 def _cache(function: Callable[..., object], parameters: dict[str, Any]) -> object:
-    from tenure import _library_values
-
-    cached = functools.lru_cache(**parameters)(function)
-    if type(function) is functools.partial and function.func is _library_values.call_and_write:
-        vars(cached)["cache_clear"] = functools.partial(_library_values.clear, cached, function.args[0])
-    return cached
+    return functools.lru_cache(**parameters)(function)
 
 
 def _dispatch(function: Callable[..., object], registry: dict[type, Callable[..., object]]) -> object:

@@ -13,7 +13,7 @@ from tenure._state.proof import worker
 _F = TypeVar("_F", bound=Callable[..., Any])
 
 _bootstrap: Any = sys.modules["_frozen_importlib"]
-_find_and_load, _load_unlocked = _bootstrap._find_and_load, _bootstrap._load_unlocked
+_find_and_load, _load_unlocked, _exec = _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec
 
 
 class _Thread(threading.local):
@@ -27,7 +27,8 @@ _thread = _Thread()
 
 
 def watch() -> None:
-    _bootstrap._find_and_load, _bootstrap._load_unlocked = _find, _load
+    surroundings.watch()
+    _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec = _find, _load, _reload
     history.note_unseen(modules.job_modules())
 
 
@@ -64,7 +65,7 @@ def _load(spec: ModuleSpec) -> Any:
         _thread.times.append(time)
     was_repeated = history.set_repeated(history.is_repeated() or time is not None)
     try:
-        with surroundings.importing(spec, is_job, time is not None):
+        with surroundings.importing(spec, is_job):
             module = _load_unlocked(spec)
     finally:
         history.set_repeated(was_repeated)
@@ -76,3 +77,15 @@ def _load(spec: ModuleSpec) -> Any:
     if time is not None and _thread.times:
         worker.receiver.show(_thread.times[-1])
     return module
+
+
+@_as_part_of_importlib
+def _reload(spec: ModuleSpec, module: ModuleType) -> Any:
+    try:
+        with surroundings.importing(spec, modules.is_job_spec(spec)):
+            reloaded = _exec(spec, module)
+    finally:
+        modules.note_import(spec.name)
+    if modules.is_job(spec.name):
+        history.note_end(spec.name)
+    return reloaded

@@ -12,7 +12,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, NoReturn
 
-from tenure._code import writes
+from tenure._code import cache, writes
 from tenure._native import add_audit_hook
 from tenure._state import declarations, refusal
 from tenure._state.surroundings import databases, native_writes
@@ -75,7 +75,9 @@ def _is_existing(path: str) -> bool:
 
 
 def _check_change(path: str, event: str) -> None:
-    if _is_guarded() and not _NOT_DATA.search(path) and _is_existing(path):
+    if not _is_guarded() or path.startswith(cache.roots()):  # A node unpacks its own copy of the code there.
+        return
+    if not _NOT_DATA.search(path) and _is_existing(path):
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
         if is_data and event in _HARMS:
             _refuse(f"{_HARMS[event]} {path}")

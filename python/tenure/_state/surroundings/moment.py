@@ -1,5 +1,7 @@
 """A process's settings at one moment: at a call, or as an import began."""
 
+from __future__ import annotations
+
 import sys
 from typing import Any, NamedTuple
 
