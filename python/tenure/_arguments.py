@@ -22,8 +22,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from tenure import _classes, _globals, _put_globals, _put_members, _quoted, _twins
-from tenure._bytecode import defined_in, steps_of
-from tenure._bytecode import uses_in
+from tenure._bytecode import defined_in, steps_of, uses_in
 from tenure._globals import has_identity
 from tenure._main_module import script_globals
 

@@ -66,7 +66,9 @@ class _Taken:
     def is_current(self) -> bool:
         if self._stamp != _stamp() or _reader.has_changed() or _sender.has_changed():
             return False
-        is_same = self.snapshot.facts.clearings == digests.clearings and all(map(modules.is_lazy, modules.lazy))
+        is_same = self.snapshot.facts.clearings == digests.clearings and all(
+            map(modules.is_lazy, modules.lazy)
+        )
         return is_same and self is _taken  # Otherwise the reader has answered for another thread's reading.
 
     def expire(self) -> bool:
@@ -142,7 +144,9 @@ def _values(given: Snapshot, job: dict[str, ModuleType], scope: digests.Scope) -
         elif place not in history.assigned and proof.worker.receiver.is_untouched(place):
             now = _sender.version(place, last.time, modules.read(place), scope)
             is_same = now.digest == last.digest and not (last.copy and last.copy.has_script_code)
-            values[place] = versions if is_same else (*versions[:-1], last._replace(copy=now.copy, digest=now.digest))
+            values[place] = (
+                versions if is_same else (*versions[:-1], last._replace(copy=now.copy, digest=now.digest))
+            )
     _sender.finish()
     return values
 

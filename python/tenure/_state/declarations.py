@@ -185,5 +185,7 @@ def _read_file(folder: str) -> Declared:
     except ValueError as error:
         raise ValueError(f"{path} is not TOML in UTF-8: {error}") from None
     if unknown := sorted(table.keys() - set(Declared._fields)):
-        raise ValueError(f"{path} has {unknown[0]!r}, but may only list `local`, `send` and `constant` names.")
+        raise ValueError(
+            f"{path} has {unknown[0]!r}, but may only list `local`, `send` and `constant` names."
+        )
     return Declared(**{key: _listed(names, f"`{key}` in {path}") for key, names in table.items()})

@@ -24,7 +24,15 @@ LAST = 1 << 62
 UNKNOWN: Any = object()
 """Stands for a value that was not kept, since that would have kept it from being freed."""
 
-_OF_THE_IMPORT_SYSTEM = {"__class__", "__loader__", "__package__", "__path__", "__spec__", "__file__", "__cached__"}
+_OF_THE_IMPORT_SYSTEM = {
+    "__class__",
+    "__loader__",
+    "__package__",
+    "__path__",
+    "__spec__",
+    "__file__",
+    "__cached__",
+}
 _SMALL_TYPES = {NoneType, bool, int, float, complex, str, FunctionType, BuiltinFunctionType}
 
 

@@ -148,7 +148,9 @@ def read(place: Place) -> Any:
         return namespace_of(owner).get(name, ABSENT)
     if isinstance(owner, type):
         return vars(owner).get(name, ABSENT)
-    if name in (own := getattr(owner, "__dict__", {})) or not hasattr(getattr(type(owner), name, 0), "__set__"):
+    if name in (own := getattr(owner, "__dict__", {})) or not hasattr(
+        getattr(type(owner), name, 0), "__set__"
+    ):
         return own.get(name, ABSENT)
     return getattr(owner, name, ABSENT)
 

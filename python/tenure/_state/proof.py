@@ -205,8 +205,12 @@ class Worker:
 
     def _compare(self, snapshot: Snapshot) -> None:
         found = digests.differences(snapshot.facts.digests, self._proven)
-        failures = {it: versions[-1].failure for it, versions in snapshot.values.items() if versions[-1].failure}
-        authors = {it: each[-1].author for it, each in snapshot.values.items() if each[-1].author in sys.modules}
+        failures = {
+            it: versions[-1].failure for it, versions in snapshot.values.items() if versions[-1].failure
+        }
+        authors = {
+            it: each[-1].author for it, each in snapshot.values.items() if each[-1].author in sys.modules
+        }
         refusal.note(found, refusal.Circumstances(snapshot, failures | self.receiver.failures, authors))
         for name in self._missing(list(self._proven)):
             why = self._failed_imports.get(name, "it was not found")

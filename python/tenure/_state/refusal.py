@@ -42,7 +42,9 @@ _must_report = False
 def note(differences: Iterable["Difference"], circumstances: Circumstances | None = None) -> None:
     for each in differences:
         finding = _Finding(each.how, can_be_sent=each.kind not in ("cache", "unreadable"))
-        _findings[each.name] = finding if circumstances is None else _explained(each.name, finding, circumstances)
+        _findings[each.name] = (
+            finding if circumstances is None else _explained(each.name, finding, circumstances)
+        )
         spoil()
 
 
@@ -125,14 +127,20 @@ def _differences() -> str:
     lines += (f"  {name} {_findings[name].how}." for name in names)
     subject = "each" if names[1:] else "it"
     lines += ["", f"Say what {subject} is, with one of these lines before the call:", ""]
-    lines += ["  # A function fills it, or sets up a library. Call that function like this, and workers will too."]
+    lines += [
+        "  # A function fills it, or sets up a library. Call that function like this, and workers will too."
+    ]
     lines += ["  tenure.setup(function, *args)", ""]
     if sendable := [it for it in names if _findings[it].can_be_sent]:
         lines += ["  # It is data that the program changes, and tasks need it as it is at each call."]
         lines += [_call("send", sendable), ""]
-    lines += ["  # It is a cache, a counter, a connection, a generator, or a flag that says that a set-up has run."]
+    lines += [
+        "  # It is a cache, a counter, a connection, a generator, or a flag that says that a set-up has run."
+    ]
     lines += [_call("local", names), ""]
-    lines += ["Try setup first, since only that choice is checked. Choose local only if a task is right with what a"]
+    lines += [
+        "Try setup first, since only that choice is checked. Choose local only if a task is right with what a"
+    ]
     lines += ["fresh import gives."]
     return "\n".join(lines)
 

@@ -121,4 +121,6 @@ def _places_under(name: str, job: dict[str, ModuleType]) -> Iterator[Place]:
 
 def _is_code(value: object) -> bool:
     is_descriptor = hasattr(type(value), "__get__")
-    return references.is_definition(value) or is_descriptor or type(value).__module__ in ("__future__", "typing")
+    return (
+        references.is_definition(value) or is_descriptor or type(value).__module__ in ("__future__", "typing")
+    )

@@ -51,8 +51,12 @@ def _homes_of(objects: Iterable[object]) -> dict[int, Place | None]:
     wanted -= references.homes().keys()
     for name, module in sorted(sys.modules.copy().items(), key=lambda it: len(it[0])) if wanted else ():
         if name.partition(".")[0] not in ("__main__", "__mp_main__", "builtins", "tenure"):
-            is_importable = "__spec__" in (namespace := modules.namespace_of(module)) and namespace["__spec__"]
-            for variable, value in namespace.copy().items() if is_importable and modules.is_ready(module) else ():
+            is_importable = (
+                "__spec__" in (namespace := modules.namespace_of(module)) and namespace["__spec__"]
+            )
+            for variable, value in (
+                namespace.copy().items() if is_importable and modules.is_ready(module) else ()
+            ):
                 if id(value) in wanted and not variable.startswith("_"):
                     found.setdefault(id(value), (name, variable))
     return found

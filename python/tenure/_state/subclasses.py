@@ -46,7 +46,12 @@ def of_the_script() -> list[type]:
     """For a pool, whose workers may run any of the script's code."""
     values = list(script_globals().copy().values())
     classes = [it for it in values if issubclass(type(it), type) and it.__module__ == "__main__"]
-    members = [getattr(it, "__func__", it) for cls in classes for it in vars(cls).values() if callable(it) or type(it) is classmethod]
+    members = [
+        getattr(it, "__func__", it)
+        for cls in classes
+        for it in vars(cls).values()
+        if callable(it) or type(it) is classmethod
+    ]
     return under(roots((it.__code__ for it in values + members if type(it) is FunctionType), classes))
 
 
