@@ -1,6 +1,6 @@
 """What an import may find out from the driver, and which the driver may change after a call.
 
-**A call carries these, and each version has workers of its own**, since no import can be taken back. So a
+**A call carries these**, and has workers that have imported no other version. So a
 rebuild imports what its first run did. A pool's worker lasts through such changes, and asks for the latest.
 
 Whether a module is local is settled when a worker first asks. If it was not, and the driver has it later,
@@ -21,6 +21,8 @@ MISSED_KEY = "missed"
 
 class Pins(NamedTuple):
     late_names: tuple[str, ...] = ()
+    changed_data: tuple[str, ...] = ()
+    """See `package_data`. Unlike the late names, these need no workers of their own."""
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
@@ -46,7 +48,6 @@ def now() -> Pins:
     """The driver offers them before it submits a call that needs them, so once a task is often enough."""
     global _asked_in
     if _driver and _driver.is_open and ((task := _driver.running_task()) is None or task[0] != _asked_in):
-        [late_names] = json.loads(_driver.want(KEY))
-        enter(Pins(tuple(late_names)))
+        enter(Pins(*map(tuple, json.loads(_driver.want(KEY)))))
         _asked_in = task and task[0]
     return _current

@@ -42,6 +42,7 @@ def answer(key: str, is_output: Callable[..., bool]) -> bytes:
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
         "existing": lambda paths: list(filter(os.path.exists, paths)),
+        "files": lambda paths: list(filter(os.path.isfile, paths)),
         "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),
         "has_imported": lambda name: name in sys.modules,
         "import_variables": _import_variables,

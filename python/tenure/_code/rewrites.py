@@ -1,22 +1,21 @@
-"""Hears from the kernel of writes to package data that has been sent, so that the next call can warn."""
+"""Hears from the kernel of changes to the folders of packages that have been sent."""
 
 import contextlib
 import os
 import struct
 import threading
 
-_IN_MODIFY_MOVED_TO_CREATE = 0x182
-_EVENT = struct.Struct("i8xI")
-"""Its watch, and the length of the name that follows."""
+_IN_MODIFY = 0x2
+_IN_MOVED_CREATE_DELETE = 0x3C0
+_EVENT = struct.Struct("iI4xI")
+"""Its watch, its kind, and the length of the name that follows."""
 
 
 class Watcher:
     """It hears nothing where the kernel refuses inotify, or of a write on another machine."""
 
     def __init__(self) -> None:
-        self.paths: set[str] = set()
-        """Those that are still of interest."""
-        self._by_event: dict[tuple[int, bytes], str] = {}
+        self._folders: dict[int, set[str]] = {}
         self._process, self._lock = os.getpid(), threading.RLock()
         self._descriptor = -1
         with contextlib.suppress(ImportError, AttributeError, OSError):
@@ -32,17 +31,16 @@ class Watcher:
                 if descriptor >= 0:
                     os.close(descriptor)
 
-    def add(self, path: str) -> None:
+    def add(self, folder: str) -> None:
         with self._lock:
-            for it in {path, os.path.realpath(path)} if self._descriptor >= 0 else ():
-                folder, name = os.path.split(os.fsencode(it))
-                watch = self._libc.inotify_add_watch(self._descriptor, folder, _IN_MODIFY_MOVED_TO_CREATE)
-                self._by_event[watch, name] = path
-                self.paths.add(path)
+            if self._descriptor >= 0:
+                kinds = _IN_MODIFY | _IN_MOVED_CREATE_DELETE
+                watch = self._libc.inotify_add_watch(self._descriptor, os.fsencode(folder), kinds)
+                self._folders.setdefault(watch, set()).add(folder)
 
-    def written(self) -> set[str]:
-        """Since it was last asked."""
-        found: set[str] = set()
+    def events(self) -> set[tuple[str, bool]]:
+        """Since it was last asked: each path, and whether its name has come or gone."""
+        found: set[tuple[str, bool]] = set()
         if os.getpid() != self._process:  # A forked child would take its parent's events.
             return found
         with self._lock:
@@ -50,11 +48,11 @@ class Watcher:
                 while self._descriptor >= 0 and (events := os.read(self._descriptor, 4096)):
                     at = 0
                     while at < len(events):
-                        watch, length = _EVENT.unpack_from(events, at)
+                        watch, kind, length = _EVENT.unpack_from(events, at)
                         at += _EVENT.size + length
-                        path = self._by_event.get((watch, events[at - length : at].rstrip(b"\0")), "")
-                        if path in self.paths:
-                            found.add(path)
+                        name = os.fsdecode(events[at - length : at].rstrip(b"\0"))
+                        for folder in self._folders.get(watch, ()) if name else ():
+                            found.add((os.path.join(folder, name), kind != _IN_MODIFY))
             except OSError:  # There are no more.
                 pass
         return found

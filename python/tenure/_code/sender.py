@@ -32,6 +32,7 @@ from zipimport import zipimporter
 
 from tenure import _main_module
 from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads
+from tenure._code.package_data import PackageData
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
 from tenure._native import Client, file_checksum
@@ -67,7 +68,7 @@ class Sender:
         self._names_offered: set[str] = set()
         self._loaded_by_workers: set[str] = set()
         self._frozen: set[str] = set()
-        self._reloads = reloads.Reloads()
+        self._reloads, self._data = reloads.Reloads(), PackageData()
         self._mismatches = packages.Mismatches(installed)
         for archive in reversed(env.archives()):
             self._offer(archive)
@@ -84,6 +85,7 @@ class Sender:
     def stop(self) -> None:
         """Call it once the client is closed."""
         self._reloads.stop()
+        self._data.stop()
         if self._thread is not threading.current_thread():
             self._thread.join(_STOP_TIMEOUT_S)
 
@@ -93,7 +95,7 @@ class Sender:
             self.note_function()
 
     def note_call(self) -> None:
-        if self._reloads.is_data_written() or reloads.suspects:
+        if self._data.is_any_written() or reloads.suspects:
             self.note_function()
 
     def note_function(self) -> None:
@@ -110,7 +112,10 @@ class Sender:
                 self._offer_names(self._names - self._names_offered)
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
-            for warning in self._reloads.warnings():
+            found = [*self._reloads.warnings(), *self._data.warnings()]
+            if len(self._data.changed) != len(pins.now().changed_data):
+                self._pin(pins.now()._replace(changed_data=tuple(sorted(self._data.changed))))
+            for warning in found:
                 _warn(warning)
 
     def _pin(self, latest: pins.Pins) -> None:
@@ -213,7 +218,7 @@ class Sender:
         except (OSError, ValueError) as error:
             return self._refuse(location, files, error)
         self._offer(archive)
-        self._reloads.watch_data(name, parts, archive)
+        self._data.watch(name, parts, archive)
         return Source.sent(location, archive.parcel)
 
     def _pack_zipped(self, loader: zipimporter) -> Source | None:

@@ -5,7 +5,8 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 - the job's own code lists a folder that stands for one of the driver's, and the driver would find more;
 - that code looks for a file that only the driver has, and the task ends without having made it;
 - it reads a file in the node's own checkout, and the driver's at that path differs;
-- it reads one by a relative path, its caller has moved to a folder that the node lacks, and that one differs.
+- it uses a relative path, and its caller has moved to a folder that the node lacks;
+- it reads or lists data in a package, and the driver has changed that since the package was sent.
 """
 
 import contextlib
@@ -15,6 +16,7 @@ import functools
 import itertools
 import os
 import pkgutil
+import posix
 import stat
 import sys
 import time
@@ -22,7 +24,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, cast
 
-from tenure._code import cache, folders, local, outputs, questions, writes
+from tenure._code import cache, folders, local, outputs, pins, questions, writes
 from tenure._code.opens import Opens
 from tenure._native import Client
 
@@ -50,10 +52,13 @@ _LOOKUPS = {
 }
 _READS = {"open", "read_bytes", "read_text"}
 _REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
+_USES_OF_A_PATH = {"open", "os.chdir", "os.listdir", "os.mkdir", "os.scandir", "sqlite3.connect"}
 _OF_TOOLS = ("/.", "/__pycache__/", ".egg-info/", ".dist-info/")
 _PATHS_PER_QUESTION = 100
 _MOST_WATCHED_FOLDERS = 500
 _LOCK_WAIT_S = 5
+_NOWHERE = "/proc/self/task"
+"""Nobody can make a file here, not even root, and native code finds none."""
 _MAKING = {"open", "os.mkdir", "os.rename", "os.symlink", "os.truncate"}
 
 _client: Client | None = None
@@ -70,8 +75,10 @@ _withheld: set[str] = set()
 _replaced: set[str] = set()
 """The real paths of those that an earlier worker's task has written. They may lack what the driver's have."""
 _is_hooked = False
-_is_left_behind = False
-"""Whether the caller has moved to a folder that this machine lacks."""
+_left_behind: str | None = None
+"""Where this worker is, if its caller has moved to a folder that this machine lacks."""
+_rewritten: set[str] = set()
+"""The files of packages that this worker's tasks have written anew."""
 _opens: Opens | None = None
 """In the checkouts."""
 _opened_by_python: set[str] = set()
@@ -115,24 +122,21 @@ def watch(
         _hook()
 
 
-def note_move(drivers: str | None) -> None:
-    """Takes the folder that the caller has moved to, or `None` if this worker has been able to follow."""
-    global _current, _is_left_behind
-    if drivers is None:
-        _is_left_behind = False
-        return
-    _current, _is_left_behind = (os.getcwd(), drivers), True
-    _watch_writes()
+def leave_behind(drivers: str) -> None:
+    """The caller has moved to a folder that this machine lacks, so no relative path may lead to a file."""
+    global _current, _left_behind
+    os.chdir(_NOWHERE)
+    _current, _left_behind = (os.getcwd(), drivers), os.getcwd()
     _hook()
+    if not isinstance(os.getcwd, _CurrentFolder):
+        vars(os)["getcwd"] = _CurrentFolder(os.getcwd)
 
 
-@functools.cache
 def _watch_writes() -> None:
     real_checkouts = list(map(os.path.realpath, _checkouts))
 
     def note(path: str, event: str) -> None:
-        places = [*real_checkouts, _current[0]] if _current and _is_left_behind else real_checkouts
-        is_judged = event in _MAKING and any(_is_within(path, it) for it in places)
+        is_judged = event in _MAKING and any(_is_within(path, it) for it in real_checkouts)
         if _client and is_judged and not path.startswith(("/dev/", "/proc/", *cache.roots())):
             is_new_folder = event == "os.mkdir" and not os.path.lexists(path)
             outputs.report(_client, path + "/" * is_new_folder)
@@ -260,6 +264,18 @@ class _Scan(_Lookup):
         return entries
 
 
+class _CurrentFolder(_Lookup):
+    """Wraps `os.getcwd`, from which the job's code would make paths that lead nowhere."""
+
+    def __call__(self, *args: object, **options: object) -> object:
+        frame = sys._getframe().f_back
+        while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
+            frame = frame.f_back
+        if frame is not None and _is_of_the_job(frame):
+            _refuse_if_left_behind("asks for its directory")
+        return self.__wrapped__(*args, **options)
+
+
 class _Entries:
     def __init__(self, real: Any) -> None:
         self._real, self.close = real, real.close
@@ -323,7 +339,11 @@ def _drivers_size(path: str) -> Any:
 
 
 def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
+    if _left_behind and event in _USES_OF_A_PATH and _is_relative(event, args):
+        _refuse_if_left_behind(f"uses the relative path {_text(args[0]) or '.'}")
     if event == "open":
+        if _modules and args[1] is not None and (path := _text(args[0])):
+            _check_version(path, args[2], sys._getframe())
         if _opens is not None and (path := _text(args[0])):
             _opened_by_python.add(os.path.basename(path))
         if _withheld and (path := _text(args[0])) and os.path.basename(path) in _withheld:
@@ -335,15 +355,56 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
                 _check_reading(args[0])
             if args[1] is not None:  # That of `os.open` may be relative to a descriptor.
                 _note_if_missed(args[0], _past_wrappers(sys._getframe().f_back))
-                if _is_left_behind and not args[2] & os.O_APPEND:
-                    _check_relative_reading(args[0], sys._getframe())
-    elif event == "sqlite3.connect" and _checkouts:
-        _check_reading(args[0])
+    elif event == "sqlite3.connect" and (path := _text(args[0])):
+        _check_version(path, os.O_RDWR, sys._getframe())
+        _check_reading(path)
     elif event in _LISTINGS and _is_called_by_the_job(_past_wrappers(sys._getframe().f_back)):
         _check_listing(*_pattern_of(event, args))
     elif missed and event in _REMOVALS and (path := _text(args[0])):
         with contextlib.suppress(OSError):
             missed.pop(os.path.abspath(path), None)  # It was a scratch file.
+
+
+def _is_relative(event: str, args: tuple[Any, ...]) -> bool:
+    """That of `os.open`, or of a call with a `dir_fd`, may be relative to a descriptor."""
+    has_descriptor = args[1] is None if event == "open" else event == "os.mkdir" and args[2] != -1
+    path = "." if args[0] is None else _text(args[0])
+    return not has_descriptor and path not in (None, "", ":memory:") and not os.path.isabs(str(path))
+
+
+def _refuse_if_left_behind(what: str) -> None:
+    if _current is not None and posix.getcwd() == _left_behind:
+        raise UnsentDataError(f"This task {what}, but its caller has moved to {_current[1]}. {_not_sent()}")
+
+
+def _check_version(path: str, flags: int, frame: FrameType) -> None:
+    """The comparison of modules judges what an import has read."""
+    if not (path := os.path.abspath(path)).startswith(tuple(_modules)) or path.endswith((".py", ".pyc")):
+        return
+    if flags & os.O_TRUNC:
+        _rewritten.add(path)
+    if flags & os.O_ACCMODE == os.O_WRONLY or path in _rewritten or not (changed := pins.now().changed_data):
+        return
+    drivers = _in_the_drivers_package(path)
+    if any(_is_within(drivers, it) for it in changed if it[-1] != "/") and _is_for_a_task(frame):
+        raise UnsentDataError(f"This task reads {path}, but {_has_changed(drivers)}")
+
+
+def _is_for_a_task(frame: FrameType) -> bool:
+    caller = frame.f_back.f_globals.get("__name__") if frame.f_back else None
+    return _importing_module(frame) is None and not str(caller).startswith("tenure.")
+
+
+def _in_the_drivers_package(path: str) -> str:
+    copy = next((it for it in _modules if _is_within(path, it)), None)
+    return path if copy is None else _moved(path, copy, os.path.dirname(_modules[copy]))
+
+
+def _has_changed(drivers: str) -> str:
+    return (
+        f"the driver has changed {drivers} since its package was sent to {os.uname().nodename}. Give the "
+        "data to the task as an argument, or call tenure.shutdown() and tenure.init() to send it again."
+    )
 
 
 def _past_wrappers(frame: FrameType | None) -> FrameType | None:
@@ -436,6 +497,13 @@ def _check_listing(folder: str | None, pattern: str) -> None:
         return
     if (drivers := _drivers_folder(folder, pattern)) is None:
         return
+    is_in_a_package = any(_is_within(os.path.abspath(folder), it) for it in _modules)
+    changed = [it for it in _changes_around(drivers) if it[-1] != "/"] if is_in_a_package else []
+    if is_in_a_package and _changes_around(drivers) and _importing_module(sys._getframe()) is not None:
+        return  # The driver's import may have come before the change.
+    kept = changed and questions.ask(_client, "files", changed)
+    for path in (it for it in changed if it not in (kept or ())):
+        raise UnsentDataError(f"This task lists {folder}, but {_has_changed(path)}")
     for name in questions.ask(_client, "listing", drivers, pattern) or ():
         if not os.path.lexists(os.path.join(folder, name)):
             if os.path.abspath(folder) == drivers and _is_output_folder(drivers):
@@ -498,19 +566,6 @@ def check_code(path: str) -> None:
         raise UnsentDataError(
             f"This task imports {path}, but {os.uname().nodename} has another checkout there, whose file "
             "differs from the driver's. Put that folder on sys.path in the driver."
-        )
-
-
-def _check_relative_reading(file: object, frame: FrameType) -> None:
-    """An import may have come before the move."""
-    if _client is None or _current is None or not (path := _text(file)) or os.path.isabs(path):
-        return
-    if not os.path.isfile(path) or os.getcwd() != _current[0] or _importing_module(frame) is not None:
-        return
-    if _differs(_client, path, os.path.join(_current[1], path)):
-        raise UnsentDataError(
-            f"This task reads {path}, but its caller has moved to {_current[1]}, where that is another file. "
-            + _not_sent()
         )
 
 
@@ -644,11 +699,10 @@ def _drivers_folder(folder: str, pattern: str) -> str | None:
         return None
     for copy, location in _modules.items():
         if _is_within(path, os.path.dirname(copy)):
-            inside = os.path.join(
-                copy, os.path.basename(location)
-            )  # A package is as it was when it was sent.
-            is_sent = _is_within(os.path.join(path, pattern), inside)
-            return None if is_sent else _moved(path, copy, os.path.dirname(location))
+            inside = os.path.join(copy, os.path.basename(location))
+            drivers = _moved(path, copy, os.path.dirname(location))
+            is_sent = _is_within(os.path.join(path, pattern), inside) and not _changes_around(drivers)
+            return None if is_sent else drivers
     if _current is not None and not os.path.isabs(folder) and current == _current[0]:
         return os.path.normpath(os.path.join(_current[1], folder))
     if _current is not None and path == _current[0]:
@@ -660,6 +714,11 @@ def _drivers_folder(folder: str, pattern: str) -> str | None:
     if any(_is_within(path, each) for each in _others):
         return path
     return _moved(path, *_current) if _current is not None and _is_within(path, _current[0]) else None
+
+
+def _changes_around(drivers: str) -> list[str]:
+    """What the driver has changed in a package, at this path, above it or below it."""
+    return [it for it in pins.now().changed_data if _is_within(drivers, it) or _is_within(it, drivers)]
 
 
 def _is_within(path: str, folder: str) -> bool:

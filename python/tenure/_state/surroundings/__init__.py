@@ -129,7 +129,7 @@ def _read(kind: Kind) -> Surroundings:
     settings = inherited.read() if kind.startswith("fork") else {}
     seed = inherited.numpys_seed() if kind == "fork of one" else None
     pinned = pins.Pins() if to_a_pool else pins.now()
-    parts = [*now, sorted(values.items(), key=repr), tables, registered, settings, any(pinned) and pinned]
+    parts = [*now, sorted(values.items(), key=repr), tables, registered, settings, pinned.late_names]
     group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
     # A task that has changed a setting has spoiled a worker of the default group. Its children avoid those.
     _has_differed |= _entered is not None and group != _entered.group
@@ -268,6 +268,7 @@ def start_task(
     sent: Surroundings, function: Hashable, script_functions: Callable[[], Container[str]]
 ) -> None:
     """`function` names the task's, and the last gives the qualified names of those of the script it has."""
+    pins.enter(sent.pins)
     if sent.origins.setters:
         variables.verify(script_functions)
     _quantlib.start_task(function)

@@ -96,13 +96,11 @@ def follow(place: Place, *, is_needed: bool) -> None:
     try:
         _go_to(place)
         _is_at_the_callers = _is_at_the_callers if place is None else True
-        unsent.note_move(None)
     except OSError:
         if is_needed:
             raise
-        _go_to(None)
         _is_at_the_callers = False
-        unsent.note_move(place if isinstance(place, str) else place and place[0])
+        unsent.leave_behind(place if isinstance(place, str) else str(place and place[0]))
     _followed = place, path()
 
 
@@ -123,7 +121,6 @@ def keep_move_into_the_copy() -> bool:
     if _is_at_the_callers or not (path() or "").startswith(cache.roots()):
         return False
     _followed = _followed[0] if _followed else None, path()
-    unsent.note_move(None)
     return True
 
 
