@@ -1,0 +1,213 @@
+"""What a task has of the state that its caller has given to QuantLib and to other installed packages."""
+
+import textwrap
+
+import pytest
+
+START = """
+import QuantLib as ql
+def refusal(function, *args):
+    try: return tenure.get(tenure.remote(function).remote(*args), timeout=60)
+    except tenure.exceptions.StateError as error: return error.variables
+def date(): return ql.Settings.instance().evaluationDate.ISO()
+def set_date(day): ql.Settings.instance().evaluationDate = ql.Date(day, 6, 2020)
+def pooled(function):
+    with tenure.Executor(2) as pool: return pool.submit(function).result(60)
+"""
+
+MARKET = """
+import functools
+import QuantLib as ql
+def add_holiday(): ql.UnitedStates(ql.UnitedStates.NYSE).addHoliday(ql.Date(15, 7, 2020))
+def holiday(): return ql.UnitedStates(ql.UnitedStates.NYSE).isHoliday(ql.Date(15, 7, 2020))
+def add_fixing(rate=0.021): ql.Euribor6M().addFixing(ql.Date(26, 6, 2020), rate, True)
+def fixing(): return list(ql.Euribor6M().timeSeries().values()) == [0.021]
+@functools.cache
+def begin(): ql.Settings.instance().evaluationDate = ql.Date(1, 6, 2020)
+"""
+
+
+@pytest.fixture
+def seen(site):
+    """Runs a program whose last line is an expression, and returns that."""
+
+    def run(program: str, start: str = START, **modules: str):
+        for name, source in {"market": MARKET, **modules}.items():
+            site.write(f"home/job/{name}.py", source)
+        site.add_nodes()
+        *lines, last = textwrap.dedent(program).strip().splitlines()
+        driver = site.start("\n".join([start, *lines, f"report({last})"]))
+        found = driver.read()
+        print(driver.output())
+        return found
+
+    return run
+
+
+def test_tasks_children_and_pools_have_quantlibs_settings_as_they_are_at_the_call(seen):
+    assert seen("""
+        def flags():
+            it = ql.Settings.instance()
+            return [it.includeTodaysCashFlows, it.includeReferenceDateEvents, ql.IborCoupon.usingAtParCoupons()]
+        task = tenure.remote(date)
+        handles = [set_date(day) or task.remote() for day in (29, 30, 29)]
+        ql.Settings.instance().includeTodaysCashFlows = ql.Settings.instance().includeReferenceDateEvents = True
+        ql.IborCoupon.createIndexedCoupons()
+        [tenure.get(handles), run(lambda: run(date)), run(lambda: set_date(2) or run(date)), pooled(date), run(flags)]
+        """) == [
+        ["2020-06-29", "2020-06-30", "2020-06-29"],
+        "2020-06-29",
+        "2020-06-02",
+        "2020-06-29",
+        [True, True, False],
+    ]
+
+
+def test_a_task_that_imports_quantlib_itself_has_the_date(seen):
+    assert seen("""
+        set_date(30)
+        def late(): return ["QuantLib" in sys.modules, __import__("QuantLib").Settings.instance().evaluationDate.ISO()]
+        run(late)
+        """) == [False, "2020-06-30"]
+
+
+def test_the_date_is_the_drivers_on_a_node_whose_clock_shows_another_day(site):
+    site.write("node/site-packages/sitecustomize.py", "import os, time; os.environ['TZ'] = 'A-14'; time.tzset()")
+    site.write("driver/site-packages/sitecustomize.py", "import ctypes; ctypes.CDLL(None).setenv(b'TZ', b'B+12', 1)")
+    site.add_nodes()
+    driver = site.start(START + "before = date(); report([run(date), before, date()])")
+    tasks, *drivers = driver.read()
+    assert tasks in drivers, driver.output()
+
+
+def test_a_task_does_not_have_the_date_that_another_function_has_left(seen):
+    assert seen("""
+        set_date(30)
+        [run(date), run(set_date, 1), run(date)]
+        """) == ["2020-06-30", None, "2020-06-30"]
+
+
+def test_functions_that_share_a_set_up_which_sets_the_date_once_all_have_it(seen):
+    assert (
+        seen("""
+        import market
+        def first(): return market.begin() or date()
+        def second(): return market.begin() or date()
+        [run(it) for it in (first, first, second, first)]
+        """)
+        == ["2020-06-01"] * 4
+    )
+
+
+def test_a_function_that_sets_the_date_in_each_task_keeps_its_worker(seen):
+    assert seen("""
+        task = tenure.remote(lambda day: set_date(day) or os.getpid())
+        len({tenure.get(task.remote(day)) for day in range(1, 9)})
+        """) == 1  # fmt: skip
+
+
+@pytest.mark.parametrize("kind", ["holiday", "fixing"])
+def test_an_addition_raises_until_a_set_up_makes_it(seen, kind):
+    assert seen(f"""
+        import market
+        before = run(market.{kind})
+        market.add_{kind}()
+        refused = refusal(market.{kind})
+        tenure.setup(market.add_{kind})
+        [before, refused, run(market.{kind}), run(lambda: run(market.{kind})), pooled(market.{kind})]
+        """) == [False, [f"QuantLib.{kind}s"], True, True, True]
+
+
+@pytest.mark.parametrize("kind", ["holiday", "fixing"])
+def test_an_addition_that_an_import_makes_needs_no_declaration(seen, kind):
+    program = f"import adds; run(lambda: adds.market.{kind}())"
+    assert seen(program.replace("; ", "\n"), adds=f"import market; market.add_{kind}()") is True
+
+
+def test_a_fixing_that_is_overwritten_after_its_set_up_raises(seen):
+    assert seen("""
+        import market
+        tenure.setup(market.add_fixing)
+        before = run(market.fixing)
+        market.add_fixing(0.03)
+        [before, refusal(market.fixing)]
+        """) == [True, ["QuantLib.fixings"]]
+
+
+def test_an_addition_before_the_import_of_tenure_raises(script):
+    program = script("""
+        import QuantLib as ql
+        ql.TARGET().addHoliday(ql.Date(15, 7, 2020))
+        import tenure
+        tenure.init(num_cpus=1)
+        try:
+            tenure.get(tenure.remote(lambda: ql.TARGET().isHoliday(ql.Date(15, 7, 2020))).remote())
+        except tenure.exceptions.StateError as error:
+            print(error)
+        """)
+    assert "QuantLib's holidays differ between the caller and the worker, for TARGET()" in program.succeed()
+
+
+def test_an_addition_concerns_no_task_that_lacks_quantlib_or_may_do_without_it(seen):
+    assert seen("""
+        import market
+        market.add_fixing()
+        without = run(int)
+        tenure.local("QuantLib.fixings")
+        [without, run(market.fixing)]
+        """) == [0, False]
+
+
+DIGITS = """
+import mpmath
+def refusal(function):
+    try: return tenure.get(tenure.remote(function).remote(), timeout=60)
+    except tenure.exceptions.StateError as error: return error.variables
+def digits(): return mpmath.mp.dps
+def late(): return __import__("mpmath").mp.dps
+def be_precise(): mpmath.mp.dps = 50
+"""
+
+
+@pytest.mark.parametrize("function", ["digits", "late", "lambda: tenure.get(tenure.remote(late).remote())"])
+@pytest.mark.parametrize(
+    ("remedy", "expected"),
+    [("tenure.send('mpmath.mp.dps')", 50), ("tenure.setup(be_precise)", 50), ("tenure.local('mpmath')", 15)],
+    ids=["send", "setup", "local"],
+)
+def test_a_value_that_the_script_assigns_in_a_library_raises_until_it_is_declared(
+    seen, function, remedy, expected
+):
+    program = f"""
+        mpmath.mp.dps = 50
+        refused = refusal({function})
+        {remedy}
+        [refused, run(int), run({function})]
+        """
+    assert seen(program, DIGITS) == [["mpmath.mp.dps"], 0, expected]
+
+
+def test_a_sent_value_is_as_it_was_at_each_call_and_at_each_import(seen):
+    table = "import mpmath\nDIGITS = mpmath.mp.dps\ndef digits(): return [DIGITS, mpmath.mp.dps]"
+    program = """
+        import early
+        mpmath.mp.dps = 30
+        import later
+        tenure.send("mpmath.mp.dps")
+        found = []
+        for mpmath.mp.dps in (40, 50):
+            found.append(run(lambda: early.digits() + later.digits()))
+        found
+        """
+    assert seen(program, DIGITS, early=table, later=table) == [[15, 40, 30, 40], [15, 50, 30, 50]]
+
+
+def test_a_function_that_the_script_replaces_in_a_library_raises_until_it_is_sent(seen):
+    program = """
+        mpmath.sqrt = lambda number: -1
+        def root(): return int(mpmath.sqrt(4))
+        refused = refusal(root)
+        tenure.send("mpmath.sqrt")
+        [refused, run(root)]
+        """
+    assert seen(program, DIGITS) == [["mpmath.sqrt"], -1]
