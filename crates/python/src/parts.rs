@@ -2,12 +2,21 @@
 
 #![allow(unsafe_code)]
 
+mod scan;
+
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
+use parking_lot::Mutex;
 use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
+
+use self::scan::Scan;
+
+/// An empty scan, if this interpreter allows one.
+static EMPTY_SCAN: PyOnceLock<Option<Scan>> = PyOnceLock::new();
 
 /// The parts that some objects had: what the collector sees of each, and a dict's keys too.
 #[pyclass(module = "tenure._native")]
@@ -16,6 +25,14 @@ pub struct Parts {
     holders: Vec<Holder>,
     /// The first holder's parts, then the second's, and so on. They are kept so that no address is used again.
     parts: Vec<Py<PyAny>>,
+    /// Made at a check that has found no change.
+    shortcut: Mutex<Option<Shortcut>>,
+}
+
+struct Shortcut {
+    scan: Scan,
+    /// The holders that it does not cover, each with the position of its first part.
+    others: Vec<(usize, usize)>,
 }
 
 struct Holder {
@@ -26,15 +43,18 @@ struct Holder {
     is_dict: bool,
     traverse: Option<ffi::traverseproc>,
     part_count: usize,
+    /// `unset_slots` of it. The collector skips those, and so would miss a value's move from one slot to another.
+    unset_slots: usize,
 }
 
 #[pymethods]
 impl Parts {
     #[new]
-    fn new(objects: Bound<'_, PyTuple>) -> Self {
+    fn new(objects: Bound<'_, PyTuple>) -> PyResult<Self> {
+        EMPTY_SCAN.get_or_try_init(objects.py(), || Scan::new(objects.py()))?;
         let mut parts = Self::default();
         objects.iter().for_each(|object| parts.add(0, &object));
-        parts
+        Ok(parts)
     }
 
     fn add(&mut self, tag: usize, object: &Bound<'_, PyAny>) {
@@ -46,11 +66,30 @@ impl Parts {
         });
         holder.part_count = self.parts.len() - first;
         self.holders.push(holder);
+        *self.shortcut.get_mut() = None;
     }
 
     /// It runs no Python code, so no other thread runs meanwhile.
     fn have_changed(&self, py: Python<'_>) -> bool {
-        self.changed_holders(py).next().is_some()
+        let mut shortcut = self.shortcut.lock();
+        if let Some(Shortcut { scan, others }) = &*shortcut
+            && scan.is_unchanged(py)
+        {
+            return others.iter().any(|&(at, first)| self.holders[at].has_changed(py, &self.parts[first..]));
+        }
+        let have_changed = self.changed_holders(py).next().is_some();
+        *shortcut = if have_changed { None } else { self.new_shortcut(py) };
+        have_changed
+    }
+
+    /// How many holders the scan covered at the last check.
+    fn scanned_count(&self) -> usize {
+        self.shortcut.lock().as_ref().map_or(0, |it| self.holders.len() - it.others.len())
+    }
+
+    /// Each holder's tag, with the number of its parts.
+    fn sizes(&self) -> Vec<(usize, usize)> {
+        self.holders.iter().map(|holder| (holder.tag, holder.part_count)).collect()
     }
 
     fn changed_tags(&self, py: Python<'_>) -> Vec<usize> {
@@ -84,11 +123,19 @@ impl Parts {
     }
 
     fn changed_holders(&self, py: Python<'_>) -> impl Iterator<Item = &Holder> {
-        self.each().filter_map(move |(holder, parts)| {
-            let mut known = parts.iter();
-            let is_same = holder.visit(py, &mut |part| known.next().is_some_and(|it| it.as_ptr() == part));
-            (!is_same || known.len() > 0).then_some(holder)
-        })
+        self.each().filter(move |(holder, parts)| holder.has_changed(py, parts)).map(|(holder, _)| holder)
+    }
+
+    fn new_shortcut(&self, py: Python<'_>) -> Option<Shortcut> {
+        let (mut scan, mut others, mut first) = (EMPTY_SCAN.get(py)?.as_ref()?.emptied(), Vec::new(), 0);
+        for (at, holder) in self.holders.iter().enumerate() {
+            // SAFETY: `self` keeps the holder and its parts, and outlives the scan.
+            if !unsafe { scan.add(holder.object.bind(py)) } {
+                others.push((at, first));
+            }
+            first += holder.part_count;
+        }
+        Some(Shortcut { scan, others })
     }
 }
 
@@ -112,8 +159,17 @@ impl Holder {
                 traverse: std::mem::transmute::<*mut c_void, Option<ffi::traverseproc>>(slot)
                     .filter(|_| has_more),
                 part_count: 0,
+                unset_slots: unset_slots(object),
             }
         }
+    }
+
+    /// `parts` starts with those that it had.
+    fn has_changed(&self, py: Python<'_>, parts: &[Py<PyAny>]) -> bool {
+        let mut known = parts[..self.part_count].iter();
+        !self.visit(py, &mut |part| known.next().is_some_and(|it| it.as_ptr() == part))
+            || known.len() > 0
+            || (self.unset_slots != 0 && self.unset_slots != unset_slots(self.object.bind(py)))
     }
 
     /// False once `visit` returns that, or if the object has another class by now. `visit` must run no Python code.
@@ -142,4 +198,24 @@ impl Holder {
                 .is_none_or(|traverse| traverse(object, forward::<F>, ptr::from_mut(visit).cast()) == 0)
         }
     }
+}
+
+/// A hash of the offsets of an object's slots that have no value, or 0 if all have one.
+fn unset_slots(object: &Bound<'_, PyAny>) -> usize {
+    let (mut class, mut hash) = (object.get_type_ptr(), 0usize);
+    // SAFETY: a class's members end with one that has no name, and each lies inside its instances.
+    unsafe {
+        while !class.is_null() && ffi::PyType_GetFlags(class) & ffi::Py_TPFLAGS_HEAPTYPE != 0 {
+            let mut member = ffi::PyType_GetSlot(class, ffi::Py_tp_members).cast::<ffi::PyMemberDef>();
+            while let Some(slot) = member.as_ref().filter(|it| !it.name.is_null()) {
+                let value = object.as_ptr().wrapping_byte_offset(slot.offset).cast::<*mut ffi::PyObject>();
+                if slot.type_code == ffi::Py_T_OBJECT_EX && (*value).is_null() {
+                    hash = hash.wrapping_mul(0x9E37_79B9).wrapping_add(slot.offset.unsigned_abs());
+                }
+                member = member.add(1);
+            }
+            class = ffi::PyType_GetSlot(class, ffi::Py_tp_base).cast();
+        }
+    }
+    hash
 }

@@ -7,11 +7,12 @@ only make two equal values look different.
 - `layouts`, `definitions`, `libraries` and `contents`: what one object consists of.
 - `objects`: the graph of those objects, and the exact check that none of them has changed.
 - `reader`: a digest for each variable, from that graph.
+- `slow_checks`: the warning that names a variable which slows every call.
 - `comparison` and `descriptions`: which variables differ between two processes, and how.
 - `caches` and `results`: the caches of `functools`, which may differ in their keys but not in their results.
 """
 
-from tenure._state.digests.caches import clearings, repeat_clearings
+from tenure._state.digests.caches import clearings, repeat_clearings, watch_clearings
 from tenure._state.digests.comparison import Difference, ModuleDigest, Variable, describe, differences
 from tenure._state.digests.definitions import BOOKKEEPING
 from tenure._state.digests.reader import Reader, digest_of
@@ -29,4 +30,5 @@ __all__ = [
     "differences",
     "digest_of",
     "repeat_clearings",
+    "watch_clearings",
 ]

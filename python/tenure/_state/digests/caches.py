@@ -65,25 +65,25 @@ class _Clear:
     def __call__(self) -> None:
         if (cached := self._cached()) is not None:
             Cached.cache_clear(cached)
-            if not _is_in_a_worker:
+            if not is_in_a_worker:
                 clearings[_name_of(cached)] = clearings.get(_name_of(cached), 0) + 1
 
     def __reduce__(self) -> tuple[Any, ...]:
         return getattr, (self._cached(), "cache_clear")
 
 
-_is_in_a_worker = False
+is_in_a_worker = False
 
 
 def watch_clearings(cached: Any) -> None:
     """Only later clearings matter, since no worker has filled a cache before the first call."""
-    if not _is_in_a_worker and "cache_clear" not in vars(cached):
+    if not is_in_a_worker and "cache_clear" not in vars(cached):
         vars(cached)["cache_clear"] = _Clear(cached)
 
 
 def repeat_clearings(callers: dict[Name, int]) -> None:
-    global _is_in_a_worker
-    _is_in_a_worker = True
+    global is_in_a_worker
+    is_in_a_worker = True
     if new := {name: count for name, count in callers.items() if count > clearings.get(name, 0)}:
         clearings.update(new)
         # The collector does not list what the fork server has loaded.

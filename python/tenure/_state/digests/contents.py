@@ -220,7 +220,7 @@ class Contents:
             return ["weak reference", weakref.ref.__call__(obj)]
         layout = self.layout(kind)
         if not layout.has_a_library_reducer and (read := _NATIVE_BASES.get(layout.native_base)) is not None:
-            attributes = self._attributes(obj, layout, hold, content)
+            attributes = self._attributes(obj, layout, hold)
             return [kind, len(attributes), *attributes, *read(obj)]
         hold(namespace_of(obj))
         hold(obj)
@@ -232,7 +232,7 @@ class Contents:
         read = libraries.reader_for(kind)
         return [kind, len(attributes), *attributes, *(self._reduction(obj) if read is None else read(obj))]
 
-    def _attributes(self, obj: Any, layout: Layout, hold: Hold, content: Content) -> list[object]:
+    def _attributes(self, obj: Any, layout: Layout, hold: Hold) -> list[object]:
         own = namespace_of(obj)  # This makes the `__dict__`, which is a change, so it comes first.
         hold(obj)
         is_whole = not layout.skipped and id(obj) not in self.exemptions.attributes and type(own) is dict

@@ -4,6 +4,8 @@ Each object is read once, however many variables lead to it, and again only afte
 """
 
 import functools
+import sys
+import time
 import weakref
 from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple
@@ -17,6 +19,8 @@ from tenure._state.digests.libraries import Memory
 
 Node = int
 _Signature = tuple[int, frozenset[tuple[int, int]]]
+_HOLDER_NS = 5
+_HAS_SCAN = sys.version_info < (3, 13)
 
 
 class Digest(NamedTuple):
@@ -102,6 +106,18 @@ class Objects:
             return [node for node, obj, known in self._watched_volatile if _signature_of(read(obj)) != known]
         finally:
             self.contents.forget_values()
+
+    def costs_ns(self) -> dict[Node, int]:
+        """Roughly what each object adds to the time of `has_changed`."""
+        costs = dict.fromkeys(self._watched, 0)
+        for node, part_count in self._parts.sizes():
+            costs[node] += _HOLDER_NS + (0 if type(self.objects[node]) is dict and _HAS_SCAN else part_count)
+        for node, obj, _ in self._watched_volatile:
+            start_ns = time.thread_time_ns()
+            self.contents.of_node(obj, hold_nothing)
+            costs[node] += time.thread_time_ns() - start_ns
+        self.contents.forget_values()
+        return costs
 
     def read_changed(self) -> None:
         changed = {*self._parts.changed_tags(), *self._changed_volatile()}

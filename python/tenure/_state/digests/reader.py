@@ -1,12 +1,13 @@
 """Makes a digest for each variable and class attribute of some modules, and tells when one has changed."""
 
 import gc
+import time
 from collections.abc import Iterator, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
 from tenure._native import Parts
-from tenure._state.digests import definitions
+from tenure._state.digests import definitions, slow_checks
 from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
 from tenure._state.digests.contents import Contents
 from tenure._state.digests.descriptions import outline_of
@@ -28,7 +29,7 @@ class _Root(NamedTuple):
 class Reader:
     def __init__(self, watches: bool = True) -> None:
         """Without `watches`, it keeps nothing alive but caches, and always reports a change."""
-        self._watches = watches
+        self._watches, self._slow_checks = watches, 0
         self.clear()
 
     def clear(self) -> None:
@@ -44,8 +45,16 @@ class Reader:
         return self._objects is not None and self._objects.contents.has_met_results
 
     def has_changed(self) -> bool:
-        objects = self._objects
-        return objects is None or self._namespaces.have_changed() or objects.has_changed()
+        objects, start_ns = self._objects, time.perf_counter_ns()
+        if objects is None or self._namespaces.have_changed() or objects.has_changed():
+            return True
+        if time.perf_counter_ns() - start_ns < slow_checks.SLOW_NS:
+            self._slow_checks = 0
+        else:
+            self._slow_checks += 1
+            if self._slow_checks == slow_checks.IN_A_ROW:
+                slow_checks.warn_once(objects, self._nodes)
+        return False
 
     def holder_of(self, obj: object) -> Place | None:
         if self._objects is None or (node := self._objects.node_of(obj)) is None:

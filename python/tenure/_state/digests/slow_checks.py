@@ -1,0 +1,33 @@
+"""The one warning that a large variable makes the check at each call slow."""
+
+import warnings
+from collections.abc import Mapping
+
+from tenure._state.digests import caches
+from tenure._state.digests.comparison import Place
+from tenure._state.digests.objects import Node, Objects
+
+SLOW_NS = 50_000
+IN_A_ROW = 100
+"""A single check may be slow because the machine is busy, and a few calls lose nothing worth a warning."""
+
+_has_warned = False
+
+
+def warn_once(objects: Objects, variables: Mapping[Place, Node]) -> None:
+    """It says nothing if the time is spread over many variables, since no one line would help then."""
+    global _has_warned
+    if _has_warned or caches.is_in_a_worker or not variables:
+        return
+    costs = objects.costs_ns()
+    [findings] = objects.graph.survey([[*variables.values()]], [*costs])
+    totals = (sum(costs[node] for node, _ in owned) for *_, owned in findings)
+    cost_ns, place = max(zip(totals, variables, strict=True))
+    if cost_ns >= SLOW_NS // 2:
+        _has_warned, name = True, ".".join(place)
+        warnings.warn(
+            f"Each call takes about {cost_ns // 1000} microseconds to check that {name} has not changed. "
+            f'If it never changes, add tenure.constant("{name}"). If each process may have its own, '
+            f'add tenure.local("{name}").',
+            stacklevel=1,
+        )
