@@ -6,6 +6,8 @@ import sys
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 
+from tenure._connectors import oldest_versions
+
 
 class _JoblibWatcher:
     """A finder that leaves the finding to the others."""
@@ -43,4 +45,9 @@ def introduce() -> None:
 
 
 def _register() -> None:
-    importlib.import_module("tenure._joblib")
+    """A program need not use its old joblib with tenure, so only the choice of this backend raises."""
+    joblib = sys.modules["joblib"]
+    if oldest_versions.is_too_old(joblib):
+        joblib.register_parallel_backend("tenure", lambda **_: oldest_versions.require(joblib))
+    else:
+        importlib.import_module("tenure._connectors.joblib_backend")

@@ -13,9 +13,9 @@ from typing import Any
 import joblib
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
-from tenure import _pool
-from tenure._executor import Executor
-from tenure._exit import CallFuture
+from tenure._connectors.executor import Executor
+from tenure._connectors.lost_calls import CallFuture
+from tenure._connectors.pool import Apart, Call, Pool, count_cpus
 from tenure._native import ObjectRef
 from tenure._options import Options
 from tenure._results import cancel, get, put
@@ -65,22 +65,22 @@ def _load_and_call(load: Callable[[], Any]) -> object:
 class _Batches(Executor):
     """One call of a `Parallel`. Its pool may serve the next too."""
 
-    def __init__(self, max_workers: int | None, pool: _pool.Pool, **options: Any) -> None:
+    def __init__(self, max_workers: int | None, pool: Pool, **options: Any) -> None:
         super().__init__(max_workers, **{"name": "joblib", **options})
         self._pool = pool
         self._is_aborted = False
         self.shared: _Shared = {}
 
-    def _pack(self, call: functools.partial[Any]) -> _pool.Call:
+    def _pack(self, call: functools.partial[Any]) -> Call:
         batch: Any = call.func
         try:
             return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
         except _SharedInBatchError:
             batch = copy.copy(batch)
-            batch.items = [(_load_and_call, (_pool.Apart(item),), {}) for item in batch.items]
+            batch.items = [(_load_and_call, (Apart(item),), {}) for item in batch.items]
         return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
 
-    def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
+    def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:
         super()._start(future, call, name)
         if self._is_aborted:
             self._cancel_running()
@@ -125,7 +125,7 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         super().__init__(nesting_level=nesting_level)
         self._initializer = {name: options.pop(name) for name in options.keys() & _INITIALIZER_OPTIONS}
         self._options = options
-        self._pool: _pool.Pool | None = None
+        self._pool: Pool | None = None
         self._max_workers: int | None = None
         self._batches: _Batches | None = None
 
@@ -134,7 +134,7 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         if n_jobs == 0:
             raise ValueError("n_jobs == 0 in Parallel has no meaning")
         # With 1, joblib would run the calls in this process.
-        return n_jobs if n_jobs > 0 else max(_pool.count_cpus() + 1 + n_jobs, 2)
+        return n_jobs if n_jobs > 0 else max(count_cpus() + 1 + n_jobs, 2)
 
     def configure(self, n_jobs: int | None = -1, parallel: Any = None, **options: Any) -> int:
         """The options are those of `Parallel`. The rest concern joblib's own processes."""
@@ -143,7 +143,7 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         # joblib gives one backend to every `Parallel` under a configuration, and they may run at once.
         own = parallel._backend = copy.copy(self)
         own.parallel, own._batches = parallel, None
-        own._pool = _pool.Pool(**self._initializer | given)
+        own._pool = Pool("spawn", **self._initializer | given)
         own._options = self._options | {name: options[name] for name in options.keys() & _TASK_OPTIONS}
         own._max_workers = None if n_jobs in (None, -1) else effective
         return effective

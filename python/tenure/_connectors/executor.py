@@ -21,12 +21,14 @@ from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tenure import _exit, _futures, _only_worker, _pool, _session, _task_errors
-from tenure._exit import CallFuture
+from tenure import _futures, _session, _task_errors
+from tenure._connectors import lost_calls, only_worker, pool_worker, worker_exit
+from tenure._connectors.lost_calls import CallFuture
+from tenure._connectors.pool import Call, Pool, as_raised, await_workers, count_cpus
+from tenure._connectors.script.parcels import State
 from tenure._native import ObjectRef
 from tenure._options import TaskOptions
 from tenure._remote import remote
-from tenure._script_copy import State
 from tenure._writable import Writable
 from tenure.exceptions import (
     ObjectStoreFullError,
@@ -81,17 +83,17 @@ class Executor(concurrent.futures.Executor):
         # Each result is read once, so there is no second reader to disagree with.
         # Code that was written for the standard library does not expect to run twice when nothing has failed.
         self._task = remote(backup=False)(_run).options(**options).options(verify=False)
-        self._only_worker = _only_worker.Record() if max_workers == 1 else None
+        self._only_worker = only_worker.Record() if max_workers == 1 else None
         if max_workers == 1:  # A backup attempt would run in another worker.
             self._task = self._task.options(backup=False)
         self._name = options.get("name")
         self._client = _session.client()
-        self._max_workers = max_workers or 2 * max(_pool.count_cpus(), os.cpu_count() or 1)
-        self._pool = _pool.Pool(
-            initializer, initargs, is_stateful=True, inherits=True, has_one_worker=max_workers == 1
+        self._max_workers = max_workers or 2 * max(count_cpus(), os.cpu_count() or 1)
+        self._pool = Pool(
+            "fork of one" if max_workers == 1 else "fork", initializer, initargs, keeps_globals=True
         )
         self._lock = threading.Lock()
-        self._queued: deque[tuple[CallFuture[Any], _pool.Call, str, int]] = deque()
+        self._queued: deque[tuple[CallFuture[Any], Call, str, int]] = deque()
         self._running: dict[CallFuture[Any], ObjectRef[Any]] = {}
         # The calls that have ended, each with its outcome. `None` says that another is queued.
         self._events: SimpleQueue[tuple[CallFuture[Any], Future[Any]] | None] = SimpleQueue()
@@ -164,7 +166,7 @@ class Executor(concurrent.futures.Executor):
         if not self._client.is_open:
             raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
-    def _pack(self, call: functools.partial[Any]) -> _pool.Call:
+    def _pack(self, call: functools.partial[Any]) -> Call:
         return self._pool.pack(call)
 
     def _unsettled(self) -> list[CallFuture[Any]]:
@@ -203,7 +205,7 @@ class Executor(concurrent.futures.Executor):
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
         if self._pool.group is not None:
-            _pool.await_workers(self._client, self._pool.group[0], nodes)
+            await_workers(self._client, self._pool.group[0], nodes)
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
@@ -225,7 +227,7 @@ class Executor(concurrent.futures.Executor):
 
     def _note_lost(self, future: CallFuture[Any], reason: BaseException) -> None:
         if _session.current is self._client:  # Otherwise the program has cancelled its calls.
-            _exit.note_lost(future, reason)
+            lost_calls.note_lost(future, reason)
 
     # The rest runs on the executor's own thread.
 
@@ -258,7 +260,7 @@ class Executor(concurrent.futures.Executor):
             if not self._awaits_room:
                 self._queued.popleft()
 
-    def _start(self, future: CallFuture[Any], call: _pool.Call, name: str) -> None:
+    def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:
         if self._broken is not None:
             raise BrokenProcessPool(self._broken)
         self._check_session()
@@ -287,10 +289,10 @@ class Executor(concurrent.futures.Executor):
 
     def _on_error(self, error: BaseException) -> BaseException:
         """Returns what the call's future is to raise."""
-        is_refused = isinstance(error, _only_worker.WorkerLostError)
+        is_refused = isinstance(error, only_worker.WorkerLostError)
         has_crashed = isinstance(error, _ENDS_OF_A_WORKER) and not isinstance(error, TaskError)
         if self._only_worker is not None and self._only_worker.calls_ended and (is_refused or has_crashed):
-            self._broken = _only_worker.LOST
+            self._broken = only_worker.LOST
             # If it is still there, its threads may wait for a call that can no longer reach them.
             self._unfinished_on.clear()
             return BrokenProcessPool(self._broken) if is_refused else error
@@ -306,11 +308,11 @@ class Executor(concurrent.futures.Executor):
             self._only_worker.note(*report)
 
     def _as_raised(self, error: BaseException) -> BaseException:
-        if isinstance(error, _pool.InitializerError):
+        if isinstance(error, pool_worker.InitializerError):
             logging.getLogger("concurrent.futures").critical("Exception in initializer: %s", error)
             self._broken = f"An initializer failed, so this executor cannot be used. {error}"
             return BrokenProcessPool(self._broken)
-        return _pool.as_raised(error)
+        return as_raised(error)
 
 
 _executors: dict[weakref.ref[Executor], None] = {}
@@ -319,16 +321,15 @@ _is_exit_interrupted = False
 
 
 def _run(
-    start: _pool.Start,
+    start: pool_worker.Start,
     state: State | None,
     load: Callable[[], Callable[[], object]],
-    turn: _only_worker.Turn | None,
+    turn: only_worker.Turn | None,
 ) -> tuple[Writable, _Report]:
-    with _only_worker.taking(turn) as worker:
+    with only_worker.taking(turn) as worker:
         try:
-            _pool.prepare(start, state)
-            with _pool.carrying_exits():
-                return _pool.pack_result(load()()), _Report(worker, _own_node())
+            with pool_worker.running(start, state, load) as call:
+                return pool_worker.pack_result(call()), _Report(worker, _own_node())
         except Exception as error:
             _attach(_Report(worker, _own_node()), error)
             raise
@@ -359,11 +360,11 @@ def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
 def node_if_unfinished() -> int | None:
     """This worker's node, if its exit will have anything to wait for."""
     has_calls = any(it._has_work() or it._unfinished_on for it in _all_executors())
-    return _own_node() if has_calls or _pool.has_threads_or_finalizers() else None
+    return _own_node() if has_calls or worker_exit.has_threads_or_finalizers() else None
 
 
 def _own_node() -> int | None:
-    return int(_session.client().node_id, 16) if _pool.has_this_worker() else None
+    return int(_session.client().node_id, 16) if pool_worker.has_this_worker() else None
 
 
 # The end of the process
@@ -377,7 +378,7 @@ def _all_executors() -> list[Executor]:
 def _finish(wait: Callable[[Executor], object]) -> None:
     """Each executor is waited for once, since a callback or a daemon thread may submit for ever."""
     global _is_exit_interrupted
-    _exit.has_begun = True
+    lost_calls.has_begun = True
     try:
         for executor in [] if _is_exit_interrupted else _all_executors():
             wait(executor)
@@ -394,7 +395,7 @@ def _on_end_of_main_thread() -> None:
     """Other threads may still submit. The handler that is registered last is the first to run after them."""
     atexit.register(_finish, Executor.shutdown)
     _finish(Executor._wait_for_calls_so_far)  # A child of `multiprocessing` runs no exit handlers.
-    if not _pool.has_threads():
+    if not worker_exit.has_threads():
         _finish(Executor.shutdown)
 
 
@@ -404,10 +405,10 @@ def finish_calls() -> None:
         _finish(Executor.shutdown)
         _finish(Executor._wait_for_threads)
     finally:
-        _exit.report()
+        lost_calls.report()
 
 
 with contextlib.suppress(RuntimeError):  # The main thread has ended already.
     threading._register_atexit(_on_end_of_main_thread)  # type: ignore[attr-defined]
 os.register_at_fork(after_in_child=_executors.clear)
-os.register_at_fork(after_in_child=_exit.forget)
+os.register_at_fork(after_in_child=lost_calls.forget)

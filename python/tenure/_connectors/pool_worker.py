@@ -1,0 +1,186 @@
+"""What a worker does for a pool's call: it takes the caller's state, checks it, and runs the initializer.
+
+**The check comes before the initializer**, whose changes are the worker's own, as those of the calls are.
+"""
+
+import contextlib
+import functools
+import os
+from collections.abc import Callable, Iterator
+from types import FunctionType
+from typing import Any, NamedTuple, TypeVar
+
+from tenure import _classes, _globals, _session, _state, _wrappers
+from tenure._code import pins
+from tenure._connectors.script import caller, worker
+from tenure._connectors.script.parcels import State
+from tenure._state.surroundings import Kind, Surroundings
+from tenure._writable import GuardingPickler, Writable, WritablePickler
+
+_T = TypeVar("_T")
+
+
+class Start(NamedTuple):
+    """What a worker does before a pool's first call there. Each call carries it, or a handle to it."""
+
+    pool: int
+    kind: Kind
+    has_own_workers: bool
+    load: Any
+    """A `Deferred` of an `Inheritance`."""
+
+
+class Inheritance(NamedTuple):
+    """The caller's state at the pool's first call. Loading it imports nothing of the program's."""
+
+    snapshot: _state.Snapshot
+    surroundings: Surroundings
+    modules: list[str]
+    """Those that the first call uses. They are imported before the initializer can change what they read."""
+    subclasses: tuple[State | None, Any]
+    """The script's classes that only `__subclasses__()` may lead to: their state, and a `Deferred`."""
+    of_first_call: State | None
+    """The initializer sees those variables as a fork would have them, even in a worker that starts later."""
+    initializer: tuple[State, int] | None
+    """What it can reach of the script's state, and the number of its piece."""
+
+
+class InitializerError(Exception):
+    """Its cause is what the initializer raised."""
+
+
+class ExitError(Exception):
+    """Carries the code of a call's `SystemExit`, and that itself as `request` if it can be pickled."""
+
+
+_start: Start | None = None
+_inheritance: Inheritance | None = None
+_ready_for: int | None = None
+"""The pool whose check and initializer this worker has passed."""
+_kept: list[object] = []
+"""The script's subclasses and the initializer's piece, which last only while they are referred to."""
+
+
+@contextlib.contextmanager
+def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterator[_T]:
+    """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs."""
+    try:
+        _prepare(start)
+        if state is not None:
+            worker.current.update(state)
+            _globals.of_the_running_task = worker.current.main_globals
+        loaded = [load()]
+        _state.check()
+        yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
+        _state.confirm()
+    except SystemExit as request:  # It would end the worker, and the call would be tried again.
+        vars(error := ExitError(request.code))["request"] = request
+        raise error from request
+
+
+def _prepare(start: Start) -> None:
+    global _start, _inheritance, _ready_for
+    if _start is None or _start.pool != start.pool or _inheritance is None:
+        _start, _inheritance, _ready_for = start._replace(load=None), start.load(), None
+        _become_a_child_process()
+        pins.follow_driver(_session.client())
+    if start.kind == "fork of one":
+        _state.refusal.report_here()
+        worker.current.is_only_worker = True
+    if _ready_for is None:
+        try:
+            _begin(_inheritance)
+        except BaseException:
+            _inheritance = None  # Its parts can be loaded only once.
+            raise
+        _ready_for = start.pool
+    _state.enter(_inheritance.snapshot)
+
+
+def _begin(inheritance: Inheritance) -> None:
+    inheritance.surroundings.before_imports()
+    _state.enter(inheritance.snapshot)
+    _state.proof.worker.import_all(inheritance.modules)
+    initializer = None if inheritance.initializer is None else _load_initializer(*inheritance.initializer)
+    of_subclasses, load_subclasses = inheritance.subclasses
+    if of_subclasses is not None:
+        worker.current.update(of_subclasses)
+    _kept[:] = [initializer, load_subclasses()]
+    if inheritance.of_first_call is not None:
+        with contextlib.suppress(Exception):  # If that call's state cannot be loaded, it alone fails.
+            worker.current.update(inheritance.of_first_call)
+    _state.finish_loading_function()
+    inheritance.surroundings.after_imports()
+    _state.check()
+    if initializer is not None:
+        _globals.of_the_running_task = worker.current.main_globals
+        with _as_initializer():
+            initializer.value()
+
+
+def _load_initializer(state: State, number: int) -> worker.Piece:
+    with _as_initializer():
+        return worker.current.load_initializer(state, number)
+
+
+@contextlib.contextmanager
+def _as_initializer() -> Iterator[None]:
+    try:
+        yield
+    except (Exception, SystemExit) as error:
+        raise InitializerError from error
+
+
+@functools.cache
+def _become_a_child_process() -> None:
+    """Programs name files and seed generators after a worker's name or number, so no two may be equal."""
+    import multiprocessing.process  # Other workers, and the fork server, have no need of it.
+
+    number, process = int.from_bytes(os.urandom(8)) >> 1, multiprocessing.current_process()
+    process.name, process._identity = f"TenureProcess-{number}", (number,)
+    never_ready, _ = os.pipe()  # A worker does not outlive its parent.
+    internals = vars(multiprocessing.process)
+    internals["_parent_process"] = internals["_ParentProcess"]("MainProcess", os.getppid(), never_ready)
+
+
+def has_this_worker() -> bool:
+    """Whether this worker serves one pool, and ends with it."""
+    return _start is not None and _start.has_own_workers
+
+
+def is_only_worker() -> bool:
+    return _start is not None and _start.kind == "fork of one"
+
+
+def pack_result(value: object) -> Writable:
+    """loky returns copies of functions, and the standard pool returns their names."""
+    assert _start is not None
+    return Writable(value, _BatchPickler if _start.kind == "spawn" else _ReturnPickler)
+
+
+class _ResultPickler(WritablePickler):
+    """Sends the script's classes back without their attributes. An initializer may have put a lock there."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = super().reducer_override(obj)
+        return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced
+
+
+class _BatchPickler(_ResultPickler, GuardingPickler):
+    """loky returns a mapped file as such, so its caller may expect to write to that."""
+
+
+class _ReturnPickler(_ResultPickler):
+    """Sends the script's named functions back as references, which only the pool's own process can load."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        is_named = isinstance(obj, FunctionType | _wrappers.Cached) and "<" not in getattr(
+            obj, "__qualname__", "<"
+        )
+        if is_named and (key := self._keys.get(id(obj))) is not None:
+            return caller.find_function, (key,)
+        return super().reducer_override(obj)
+
+    @functools.cached_property
+    def _keys(self) -> dict[int, int]:
+        return worker.current.keys_by_id()

@@ -1,0 +1,254 @@
+"""What one pool has sent of the script's state, and what its next call must bring."""
+
+import enum
+import functools
+import itertools
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any
+from weakref import WeakValueDictionary
+
+from tenure import _classes, _pickling, _process, _state, _wrappers
+from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
+from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
+from tenure._connectors.script.variables import ATOMS, may_read, variables_of
+from tenure._results import put
+from tenure._writable import SMALL_BYTES
+
+_OF_ENUMS = (enum.EnumType, enum.Enum)
+
+
+class Piece:
+    def __init__(self, script: "Script", number: int, value: object, name: str | None = None) -> None:
+        self.number, self.value, self.name = number, value, name
+        self.of_modules: dict[int, tuple[_state.modules.Place, int | None]] = {}
+        """By `id`, where modules have some of its objects, and their digests when it was made."""
+        self.mentions: dict[int, object] = {}
+        """The holders that it refers to."""
+        self.needs: dict[int, Piece] = {}
+        self.objects: list[object] = []
+        """Those that later pieces may refer to."""
+        self.positions: dict[int, int] = {}
+        self.origins: set[int] = set()
+        self.bases_left_out: list[object] = []
+        """The arrays of the slices that it has as copies."""
+        self.slices: list[int] = []
+        """The positions of those slices."""
+        self.is_stale = False
+        sent = _process.to_send(value)
+        self.is_constant = type(value) in ATOMS or (
+            isinstance(sent, (*CONSTANTS, Recipe, _process.Own)) and not _is_bound(value)
+        )
+        # The list is filled while the value is pickled, and is pickled after it.
+        pickler = functools.partial(PiecePickler, script, self)
+        data, buffers, handles = _pickling.dump_value((sent, self.objects), pickler)
+        self.fingerprint = None if self.is_constant else fingerprint(value, self.of_modules)
+        pickled: object = data, [bytes(buffer) for buffer in buffers]
+        if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
+            pickled = put(pickled)
+        origins = frozenset(self.origins or [number])
+        self.parcel = Parcel(pickled, handles, list(self.needs), origins, tuple(self.slices))
+
+
+functions: WeakValueDictionary[int, object] = WeakValueDictionary()
+"""Those that are holders of any pool in this process, by `id`."""
+
+
+def find_function(key: int) -> object:
+    return functions[key]
+
+
+class Script:
+    """What one pool has sent. Only one thread may use it at a time."""
+
+    def __init__(self) -> None:
+        self._numbers = itertools.count()
+        self._holders: dict[int, tuple[object, Piece]] = {}
+        self._variables: dict[tuple[int, str], tuple[Piece, int]] = {}
+        self._owners: WeakValueDictionary[int, Piece] = WeakValueDictionary()
+        self._sliced: dict[tuple[int, str], list[object]] = {}
+        """The arrays of which a variable's slices were sent as copies."""
+        self._initializer: list[Piece] = []
+        self._checked: set[int] = set()
+        """The pieces that have been compared with their values for this call."""
+        self._inherited: _state.Snapshot | None = None
+        self._snapshot: _state.Snapshot | None = None
+        """The modules as they are for this call. It is taken only if a piece needs it."""
+
+    def note_inherited(self, snapshot: _state.Snapshot) -> None:
+        self._inherited = snapshot
+
+    def describe(self, mentions: Mentions) -> State:
+        """The state now of what a call mentions, and of all that it leads to."""
+        self._checked, self._snapshot, first = set(), None, next(self._numbers)
+        walk = self._walk(mentions)
+        # A slice that came before its array is pickled again, as a view.
+        if parted := [it for it in walk.pieces if any(map(self.owner_of, it.bases_left_out))]:
+            for piece in parted:
+                piece.is_stale = True
+                if piece.number > first:  # No worker has had it, so it is the origin of nothing.
+                    piece.parcel = piece.parcel._replace(origins=frozenset(piece.origins))
+            self._checked = set()
+            walk = self._walk(mentions)
+        state = walk.state()
+        absent = self._variables.keys() - {it[:2] for it in state.variables}
+        deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
+        return state._replace(deleted=tuple(sorted(deleted)))
+
+    def _is_deleted(self, key: int, name: str, functions: list[FunctionType]) -> bool:
+        """A global only if the call's code may read it. A function that a worker has kept may need it."""
+        holder = self._holders[key][0]
+        if not isinstance(holder, dict):
+            return isinstance(holder, type) and name not in vars(holder)
+        return name not in holder and any(may_read(it.__code__, name) for it in functions)
+
+    def _walk(self, mentions: Mentions) -> "_Walk":
+        walk = _Walk(self)
+        walk.functions += mentions.functions
+        for holder in mentions.holders.values():
+            walk.visit_holder(holder)
+        for namespace, name in mentions.globals_:
+            walk.visit_variable(namespace, name, namespace[name])
+        # A worker may have written to its copy of a slice, and the call would miss that in the array.
+        for (key, name), bases in list(self._sliced.items()):
+            if any(self.owner_of(it) in walk.pieces for it in bases):
+                walk.visit_variable(self._holders[key][0], name, self._variables[key, name][0].value)
+        return walk
+
+    def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
+        """Also returns its piece. As after a fork, an argument that is a global too is one object."""
+        self._checked, self._snapshot = set(), None
+        self._initializer = [self.new_piece(value) for value in (*call.args, call)]
+        walk = _Walk(self)
+        walk.visit_piece(self._initializer[-1])
+        return walk.state(), self._initializer[-1].number
+
+    def is_kept(self, function: FunctionType) -> bool:
+        """Otherwise it is a lambda or a closure, which a program may make anew for every call."""
+        holders = function, *(function.__closure__ or ())
+        if _wrappers.is_wrapper(function) or any(id(holder) in self._holders for holder in holders):
+            return True
+        first, *rest = function.__qualname__.split(".")
+        found = function.__globals__.get(first)
+        return functools.reduce(lambda it, name: getattr(it, name, None), rest, found) is function
+
+    def recipe_for(self, holder: object) -> Piece:
+        if id(holder) not in self._holders:
+            self._holders[id(holder)] = holder, Piece(self, next(self._numbers), Recipe(holder))
+            if isinstance(holder, FunctionType | _wrappers.Cached):
+                functions[id(holder)] = holder
+        return self._holders[id(holder)][1]
+
+    def piece_for(self, holder: object, name: str, value: object) -> tuple[Piece, int]:
+        piece, assignments = self._variables.get((id(holder), name), (None, 0))
+        if piece is not None and _is_local(holder, name):
+            return piece, assignments
+        if piece is None or piece.value is not value:
+            piece, assignments = self.new_piece(value, name), assignments + 1
+            self._sliced.pop((id(holder), name), None)
+        elif not self.is_current(piece):
+            piece = self.new_piece(value, name)
+        self._variables[id(holder), name] = piece, assignments
+        if piece.bases_left_out:
+            self._sliced[id(holder), name] = piece.bases_left_out
+        return piece, assignments
+
+    def owner_of(self, value: object) -> Piece | None:
+        return self._owners.get(id(value))
+
+    def in_a_module(self, obj: object, piece: Piece) -> ModulesObject | None:
+        """If a job's module has that part of the piece, notes so in the piece."""
+        snapshot = self._modules_now()
+        if (place := _state.references.place_of(obj, piece.name if obj is piece.value else None)) is None:
+            return None
+        assert self._inherited is not None
+        digest = digest_at(snapshot, *place)
+        piece.of_modules[id(obj)] = place, digest
+        return ModulesObject(*place, None if digest == digest_at(self._inherited, *place) else digest)
+
+    def _modules_now(self) -> _state.Snapshot:
+        self._snapshot = self._snapshot or _state.current()
+        return self._snapshot
+
+    def is_current(self, piece: Piece) -> bool:
+        if not piece.is_stale and not piece.is_constant and piece.number not in self._checked:
+            is_same = fingerprint(piece.value, piece.of_modules) == piece.fingerprint and all(
+                digest_at(self._modules_now(), *place) == digest
+                for place, digest in piece.of_modules.values()
+            )
+            piece.is_stale = not (is_same and all(map(self.is_current, piece.needs.values())))
+            self._checked.add(piece.number)
+        return not piece.is_stale
+
+    def new_piece(self, value: object, name: str | None = None) -> Piece:
+        piece = Piece(self, next(self._numbers), value, name)
+        self._checked.add(piece.number)
+        if not piece.is_constant:
+            self._owners.update(dict.fromkeys(piece.positions, piece))
+        return piece
+
+
+class _Walk:
+    """Lists variables depth first, so that a class is whole before an instance of it is loaded."""
+
+    def __init__(self, script: Script) -> None:
+        self._script = script
+        self.pieces: list[Piece] = []
+        self.functions: list[FunctionType] = []
+        self._state = State({}, {}, [], [], {})
+        self._seen: set[tuple[int, str]] = set()
+        self._constants: list[tuple[int, str, int, int]] = []
+        self._members: list[tuple[int, str, int, int]] = []
+        """Of enums whose members cannot be looked up or hashed without them."""
+
+    def state(self) -> State:
+        # Code comes before all data, because data and code may refer to each other.
+        return self._state._replace(variables=self._constants + self._members + self._state.variables)
+
+    def visit_holder(self, holder: object) -> None:
+        if id(holder) not in self._state.holders:
+            recipe = self._script.recipe_for(holder)
+            self._state.holders[id(holder)] = recipe.number
+            self.visit_piece(recipe)
+            if isinstance(holder, FunctionType):
+                self.functions.append(holder)
+            if isinstance(holder, type) and not isinstance(holder, enum.EnumType):
+                self._state.classes.append(id(holder))
+            if isinstance(holder, type):
+                self._state.orders[id(holder)] = [it for it in list(vars(holder)) if it[:2] != "__"]
+            for variable in list(variables_of(holder)):
+                self.visit_variable(*variable)
+
+    def visit_variable(self, holder: object, name: str, value: object) -> None:
+        if (id(holder), name) not in self._seen:
+            self._seen.add((id(holder), name))
+            self.visit_holder(holder)
+            piece, assignments = self._script.piece_for(holder, name, value)
+            self.visit_piece(piece)
+            # An enum is made with its members, whose values are data.
+            is_code = piece.is_constant and not any(isinstance(it, _OF_ENUMS) for it in (holder, value))
+            variable = id(holder), name, piece.number, assignments
+            is_early = isinstance(holder, enum.Enum) and _classes.is_made_of_attributes(type(holder))
+            (self._constants if is_code else self._members if is_early else self._state.variables).append(
+                variable
+            )
+
+    def visit_piece(self, piece: Piece) -> None:
+        if piece.number not in self._state.pieces:
+            self._state.pieces[piece.number] = piece.parcel
+            self.pieces.append(piece)
+            for needed in piece.needs.values():
+                self.visit_piece(needed)
+            for holder in piece.mentions.values():
+                self.visit_holder(holder)
+
+
+def _is_bound(value: object) -> bool:
+    """As `rows.append` is. Its pickle has that object."""
+    return isinstance(value, BuiltinFunctionType) and not isinstance(value.__self__, ModuleType | type | None)
+
+
+def _is_local(holder: object, name: str) -> bool:
+    """Such a variable is sent once, and is each worker's own from then on."""
+    if not any(it.partition(".")[0] == "__main__" for it in _state.declarations.in_force.local):
+        return False
+    return (dotted := name_of(holder, name)) is not None and _state.declarations.is_local(dotted)

@@ -1,0 +1,90 @@
+"""The form in which the script's state travels, and the fingerprints that tell either side of a change."""
+
+import functools
+import zlib
+from collections.abc import Container
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from tenure import _native, _pickling, _state, _summaries, _wrappers
+from tenure._native import ObjectRef
+
+
+class Parcel(NamedTuple):
+    """What a worker needs to load a piece."""
+
+    pickled: Any
+    """The pickle and its buffers, or a handle to them."""
+    handles: list[ObjectRef[Any]]
+    needs: list[int]
+    """The pieces that it refers to."""
+    origins: frozenset[int]
+    """The first pieces to have had its objects: itself, or those that the caller's changes made stale."""
+    slices: tuple[int, ...] = ()
+    """The positions of the objects that are copies of slices, since their arrays were not sent."""
+
+
+class State(NamedTuple):
+    """What a call can reach. Holders are named by their `id` in the caller, and pieces by number."""
+
+    pieces: dict[int, Parcel]
+    holders: dict[int, int]
+    """The piece that makes each."""
+    classes: list[int]
+    """The holders to make first, while no base has an `__init_subclass__` to run a second time."""
+    variables: list[tuple[int, str, int, int]]
+    """Holder, name, piece, and how often the caller has assigned to it. In the order to set them in."""
+    orders: dict[int, list[str]]
+    """The order that each class's attributes are to have once they are set."""
+    deleted: tuple[tuple[int, str], ...] = ()
+    """Those of its holders' variables that earlier calls had, and that the caller has no longer."""
+
+
+class ModulesObject(NamedTuple):
+    """Stands for an object that a job's module has too, as after `from market import RATES`.
+
+    A worker uses its own module's, or what the script and the module do to it would be lost on each other.
+    """
+
+    module: str
+    path: str
+    digest: int | None
+    """What the worker's must have. `None` if the caller's is as the pool inherited it, which is checked."""
+
+
+def name_of(holder: Any, name: str) -> str | None:
+    """As `tenure.local` would be given it. A closure's variable has none."""
+    if isinstance(holder, dict):
+        return f"{holder.get('__name__')}.{name}"
+    is_named = isinstance(holder, type | FunctionType) and "<" not in holder.__qualname__
+    return f"{holder.__module__}.{holder.__qualname__}.{name}" if is_named else None
+
+
+def digest_at(snapshot: _state.Snapshot, module: str, path: str) -> int | None:
+    """`None` if the variable is absent or local."""
+    digests = snapshot.facts.digests.get(module)
+    variable = None if digests is None else digests.variables.get(path)
+    return None if variable is None else variable.digest
+
+
+class _FingerprintPickler(_pickling.ValuePickler):
+    keeps_views = True
+
+    def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
+        if left_out:  # It is called for every object, which is slow.
+            self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None
+        super().__init__(*args, **kwargs)
+
+    def reducer_override(self, obj: Any) -> Any:
+        if isinstance(obj, type | FunctionType | _wrappers.Cached):
+            return id, (id(obj),)
+        reduced = _wrappers.reduce(obj) or super().reducer_override(obj)
+        if reduced is NotImplemented and str(type(obj).__module__).startswith("pandas"):
+            return _summaries.reduce_without_caches(obj)
+        return reduced
+
+
+def fingerprint(value: object, left_out: Container[int] = ()) -> object:
+    """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
+    data, buffers, handles = _pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
+    return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]

@@ -1,0 +1,305 @@
+"""A pool's worker's copy of the script's state.
+
+**A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
+neither value is right, so the worker refuses the call. A fresh one then runs it with the caller's value,
+unless this is the pool's only worker. What the initializer can reach stays the worker's, as after a fork.
+"""
+
+import builtins
+import contextlib
+import enum
+import importlib
+import io
+import pickle
+import sys
+from collections.abc import Callable
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple, NoReturn, cast
+from weakref import WeakValueDictionary
+
+from tenure import _classes, _main_module, _native, _state
+from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
+from tenure._native import ObjectRef
+from tenure._results import get
+from tenure.exceptions import StateError
+
+_MISSING: Any = object()
+_REMEDY = "Pass it to the calls as an argument, or make a new pool after changing it."
+
+
+class Piece:
+    def __init__(self, parcel: Parcel, needs: "dict[int, Piece]") -> None:
+        unpickler = _Unpickler(parcel, needs)
+        self.value, self.objects = unpickler.load()
+        self.needs, self.origins, self._of_modules = (
+            list(needs.values()),
+            parcel.origins,
+            unpickler.of_modules,
+        )
+        self.as_loaded: object = None
+        self._slices = {position: fingerprint(self.objects[position]) for position in parcel.slices}
+
+    def fingerprint(self) -> object:
+        """Of its own objects only."""
+        with contextlib.suppress(Exception):  # It has been given a lock, say.
+            borrowed = {id(each) for piece in self.needs for each in piece.objects}
+            return fingerprint(self.value, borrowed | self._of_modules.keys()) if self.objects else None
+        return _MISSING
+
+    def is_changed(self) -> bool:
+        return self.as_loaded is not None and self.fingerprint() != self.as_loaded
+
+    def check_slices(self, newest: Parcel, name: str) -> None:
+        """The caller makes views of them once a call uses their arrays."""
+        are_views = len(newest.slices) < len(self._slices)
+        if are_views and any(fingerprint(self.objects[at]) != it for at, it in self._slices.items()):
+            raise RuntimeError(
+                f"A call has written to a slice in the script's {name!r}, which this worker got without its "
+                "array. A later call uses that array, which lacks the write. Make the slice in the call."
+            )
+
+    def has_any_change(self) -> bool:
+        return self.is_changed() or any(piece.has_any_change() for piece in self.needs)
+
+
+class _Variable(NamedTuple):
+    number: int
+    assignments: int
+    piece: Piece | None
+    value: object
+    """What it was last set to for the caller."""
+
+
+class Copy:
+    def __init__(self) -> None:
+        self.is_only_worker = False
+        self.main_globals: dict[str, Any] = {}
+        self._holders: dict[int, Any] = {}
+        self._filled: set[int] = set()
+        """The holders that have been given their variables."""
+        self._variables: dict[tuple[int, str], _Variable] = {}
+        self._pieces: WeakValueDictionary[int, Piece] = WeakValueDictionary()
+        self._of_initializer: set[tuple[int, str]] = set()
+        """The variables that it can reach. Had it set one to the value that it had, that would not show."""
+        self._state = State({}, {}, [], [], {})
+        self._new_pieces: list[Piece] = []
+
+    def update(self, state: State, wanted: int | None = None) -> Any:
+        """Brings in what a call can reach. Returns the wanted piece, which lasts while it is referred to."""
+        self._state = state
+        try:
+            for key in state.classes:
+                self.holder(key)
+            for key, name in state.deleted:
+                self._delete(key, name)
+            for variable in state.variables:
+                self._update_variable(*variable)
+            for key in state.holders.keys() - self._filled:
+                _classes.reorder(self.holder(key), state.orders.get(key, []))
+                self._filled.add(key)
+            return None if wanted is None else self._piece(wanted)
+        finally:
+            new_pieces, self._new_pieces, self._state = self._new_pieces, [], State({}, {}, [], [], {})
+            for piece in new_pieces:  # Only now are their classes whole.
+                piece.as_loaded = piece.fingerprint()
+
+    def load_initializer(self, state: State, number: int) -> Piece:
+        piece: Piece = self.update(state, number)
+        self._of_initializer = {variable[:2] for variable in state.variables}
+        return piece
+
+    def holder(self, key: int) -> Any:
+        if key not in self._holders:
+            self._holders[key] = self._piece(self._state.holders[key]).value
+        return self._holders[key]
+
+    def definitions(self) -> list[type | FunctionType]:
+        """The latest come first, since a notebook may have defined a name again."""
+        return [it for it in reversed(self._holders.copy().values()) if isinstance(it, type | FunctionType)]
+
+    def keys_by_id(self) -> dict[int, int]:
+        return {id(holder): key for key, holder in self._holders.items()}
+
+    def _delete(self, key: int, name: str) -> None:
+        """Unless this worker's calls or initializer have made it their own."""
+        last, holder = self._variables.get((key, name)), self._holders.get(key)
+        is_callers = last and last.piece and (key, name) not in self._of_initializer
+        if last and is_callers and _read(holder, name) is last.value:
+            del self._variables[key, name]
+            if isinstance(holder, dict):
+                del holder[name]
+            else:
+                type.__delattr__(cast(type, holder), name)
+
+    def _update_variable(self, key: int, name: str, number: int, assignments: int) -> None:
+        last = self._variables.get((key, name))
+        if last is not None and last.piece is not None and last.assignments == assignments:
+            last.piece.check_slices(self._state.pieces[number], name)
+        if last is not None and last.number == number:
+            return
+        holder = self.holder(key)
+        if last is None:
+            last = _Variable(
+                number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
+            )
+        if (key, name) in self._of_initializer:
+            self._variables[key, name] = last._replace(number=number, assignments=assignments)
+        elif not _is_workers(holder, name, last, assignments):
+            piece = self._piece(number, name_of(holder, name))
+            _write(holder, name, piece.value)
+            self._variables[key, name] = _Variable(number, assignments, piece, _read(holder, name))
+        elif last.piece is None or self._has_value_of(_read(holder, name), number):
+            # A call has made this variable before the caller first sent it, or both have loaded the same.
+            self._variables[key, name] = last._replace(number=number, assignments=assignments)
+        else:
+            self._refuse(name_of(holder, name))
+
+    def _has_value_of(self, value: object, number: int) -> bool:
+        parcel = self._state.pieces[number]
+        with contextlib.suppress(Exception):  # It has been given a lock, or needs a piece that is not here.
+            callers = Piece(parcel, {it: self._pieces[it] for it in parcel.needs}).value
+            return fingerprint(value) == fingerprint(callers)
+        return False
+
+    def _piece(self, number: int, variable: str | None = None) -> Piece:
+        if (piece := self._pieces.get(number)) is not None:
+            return piece
+        parcel = self._state.pieces[number]
+        older = [] if number in parcel.origins else [*self._pieces.values()]
+        if any(each.origins & parcel.origins and each.is_changed() for each in older):
+            self._refuse(variable)
+        needs = {needed: self._piece(needed, variable) for needed in parcel.needs}
+        piece = self._pieces[number] = Piece(parcel, needs)
+        self._new_pieces.append(piece)
+        return piece
+
+    def _refuse(self, variable: str | None) -> NoReturn:
+        what = variable or "a variable of the script"
+        text = f"Both this worker and the pool's caller have changed {what}, so neither has the right value. "
+        text += _REMEDY
+        if variable is not None:
+            text += f' If each process may have its own, as with a cache, add tenure.local("{variable}").'
+        if not self.is_only_worker:
+            _state.refusal.refuse(text, filter(None, [variable]))
+        raise _state_error(text, variable)
+
+
+def _is_workers(holder: object, name: str, last: _Variable, assignments: int) -> bool:
+    """Whether this worker has changed what the caller's new value would replace."""
+    if _read(holder, name) is not last.value:
+        return True
+    if last.piece is None:
+        return False
+    return last.piece.has_any_change() if assignments == last.assignments else last.piece.is_changed()
+
+
+def _state_error(text: str, variable: str | None) -> StateError:
+    error = StateError(text)
+    error.variables = [] if variable is None else [variable]
+    return error
+
+
+def _read(holder: Any, name: str) -> object:
+    if isinstance(holder, dict | type):
+        return (holder if isinstance(holder, dict) else vars(holder)).get(name, _MISSING)
+    with contextlib.suppress(AttributeError, ValueError):  # The latter is for an empty cell.
+        return getattr(holder, name)
+    return _MISSING
+
+
+def _write(holder: Any, name: str, value: object) -> None:
+    if isinstance(holder, enum.Enum):
+        _classes.set_member(holder, {name: value})
+    elif isinstance(holder, dict):
+        holder[name] = value
+    elif isinstance(holder, type):
+        _classes.assign(holder, name, value)
+    else:
+        setattr(holder, name, value)
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, parcel: Parcel, needs: dict[int, Piece]) -> None:
+        data, buffers = get(parcel.pickled) if isinstance(parcel.pickled, ObjectRef) else parcel.pickled
+        super().__init__(io.BytesIO(data), buffers=[bytearray(buffer) for buffer in buffers])
+        self._handles, self._needs = parcel.handles, needs
+        self.of_modules: dict[int, object] = {}
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self._handles.__getitem__ if found is _native.handle_at else found
+
+    def persistent_load(self, place: tuple[int, int] | ModulesObject | str) -> object:
+        if isinstance(place, str):  # See `home_of_nan`.
+            return importlib.import_module(place).nan
+        if isinstance(place, ModulesObject):
+            found = _find_in_module(*place)
+            return self.of_modules.setdefault(id(found), found)
+        return self._needs[place[0]].objects[place[1]]
+
+
+def _find_in_module(module: str, path: str, digest: int | None) -> object:
+    importlib.import_module(module)
+    if digest is not None and digest != digest_at(_state.current(), module, path):
+        raise _state_error(
+            f"The script has its own name for {module}.{path}, and the caller has changed that since the "
+            f"pool's first call. A pool's workers have the modules as they were then. {_REMEDY}",
+            f"{module}.{path}",
+        )
+    return _state.references.value_at(module, path)
+
+
+current = Copy()
+"""A worker serves one pool."""
+
+
+# What the pickles call
+
+
+def find_holder(key: int) -> Any:
+    return current.holder(key)
+
+
+def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) -> None:
+    obj.__setstate__(state[0])
+    vars(obj).update(state[1])
+
+
+class _Main(ModuleType):
+    def __getattr__(self, name: str) -> object:
+        """`pickle` looks up the class of an argument here, which no code need have mentioned."""
+        return _main_module.finder_of(current.definitions)(name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Picklers know a module only by its exact type."""
+        return __import__, ("__main__",)
+
+
+def make_namespace(attributes: dict[str, Any]) -> dict[str, Any]:
+    """The script's is that of `__main__`, so that `sys.modules[__name__]` leads to it."""
+    if attributes.get("__name__") != "__main__":
+        return attributes
+    main = _Main("__main__")
+    # With this process's own spec, a child that is spawned does not run the script.
+    vars(main).update(attributes, __spec__=sys.modules["__main__"].__spec__)
+    sys.modules["__main__"], current.main_globals = main, vars(main)
+    return vars(main)
+
+
+def make_cell() -> CellType:
+    return CellType()
+
+
+def make_class(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    return _classes.keep(make(*arguments))
+
+
+def make_function(
+    code: CodeType, namespace: dict[str, Any], cells: tuple[CellType, ...], names: dict[str, Any], _: object
+) -> FunctionType:
+    """The last argument has the submodules that it uses, which are imported by being loaded."""
+    namespace.setdefault("__builtins__", vars(builtins))
+    function = FunctionType(code, namespace, None, None, cells)
+    for name, value in names.items():
+        setattr(function, name, value)
+    return function
