@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 from cluster import program
 
-from support import PATIENCE_S
+from support import PATIENCE_S, remedies
 from support.trace import eventually
 
 MARK = "STARTED_BY_TEST"
@@ -66,11 +66,12 @@ class Program:
                 stderr=stderr,
                 start_new_session=True,
             )
+        remedies.outputs.append(lambda: self.output)
 
     @classmethod
     def script(cls, path: Path, source: str, **environment: str) -> "Program":
         """A user's driver script."""
-        path.write_text(textwrap.dedent(source))
+        path.write_text(remedies.applied(textwrap.dedent(source), path.parent))
         return cls([sys.executable, "-u", path], path, **environment)
 
     @property

@@ -10,6 +10,7 @@ import time
 
 from cluster import MIB, Machine, kill_all, program, wait_until
 
+from support import remedies
 from support.clusters import Cluster
 
 UNSHARE = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"])]
@@ -108,13 +109,14 @@ class Site:
     def start(self, script, folder="home/job", network=None):
         """Start a driver. With `network`, it gets a network of its own, which that shell command sets up."""
         name = f"driver{len(self.drivers)}"
-        file = self.write(f"{folder}/{name}.py", PRELUDE + textwrap.dedent(script))
+        file = self.write(f"{folder}/{name}.py", PRELUDE + remedies.applied(textwrap.dedent(script), self.root / folder))
         command = ["env", "-C", file.parent, f"PYTHONPATH={self.root}/driver/site-packages"]
         command += [f"TENURE_ADDRESS={self.cluster.address}", f"TENURE={program('tenure')}"]
         if network:
             command += [*UNSHARE, "--net", "sh", "-c", f'ip link set lo up && {network} && exec "$@"', "sh"]
         command += [sys.executable, file, self.root / name]
         self.drivers.append(Driver(name, command, self.root / name))
+        remedies.outputs.append(self.drivers[-1].output)
         return self.drivers[-1]
 
     def tenure(self, *args):

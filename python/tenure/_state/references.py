@@ -1,6 +1,8 @@
 """Pickles that refer to what a job's module has, so that the reader gets its own module's and not a copy."""
 
 import importlib
+import io
+import pickle
 import sys
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any
@@ -10,6 +12,8 @@ from cloudpickle import cloudpickle
 from tenure import _process, _wrappers
 from tenure._state import declarations, history, modules
 from tenure._state.modules import ABSENT, Place
+
+_MOST_SPARE_BYTES = 8 << 10
 
 _homes: dict[int, Place] | None = None
 """By an object's `id`, the variable through which a worker finds its own. It is made on first use."""
@@ -24,7 +28,7 @@ def reduce(obj: Any) -> Any:
     if cloudpickle._should_pickle_by_reference(obj) or _wrappers.is_wrapper(obj):
         return None
     if (place := place_of_decorated(obj)) is not None:
-        return _decorated, place
+        return _decorated, (*place, _spare_copy(obj))
     state, slots = cloudpickle._function_getstate(obj)
     # Its code may use a submodule through the package, without importing it.
     slots["__globals__"] = {}
@@ -55,8 +59,32 @@ def _function(code: CodeType, module: str, name: str, closure: Any) -> FunctionT
     return FunctionType(code, vars(importlib.import_module(module)), name, None, closure)
 
 
-def _decorated(module: str, path: str) -> object:
-    found = value_at(module, path)
+class _SmallFile(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > _MOST_SPARE_BYTES:
+            raise OverflowError
+        return super().write(data)
+
+
+def _spare_copy(function: FunctionType) -> bytes | None:
+    """For a worker that cannot import the module, as when that needs a package which only the driver has."""
+    from tenure import _pickling  # That module needs this one.
+
+    pickler = _pickling._PicklerWithoutGenerators(file := _SmallFile(), protocol=5)
+    pickler.refers_to_modules = False
+    try:
+        return None if _pickling.dump(pickler, function) else file.getvalue()
+    except Exception:
+        return None
+
+
+def _decorated(module: str, path: str, spare_copy: bytes | None) -> object:
+    try:
+        found = value_at(module, path)
+    except (Exception, SystemExit):
+        if spare_copy is None or module in sys.modules:
+            raise
+        return pickle.loads(spare_copy)
     return found._function.function if _is_remote(found) else found
 
 

@@ -1,0 +1,134 @@
+"""Runs a case twice if its program needs a declaration: once as it is written, and once with the remedy.
+
+A file's `REMEDIES` has a remedy for each such case, or for a test with all its cases:
+
+    REMEDIES = {
+        "test_bumps[curve]": send("market.CURVE"),
+        "test_annuities": local("rates._memo") + setup("config.load(PATH)", names="config.VALUES"),
+    }
+
+Under its own name, the case has the remedy and must pass. With `[undeclared]` added to its name, it has none,
+and must fail with a `StateError` that names the remedy's variables. So neither accepts a wrong value.
+
+Scripts get the remedy from `Site.start` and `Program.script`, and this process has its declarations too. A test
+that starts a script in another way passes it through `applied`.
+"""
+
+import ast
+import json
+import re
+import traceback
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+import tenure
+
+
+class Remedy(NamedTuple):
+    names: tuple[str, ...] = ()
+    """What the error must name."""
+    send: tuple[str, ...] = ()
+    local: tuple[str, ...] = ()
+    edits: tuple[tuple[str, str], ...] = ()
+
+    def __add__(self, other):
+        return Remedy(*(mine + others for mine, others in zip(self, other, strict=True)))
+
+    def naming(self, *names):
+        """For a program that stops at its first error, before it comes to the other variables."""
+        return self._replace(names=names)
+
+
+def send(*names):
+    return Remedy(names, send=names)
+
+
+def local(*names):
+    return Remedy(names, local=names)
+
+
+def edit(old, new, names=""):
+    """Replaces a text wherever the script has it. `names` are separated by spaces."""
+    return Remedy(tuple(names.split()), edits=((old, new),))
+
+
+def setup(call, names=""):
+    """Makes this call of the script's through `tenure.setup`."""
+    function = ast.get_source_segment(call, ast.parse(call, mode="eval").body.func)
+    return edit(call, f"__import__('tenure').setup({function}, {call[len(function) + 1 :]}", names)
+
+
+REMEDY = pytest.StashKey[Remedy]()
+UNDECLARED = "[undeclared]"
+
+__tenure_local__ = ["_current", "_made_edits", "outputs"]
+
+_current = Remedy()
+_made_edits = set()
+outputs = []
+"""Functions that return what this case's scripts have printed."""
+
+
+def applied(source: str, folder: Path) -> str:
+    """The script with this case's remedy. It writes the declarations to the script's folder."""
+    if _current.send or _current.local:
+        lines = f"send = {json.dumps(_current.send)}\nlocal = {json.dumps(_current.local)}\n"
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / "tenure.toml").write_text(lines)
+    for old, new in _current.edits:
+        _made_edits.update([old] if old in source else [])
+        source = source.replace(old, new)
+    return source
+
+
+@pytest.hookimpl(wrapper=True)  # so that the new cases can be selected, and are sorted, like the others
+def pytest_collection_modifyitems(items):
+    for item in list(items):
+        table = getattr(item.module, "REMEDIES", {})
+        if remedy := table.get(item.name) or table.get(item.originalname):
+            assert remedy.names, f"The remedy of {item.name} does not say what the error must name."
+            twin = pytest.Function.from_parent(
+                item.parent,
+                name=item.name + UNDECLARED,
+                callspec=getattr(item, "callspec", None),
+                callobj=item.obj,
+                fixtureinfo=item._fixtureinfo,
+                originalname=item.originalname,
+            )
+            item.stash[REMEDY] = twin.stash[REMEDY] = remedy
+            items.insert(items.index(item), twin)
+    return (yield)
+
+
+@pytest.fixture(autouse=True)
+def declarations(request):
+    """Declarations and set-ups last for their process, and this one runs many tests."""
+    global _current
+    remedy = request.node.stash.get(REMEDY, Remedy())
+    _current = Remedy() if request.node.name.endswith(UNDECLARED) else remedy
+    _made_edits.clear(), outputs.clear()
+    before = tenure._state.declarations.called
+    tenure.send(*_current.send), tenure.local(*_current.local)
+    yield
+    tenure._state.declarations.called = before
+    tenure._state.declarations.gather({})
+    tenure._state.caller._set_ups.clear()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item):
+    if not item.name.endswith(UNDECLARED):
+        result = yield
+        assert _made_edits == {old for old, _ in _current.edits}, "The script lacks the text of the remedy."
+        return result
+    try:
+        yield
+    except (Exception, pytest.fail.Exception) as error:
+        text = "\n".join([*traceback.format_exception(error), *(output() for output in outputs)])
+        headlines = " ".join(re.findall(r"StateError\b.*", text))
+        if lacking := [it for it in item.stash[REMEDY].names if it not in headlines]:
+            raise AssertionError(f"No StateError names {', '.join(lacking)}.") from error
+        return None
+    pytest.fail("It passes with no remedy.")
