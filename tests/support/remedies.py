@@ -115,6 +115,7 @@ def declarations(request):
     tenure._state.declarations.called = before
     tenure._state.declarations.gather({})
     tenure._state.caller._set_ups.clear()
+    tenure._state.caller._later_globals.__init__()
 
 
 @pytest.hookimpl(wrapper=True)

@@ -109,7 +109,9 @@ class Site:
     def start(self, script, folder="home/job", network=None):
         """Start a driver. With `network`, it gets a network of its own, which that shell command sets up."""
         name = f"driver{len(self.drivers)}"
-        file = self.write(f"{folder}/{name}.py", PRELUDE + remedies.applied(textwrap.dedent(script), self.root / folder))
+        file = self.write(
+            f"{folder}/{name}.py", PRELUDE + remedies.applied(textwrap.dedent(script), self.root / folder)
+        )
         command = ["env", "-C", file.parent, f"PYTHONPATH={self.root}/driver/site-packages"]
         command += [f"TENURE_ADDRESS={self.cluster.address}", f"TENURE={program('tenure')}"]
         if network:

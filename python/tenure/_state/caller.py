@@ -9,7 +9,7 @@ from typing import ParamSpec, TypeVar
 
 from tenure import _expiry
 from tenure._native import checksum
-from tenure._state import declarations, digests, history, modules, proof, references, sent, set_ups
+from tenure._state import copies, declarations, digests, history, modules, proof, references, sent, set_ups
 from tenure._state.snapshot import EMPTY, Facts, Snapshot
 
 _P = ParamSpec("_P")
@@ -17,6 +17,7 @@ _T = TypeVar("_T")
 
 _lock = threading.RLock()
 _set_ups: list[set_ups.SetUp] = []
+_later_globals = set_ups.LaterGlobals()
 
 
 def current() -> Snapshot:
@@ -40,10 +41,12 @@ def setup(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) ->
         raise TypeError(f"setup() takes a function and its arguments, as in setup(load, path), not a {kind}.")
     if history.is_repeated():
         return function(*args, **kwargs)
-    set_up = set_ups.describe(function, args, kwargs, current().values)
+    set_up, script_globals = set_ups.describe(function, args, kwargs, current().values)
     with history.repeated():
         result = function(*args, **kwargs)
-    _set_ups.append(set_up)
+    with _lock:
+        _set_ups.append(set_up)
+        _later_globals.watch(script_globals)
     return result
 
 
@@ -64,7 +67,12 @@ class _Taken:
         self.snapshot, self._stamp = snapshot, stamp
 
     def is_current(self) -> bool:
-        if self._stamp != _stamp() or _reader.has_changed() or _sender.has_changed():
+        if (
+            self._stamp != _stamp()
+            or _reader.has_changed()
+            or _sender.has_changed()
+            or _later_globals.has_changed()
+        ):
             return False
         is_same = self.snapshot.facts.clearings == digests.clearings and all(
             map(modules.is_lazy, modules.lazy)
@@ -117,7 +125,8 @@ def _take() -> Snapshot:
         )
         references.forget_places()
         values = _values(given, job, scope)
-        snapshot = Snapshot(facts, values, (*given.set_ups, *_set_ups), _group(given, values))
+        later = given.later_globals | _later_globals.changed()
+        snapshot = Snapshot(facts, values, (*given.set_ups, *_set_ups), later, _group(given, values, later))
         if last is not None and last.snapshot == snapshot:
             snapshot = last.snapshot
         _taken = _Taken(snapshot, stamp)
@@ -151,13 +160,19 @@ def _values(given: Snapshot, job: dict[str, ModuleType], scope: digests.Scope) -
     return values
 
 
-def _group(given: Snapshot, values: sent.Values) -> int:
+def _group(given: Snapshot, values: sent.Values, later: dict[str, copies.Copy | None]) -> int:
     """The digests are left out. A worker that does not match them passes the task to a fresh one."""
     keys = [(place, [(it.time, it.key, it.author) for it in each]) for place, each in sorted(values.items())]
     local = sorted(declarations.called.local - given.facts.declared.local)
     if given is not EMPTY and values == given.values and not _set_ups and not local:
         return given.group
-    parts = keys, [it.key for it in _set_ups], local, given.group
+    parts = (
+        keys,
+        [it.key for it in _set_ups],
+        [(name, it and it.key) for name, it in later.items()],
+        local,
+        given.group,
+    )
     return int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
 
 

@@ -19,6 +19,8 @@ _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threa
 _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes, tuple})
 
 Finder = Callable[[str, str], object]
+ScriptGlobals = dict[str, _globals.Namespace]
+"""The names that a value's script functions mention, each with the namespace that has it."""
 
 
 class Copy(NamedTuple):
@@ -29,7 +31,6 @@ class Copy(NamedTuple):
     has_script_code: bool
 
     def load(self, find: Finder = references.value_at) -> Any:
-        # The native function makes the handles available while it loads, also to a nested unpickler.
         _loading.finders.append(find)
         try:
             return unpickle(self.data, None, list(self.handles))
@@ -45,14 +46,18 @@ class _Loading(threading.local):
 _loading = _Loading()
 
 
-@_pickling.despite_threads
 def dump(value: object, places: Mapping[int, Place | None] = {}) -> Copy:
     """`places` overrides, by their `id`, where some objects are to be found. With `None` one is copied."""
+    return dump_with_globals(value, places)[0]
+
+
+@_pickling.despite_threads
+def dump_with_globals(value: object, places: Mapping[int, Place | None]) -> tuple[Copy, ScriptGlobals]:
     pickler = _Pickler(file := io.BytesIO(), places)
     handles = tuple(_pickling.dump(pickler, value))
-    data = pickle.dumps(_Nested(file.getvalue()), protocol=5)
+    data = pickle.dumps(_globals.Loads(_load_nested, file.getvalue()), protocol=5)
     key = checksum(data) + "".join(it.hex() for it in handles)
-    return Copy(data, handles, key, pickler.has_script_code)
+    return Copy(data, handles, key, pickler.has_script_code), pickler.script_globals
 
 
 class _Pickler(_pickling.FunctionPickler):
@@ -62,6 +67,7 @@ class _Pickler(_pickling.FunctionPickler):
         super().__init__(file, protocol=5)
         self._places = places
         self.has_script_code = False
+        self.script_globals: ScriptGlobals = {}
 
     def persistent_id(self, obj: object) -> Place | None:
         if type(obj) in _PLAIN_TYPES:
@@ -76,18 +82,13 @@ class _Pickler(_pickling.FunctionPickler):
             return reduced
         self.has_script_code = True
         make, (code, _, *others), (attributes, slots), *rest = reduced
+        self.script_globals.update(dict.fromkeys(slots["__globals__"], obj.__globals__))
         slots["__globals__"] = _globals.to_send(slots["__globals__"])
         return make, (code, _globals.of_held_functions, *others), (attributes, slots), *rest
 
 
-class _Nested(NamedTuple):
-    data: bytes
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _load_nested, (self.data,)
-
-
 def _load_nested(data: bytes) -> object:
+    """The native loader has the handles at hand, but takes no `persistent_load`."""
     return _Unpickler(io.BytesIO(data)).load()
 
 

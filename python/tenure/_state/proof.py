@@ -10,6 +10,7 @@ import sys
 import threading
 from types import TracebackType
 
+from tenure import _globals
 from tenure._state import declarations, digests, history, modules, received, refusal
 from tenure._state.set_ups import SetUp
 from tenure._state.snapshot import Snapshot
@@ -161,6 +162,9 @@ class Worker:
                 self._repeat(set_up)
             self._latest = history.LAST
             self.receiver.replace(snapshot.values)
+            for name, copy in snapshot.later_globals.items():
+                _globals.of_held_functions.pop(name, None)
+                _globals.of_held_functions.update({} if copy is None else {name: copy.load()})
             unless_finished.pop_all()
 
     def _repeat(self, set_up: SetUp) -> None:

@@ -5,7 +5,9 @@ has run other tasks hands this one to a fresh worker, since the difference may b
 """
 
 import textwrap
+import traceback
 from collections.abc import Iterable, Mapping
+from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
 from tenure._native import take_no_more_tasks
@@ -96,7 +98,18 @@ def outcome_of(error: BaseException, is_first_task: bool) -> BaseException | Non
     verdict = _error()
     # An error that the task raised instead may well follow from the difference.
     verdict.__context__ = error.__context__ if isinstance(error, StateError) else error
-    return verdict.with_traceback(error.__traceback__ if isinstance(error, StateError) else None)
+    return verdict.with_traceback(
+        _users_frames(error.__traceback__) if isinstance(error, StateError) else None
+    )
+
+
+def _users_frames(trace: TracebackType | None) -> TracebackType | None:
+    """They show which import it was. The runtime's own would only push the message down."""
+    kept = None
+    for frame, line in reversed(list(traceback.walk_tb(trace))):
+        if not str(frame.f_globals.get("__name__")).startswith(("tenure.", "importlib")):
+            kept = TracebackType(kept, frame, -1, line)
+    return kept
 
 
 def _explained(name: str, finding: _Finding, circumstances: Circumstances) -> _Finding:

@@ -4,6 +4,7 @@ import sys
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
+from tenure._contents import PickleWatch
 from tenure._native import checksum
 from tenure._state import copies, history, modules, references, surroundings
 from tenure._state.modules import Place
@@ -26,15 +27,53 @@ class SetUp(NamedTuple):
         return checksum(repr((self.call.key, keys, self.surroundings.group)).encode())
 
 
-def describe(function: Any, args: tuple[object, ...], kwargs: dict[str, object], values: Values) -> SetUp:
+class LaterGlobals:
+    """A set-up may leave a function of the script in a module, and the script may then change its globals.
+
+    A set-up's pickle has them as they were. So those that have changed since are sent as well.
+    """
+
+    def __init__(self) -> None:
+        self._watches: dict[str, tuple[dict[str, Any], PickleWatch]] = {}
+        self._changed: dict[str, copies.Copy | None] = {}
+
+    def watch(self, names: copies.ScriptGlobals) -> None:
+        for name, namespace in names.items():
+            watch = PickleWatch(follows_code=True)
+            watch.add_variables(namespace, [name])
+            watch.begin()
+            self._watches[name] = namespace, watch
+            self._changed.pop(name, None)
+            if watch.has_changed():  # It cannot be pickled, so each worker has what its own set-up has made.
+                del self._watches[name]
+
+    def has_changed(self) -> bool:
+        return bool(self._watches) and any(it.has_changed() for _, it in list(self._watches.values()))
+
+    def changed(self) -> dict[str, copies.Copy | None]:
+        """One that is gone, or cannot be pickled, is `None`. A task that reads it then gets a `NameError`."""
+        for name, (namespace, watch) in list(self._watches.items()):
+            if watch.has_changed():
+                self.watch({name: namespace})
+                try:
+                    self._changed[name], more = copies.dump_with_globals(namespace[name], {})
+                    self.watch({it: more[it] for it in more.keys() - self._watches.keys()})
+                except Exception:
+                    self._changed[name] = None
+        return self._changed.copy()
+
+
+def describe(
+    function: Any, args: tuple[object, ...], kwargs: dict[str, object], values: Values
+) -> tuple[SetUp, copies.ScriptGlobals]:
     name = getattr(function, "__qualname__", None) or type(function).__name__
     given = [function, getattr(function, "__self__", None), *args, *kwargs.values()]
     try:
-        call = copies.dump((function, args, kwargs), _homes_of(given))
+        call, script_globals = copies.dump_with_globals((function, args, kwargs), _homes_of(given))
     except Exception as error:
         error.add_note(f"Workers repeat the call of {name}, so setup() must be able to pickle it.")
         raise
-    return SetUp(name, call, values, surroundings.current(), history.time, _importer())
+    return SetUp(name, call, values, surroundings.current(), history.time, _importer()), script_globals
 
 
 def _homes_of(objects: Iterable[object]) -> dict[int, Place | None]:

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from tenure._native import ObjectRef, checksum
 from tenure._state import digests
+from tenure._state.copies import Copy
 from tenure._state.declarations import Declared
 from tenure._state.sent import Values
 from tenure._state.set_ups import SetUp
@@ -31,21 +32,24 @@ class Snapshot:
     facts: Facts
     values: Values
     set_ups: tuple[SetUp, ...]
+    later_globals: dict[str, Copy | None]
+    """See `set_ups.LaterGlobals`."""
     group: int
     """Calls share workers only if this is equal. It covers what a worker cannot take back."""
 
     @functools.cached_property
     def handles(self) -> list[ObjectRef[Any]]:
         tables = self.values, *(it.values for it in self.set_ups)
-        copies = [it.copy for table in tables for versions in table.values() for it in versions if it.copy]
-        return [handle for it in (*copies, *(each.call for each in self.set_ups)) for handle in it.handles]
+        copies = [it.copy for table in tables for versions in table.values() for it in versions]
+        copies += *(it.call for it in self.set_ups), *self.later_globals.values()
+        return [handle for it in copies if it is not None for handle in it.handles]
 
     @functools.cached_property
     def _packed(self) -> bytes:
         return zlib.compress(pickle.dumps(self.facts, protocol=5), 1)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _load, (self._packed, self.values, self.set_ups, self.group)
+        return _load, (self._packed, self.values, self.set_ups, self.later_globals, self.group)
 
     def needs(self, *names: str) -> list[str]:
         """The modules that must be imported with these, themselves included, in the caller's order."""
@@ -57,14 +61,22 @@ class Snapshot:
         return sorted(found, key=began.__getitem__)
 
 
-EMPTY = Snapshot(Facts({}, {}, Declared(), frozenset(), {}), {}, (), 0)
+EMPTY = Snapshot(Facts({}, {}, Declared(), frozenset(), {}), {}, (), {}, 0)
 
 _loaded: "weakref.WeakValueDictionary[tuple[str, int], Snapshot]" = weakref.WeakValueDictionary()
 
 
-def _load(packed: bytes, values: Values, set_ups: tuple[SetUp, ...], group: int) -> Snapshot:
+def _load(
+    packed: bytes,
+    values: Values,
+    set_ups: tuple[SetUp, ...],
+    later_globals: dict[str, Copy | None],
+    group: int,
+) -> Snapshot:
     """Functions that were sent with one snapshot share it, so that a worker has nothing to do between them."""
     key = checksum(packed), group
     if (snapshot := _loaded.get(key)) is None:
-        snapshot = _loaded[key] = Snapshot(pickle.loads(zlib.decompress(packed)), values, set_ups, group)
+        snapshot = _loaded[key] = Snapshot(
+            pickle.loads(zlib.decompress(packed)), values, set_ups, later_globals, group
+        )
     return snapshot

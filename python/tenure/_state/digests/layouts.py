@@ -37,8 +37,8 @@ _OF_EACH_PROCESS = {
 }
 """The instances of these classes and their subclasses count as equal."""
 
-_PACKAGES_OF_EACH_PROCESS = {"sqlalchemy"}
-"""Their objects are full of addresses, and of caches that any query fills."""
+_PACKAGES_OF_EACH_PROCESS = {"_pytest", "sqlalchemy"}
+"""Their objects are full of addresses and caches. pytest's marks also have the arguments of earlier tests."""
 
 _IMMUTABLE = {
     *("__future__", "_operator", "_struct", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
