@@ -8,6 +8,9 @@ START = """
 import os, tenure
 def read(name="SCENARIO"): return os.environ.get(name, "base")
 def call(function, *args): return tenure.get(tenure.remote(function).remote(*args), timeout=60)
+def refusal(function, *args):
+    try: return call(function, *args)
+    except tenure.exceptions.StateError as error: return error.variables
 seen = []
 """
 
@@ -88,8 +91,15 @@ MODULES = {
     "reads": "import goes_up; RATE = open('rate').read()",
     "log": LOG,
     "reads_first": "RATE = open('rate').read()\nimport climbs",
+    "located/__init__": "import os; os.environ['DATA'] = os.path.dirname(__file__) + '/data'",
+    "app": "import os, tenure\ndef read(): return os.environ['SCENARIO']\n"
+    "def main(): os.environ['SCENARIO'] = 'up'; return tenure.get(tenure.remote(read).remote())",
+    "seeds": "import numpy, os, random\n"
+    "random.seed(0), numpy.random.seed(0), os.chdir('..'), os.environ.update(SCENARIO='own')",
     "process": "import os; os.environ['PROCESS'] = str(os.getpid())",
 }
+
+READY = ["os.environ.READY"]
 
 PROGRAMS = {
     "each value, also in a child and a subprocess": (
@@ -158,22 +168,72 @@ PROGRAMS = {
         os.environ["SCENARIO"] = "up"
         import early
         tenure.shutdown(), tenure.init(runtime_env={"env_vars": {"SCENARIO": "job"}})
+        seen.append(refusal(lambda: [early.SEEN, read()]))
+        tenure.local("early.SEEN")
         seen.append(call(lambda: [early.SEEN, read()]))
         os.environ["SCENARIO"] = "down"
         seen.append(call(lambda: [early.SEEN, read()]))
         """,
-        [["job", "job"], ["job", "job"]],
+        [["early.SEEN"], ["job", "job"], ["job", "job"]],
     ),
     "what is for one process or machine stays, and needs no new worker": (
         """
         from unittest import mock
         worker = call(os.getpid)
-        import process
         os.environ.update(CUDA_VISIBLE_DEVICES="", OMP_NUM_THREADS="64", PYTEST_CURRENT_TEST="one", HOME="/x")
         with mock.patch.dict(os.environ, SCENARIO="up"):
             pass
-        seen.append(call(lambda: process and [read("PROCESS"), os.getpid()]) == [str(worker), worker])
+        seen.append(call(os.getpid) == worker)
         """,
+        [True],
+    ),
+    "one that an import sets for its own process": (
+        """
+        from unittest import mock
+        import process
+        def is_own(): return process and read("PROCESS") == str(os.getpid())
+        with mock.patch.dict(os.environ, SCENARIO="up"):
+            pass
+        seen += [refusal(is_own), tenure.local("os.environ.PROCESS") or call(is_own)]
+        """,
+        [["os.environ.PROCESS"], True],
+    ),
+    "one that an import sets reaches a task that does not make that import": (
+        "import sets; seen.append(call(read))",
+        ["own"],
+    ),
+    "one that an import sets to a path in its package leads to the node's copy": (
+        """
+        import located
+        seen.append(call(lambda: located and open(read("DATA")).read()))
+        """,
+        ["5"],
+    ),
+    "a function that is still running is the program, and no set-up": (
+        "import app; seen.append(app.main())",
+        ["up"],
+    ),
+    "one that is local is not sent": (
+        """
+        from tenure import _sending
+        call(int), tenure.local("os.environ.PASSWORD")
+        os.environ["PASSWORD"] = "only for the driver"
+        import early
+        seen.append(b"only for the driver" in _sending.dump_function(_sending.Sending(read))[0])
+        seen.append(call(read, "PASSWORD"))
+        """,
+        [False, "base"],
+    ),
+    "a late import does not overrule a task's seed, move or variable": (
+        IN_A_SHARED_FOLDER
+        + """
+import numpy, random, seeds
+def late():
+    random.seed(1), numpy.random.seed(1), os.environ.update(SCENARIO="task's")
+    __import__("seeds")
+    return [random.random(), numpy.random.random(), read(), open("rate").read()]
+seen.append(call(late) == late())
+""",
         [True],
     ),
     "a node's value outlasts one that is set back": (
@@ -199,29 +259,52 @@ PROGRAMS = {
         import set_up
         set_up.kind()
         with mock.patch.dict(os.environ, SCENARIO="up"):
-            seen.append(call(set_up.kind))
+            seen.append(refusal(set_up.kind))
+        seen.append(refusal(set_up.kind))
+        tenure.local("os.environ.READY")
         seen.append(call(set_up.kind))
         """,
-        ["a/b", "a/b"],
+        [READY, READY, "a/b"],
+    ),
+    "a set-up that notes itself in a variable may be repeated": (
+        """
+        import set_up
+        tenure.setup(set_up.kind)
+        seen.append(call(lambda: set_up.mimetypes.guess_type("x.ab")[0]))
+        """,
+        ["a/b"],
     ),
     "also one that only an argument leads to": (
         """
         import set_up
-        task = tenure.remote(lambda function: function())
+        def apply(function): return function()
         set_up.kind()
-        seen += [tenure.get(task.remote(it), timeout=60) for it in (int, set_up.kind)]
+        seen += [refusal(apply, it) for it in (int, set_up.kind)]
+        seen.append(tenure.local("os.environ.READY") or call(apply, set_up.kind))
         """,
-        [0, "a/b"],
+        [0, READY, "a/b"],
     ),
-    "so does the script's": (SET_UP + "seen += [kind(), call(kind)]\n", ["a/b", "a/b"]),
-    "what a library sets stays, and so does a proxy": (
+    "so does the script's": (
+        SET_UP + "seen += [kind(), refusal(kind), tenure.local('os.environ.READY') or call(kind)]\n",
+        ["a/b", READY, "a/b"],
+    ),
+    "what is declared local needs no new worker, and nor does a proxy": (
         """
         import library
         worker = call(os.getpid)
         library.kind(), library.trace(1), os.environ.update(https_proxy="http://127.0.0.1:1")
+        tenure.local("os.environ.READY", "os.environ.TRACE")
         seen += call(lambda: [library.kind(), os.getpid() == worker])
         """,
         ["a/b", True],
+    ),
+    "what a library sets raises in a task that has that library": (
+        """
+        import library
+        library.kind(), library.trace(1)
+        seen += [call(read, "TRACE"), refusal(lambda: library.kind())]
+        """,
+        ["1", ["os.environ.READY", "os.environ.TRACE"]],
     ),
     "a thread keeps an inherited variable during another's import": (
         """
@@ -282,16 +365,18 @@ PROGRAMS = {
         """,
         ["a/b"],
     ),
-    "W182-argument": (
-        SET_UP + "seen += [kind(), call(lambda it: it(), kind)]\n",
-        ["a/b", "a/b"],
+    "so does the script's that is an argument": (
+        SET_UP + "seen += [kind(), refusal(lambda it: it(), kind)]\n"
+        "seen.append(tenure.local('os.environ.READY') or call(lambda it: it(), kind))",
+        ["a/b", READY, "a/b"],
     ),
-    "W112-parent": (
+    "so does one that a parent has run": (
         """
         import library
-        seen += call(lambda: [library.kind(), call(lambda: library.kind())])
+        def parent(): return [library.kind(), call(lambda: library.kind())]
+        seen += [refusal(parent), tenure.local("os.environ.READY") or call(parent)]
         """,
-        ["a/b", "a/b"],
+        [READY, ["a/b", "a/b"]],
     ),
     "a node that lacks the driver's new directory runs what reads nothing there": (
         """
@@ -319,13 +404,26 @@ PROGRAMS = {
         """,
         [True],
     ),
-    "W169-directory": (
+    "a task that needs a directory which its node lacks raises": (
         """
+        import _io, ctypes, pathlib, sqlite3
         tenure.init()
         os.mkdir("up"), os.chdir("up")
-        seen.append(call(lambda: os.path.basename(os.getcwd())))
+        def outcome(function):
+            try: return call(function)
+            except RuntimeError as error: return "error" if "has moved to" in str(error) else str(error)
+        seen += map(outcome, [
+            lambda: os.getcwd(),
+            lambda: str(pathlib.Path("out").resolve()),
+            lambda: open("out", "w").write("row"),
+            lambda: os.makedirs("results"),
+            lambda: bool(sqlite3.connect("out.db")),
+            lambda: ctypes.CDLL(None).creat(b"out", 0o644),
+            lambda: os.system("echo row > out") != 0,
+            lambda: os.system("true"),
+        ])
         """,
-        ["up"],
+        [*["error"] * 5, -1, True, 0],
     ),
     "a module that moves as it is imported": (
         IN_A_SHARED_FOLDER + "import climbs; seen += [call(climbs.read), call(lambda: call(climbs.read))]",
@@ -347,7 +445,7 @@ PROGRAMS = {
         + "import climbs\nwith tenure.Executor(1) as pool: seen.append(pool.submit(climbs.read).result(60))",
         ["1"],
     ),
-    "W232-two-modules": (
+    "a pool's two modules that move": (
         IN_A_SHARED_FOLDER
         + """
 import twice
@@ -376,12 +474,12 @@ seen.append(call(lambda: reads.RATE))
 """,
         ["1"],
     ),
-    "W232-once": (
+    "a pool's module that moves only once": (
         IN_A_SHARED_FOLDER
         + "import once\nwith tenure.Executor(1) as pool: seen.append(pool.submit(once.rate).result(60))",
         ["1"],
     ),
-    "W232-joblib": (
+    "joblib's module that moves": (
         IN_A_SHARED_FOLDER
         + """
 import climbs, joblib
@@ -389,7 +487,7 @@ with joblib.parallel_config("tenure"): seen += joblib.Parallel(2)([joblib.delaye
 """,
         ["1"],
     ),
-    "W232-dask": (
+    "a graph's module that moves": (
         IN_A_SHARED_FOLDER
         + """
 import climbs, dask, tenure.dask
@@ -397,7 +495,7 @@ seen.append(dask.delayed(climbs.read)().compute(scheduler=tenure.dask.get))
 """,
         ["1"],
     ),
-    "W141-directory": (
+    "a pool's package that was imported before a move": (
         IN_A_SHARED_FOLDER
         + """
 import rated
@@ -406,7 +504,7 @@ with tenure.Executor(1) as pool: seen.append(pool.submit(lambda: rated.RATE).res
 """,
         ["2"],
     ),
-    "W232-init": (
+    "a module that moves before init": (
         IN_A_SHARED_FOLDER
         + "import climbs; tenure.shutdown(), tenure.init(); seen.append(call(climbs.read))",
         ["1"],
@@ -420,7 +518,7 @@ seen += [call(lambda: log.set_up()), open("down/log").read()]
 """,
         [None, "row"],
     ),
-    "W232-outer": (
+    "a module that reads before an inner one moves": (
         IN_A_SHARED_FOLDER + "import reads_first; seen.append(call(lambda: reads_first.RATE))",
         ["2"],
     ),
@@ -432,12 +530,12 @@ seen += [call(lambda: log.set_up()), open("down/log").read()]
         BESIDE_A_THREAD.replace("MODULE", "signals"),
         ["1"],
     ),
-    "W300": (
+    "an inner module of a package that was imported before a move": (
         IN_A_SHARED_FOLDER
         + "import parts.rated; os.chdir('..'); seen.append(call(lambda: parts.rated.RATE))",
         ["2"],
     ),
-    "W300-thread": (
+    "a package that reads in an old directory beside a thread": (
         IN_A_SHARED_FOLDER
         + """
 import rated, threading
@@ -445,17 +543,17 @@ def load():
     threading.Thread(target=threading.Event().wait, daemon=True).start()
     return __import__("rated").RATE
 os.chdir("..")
-seen.append(call(load))
+seen += [refusal(load), call(lambda: rated and load())]
 """,
-        ["2"],
+        [["rated"], "2"],
     ),
-    "W300-pool": (
+    "a package that a pool's function uses, imported before a move": (
         IN_A_SHARED_FOLDER
         + "import rated; os.chdir('..')\ndef rate(): return rated.RATE\n"
         + "with tenure.Executor(1) as pool: seen.append(pool.submit(rate).result(60))",
         ["2"],
     ),
-    "W300-init": (
+    "a package that was imported before a move and before init": (
         IN_A_SHARED_FOLDER
         + "import rated; os.chdir('..'); tenure.shutdown(), tenure.init()\n"
         + "seen.append(call(lambda: rated.RATE))",
@@ -469,7 +567,10 @@ seen.append(call(load))
         """,
         ["$1.0"],
     ),
-    "W301": (BESIDE_A_THREAD.replace("MODULE", "own_signals"), ["1"]),
+    "a thread beside the import of a module that came before a move": (
+        BESIDE_A_THREAD.replace("MODULE", "own_signals"),
+        ["1"],
+    ),
     "W223-cache": (
         """
         import functools, pathlib, tempfile
@@ -501,43 +602,46 @@ seen.append(call(load))
         """
         import tables
         tables.is_loaded = False
-        seen += [tables.rate(), call(tables.rate)]
+        seen += [tables.rate(), refusal(tables.rate), tenure.local("tables.is_loaded") or call(tables.rate)]
         """,
-        [1, 1],
+        [1, ["tables.is_loaded"], 1],
     ),
     "an option that was reset, and then chosen through the library": (
         """
         import tables
         tables.antithetic = None
         tables.use_antithetic()
-        seen.append(call(lambda: tables.antithetic))
+        seen.append(refusal(lambda: tables.antithetic))
+        seen.append(tenure.send("tables.antithetic") or call(lambda: tables.antithetic))
         """,
-        [True],
+        [["tables.antithetic"], True],
     ),
-    "W224": (
+    "a library's flag that the script has reset with a number": (
         """
         import tables
         tables.is_loaded = 0
-        seen += [tables.rate(), call(tables.rate)]
+        seen += [tables.rate(), refusal(tables.rate), tenure.local("tables.is_loaded") or call(tables.rate)]
         """,
-        [1, 1],
+        [1, ["tables.is_loaded"], 1],
     ),
-    "W224-option": (
+    "an option that was set to False, and then chosen through the library": (
         """
         import tables
         tables.is_strict = False
         tables.be_strict()
-        seen.append(call(lambda: tables.is_strict))
+        seen.append(refusal(lambda: tables.is_strict))
+        seen.append(tenure.send("tables.is_strict") or call(lambda: tables.is_strict))
         """,
-        [True],
+        [["tables.is_strict"], True],
     ),
-    "W169-helper": (
+    "one that a function of the task's own modules has set": (
         """
         import helper
         helper.choose("up")
-        seen.append(call(lambda: helper.choose and read()))
+        seen.append(refusal(lambda: helper.choose and read()))
+        seen.append(tenure.send("os.environ.SCENARIO") or call(lambda: helper.choose and read()))
         """,
-        ["up"],
+        [["os.environ.SCENARIO"], "up"],
     ),
     "an import's traceback is as usual": (
         """
@@ -561,6 +665,16 @@ seen.append(call(load))
         seen.append(tenure.get(task.remote(), timeout=60))
         """,
         [["0    0.33", True], ["0    0.333333", False]],
+    ),
+    "a formatter has its globals as they are at the call": (
+        """
+        import pandas as pd
+        pd.options.display.float_format = lambda number: f"{SIGN}{number}"
+        task = tenure.remote(lambda: pd.Series([1.0]).to_string(index=False))
+        for SIGN in "$#":
+            seen.append(tenure.get(task.remote(), timeout=60))
+        """,
+        ["$1.0", "#1.0"],
     ),
     "options wait for their library's import": (
         """
@@ -586,6 +700,7 @@ seen.append(call(load))
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():
         site.write(f"home/job/{module}.py", source)
+    site.write("home/job/located/data", "5")
     for side in ("driver", "node"):
         site.write(f"{side}/site-packages/fails.py", "raise KeyError")
         site.write(f"{side}/site-packages/library.py", SET_UP)
@@ -615,7 +730,6 @@ def test_a_local_cluster_follows_variables_that_it_has_inherited(script):
     assert "['1', '2'] [None, None]" in program.succeed()
 
 
-@pytest.mark.xfail(reason="W232", strict=True, raises=AssertionError)
 def test_a_pool_does_not_repeat_a_move_that_came_before_the_import_of_tenure(script, tmp_path):
     (tmp_path / "climbs.py").write_text(MODULES["climbs"])
     (tmp_path / "a/b").mkdir(parents=True)

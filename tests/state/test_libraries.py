@@ -72,8 +72,12 @@ def test_a_task_that_imports_quantlib_itself_has_the_date(seen):
 
 
 def test_the_date_is_the_drivers_on_a_node_whose_clock_shows_another_day(site):
-    site.write("node/site-packages/sitecustomize.py", "import os, time; os.environ['TZ'] = 'A-14'; time.tzset()")
-    site.write("driver/site-packages/sitecustomize.py", "import ctypes; ctypes.CDLL(None).setenv(b'TZ', b'B+12', 1)")
+    site.write(
+        "node/site-packages/sitecustomize.py", "import os, time; os.environ['TZ'] = 'A-14'; time.tzset()"
+    )
+    site.write(
+        "driver/site-packages/sitecustomize.py", "import ctypes; ctypes.CDLL(None).setenv(b'TZ', b'B+12', 1)"
+    )
     site.add_nodes()
     driver = site.start(START + "before = date(); report([run(date), before, date()])")
     tasks, *drivers = driver.read()

@@ -17,6 +17,7 @@ from importlib.machinery import ModuleSpec
 from types import TracebackType
 from typing import Literal, NamedTuple
 
+from tenure import _classes
 from tenure._code import folders, pins, unsent
 from tenure._native import checksum
 from tenure._state import declarations, refusal
@@ -83,7 +84,6 @@ class Surroundings(NamedTuple):
             options.write(self.now.options)
             if isinstance(self.seed, bytes):
                 importlib.import_module("numpy.random").set_state(pickle.loads(self.seed))
-            _quantlib.note_settings()
         _verify()
 
 
@@ -122,9 +122,10 @@ def _read(kind: Kind) -> Surroundings:
     global _has_differed
     to_a_pool = kind != "task"
     now = moment.now().portable(to_a_pool=to_a_pool)
-    origins = variables.origins(to_a_pool=to_a_pool)
     values, tables = library_values.read(), quantlib.tables() or (_entered.tables if _entered else None)
     history = imports.history(to_a_pool=to_a_pool, sent=[place for place, it in values.items() if it.pickled])
+    names = {name for it in (now, *(start for start, _ in history.batches)) for name in it.variables}
+    origins = variables.origins(sorted(names), to_a_pool=to_a_pool)
     registered = registrations.of_this_process()
     settings = inherited.read() if kind.startswith("fork") else {}
     seed = inherited.numpys_seed() if kind == "fork of one" else None
@@ -188,8 +189,6 @@ class importing:
     def _finish(self) -> None:
         if self._name in options.LIBRARIES:
             options.note_import(self._name)
-        if self._name == "QuantLib":
-            _quantlib.is_new = True
         if _is_worker:
             if self._name == "_sqlite3":
                 file_guard.watch_databases()
@@ -208,36 +207,7 @@ _depth = _Depth()
 _is_worker = False
 _entered: Surroundings | None = None
 _has_started = False
-
-
-class _QuantLibOfWorker:
-    """Tasks often set QuantLib's date and leave it so. Another function must not price at that date."""
-
-    def __init__(self) -> None:
-        self.is_new, self._is_compared = False, False
-        self._settings: object = None
-        self._function: Hashable = None
-
-    def note_settings(self) -> None:
-        self.is_new, self._settings = False, quantlib.library and quantlib.read_settings(quantlib.library)
-
-    def verify(self, callers: quantlib.Tables | None, *, may_have_more: bool) -> None:
-        if self.is_new:
-            self.note_settings()
-        if quantlib.library is not None and callers is not None and not self._is_compared:
-            self._is_compared = True
-            quantlib.compare(callers, may_have_more=may_have_more)
-
-    def start_task(self, function: Hashable) -> None:
-        last, self._function = self._function, function
-        if quantlib.library is None or last is None or last == function:
-            return
-        has_changed = quantlib.read_settings(quantlib.library) != self._settings
-        if has_changed and not declarations.is_local("QuantLib.Settings"):
-            refusal.refuse("An earlier task has changed QuantLib's Settings.", ["QuantLib.Settings"])
-
-
-_quantlib = _QuantLibOfWorker()
+_quantlib = quantlib.Worker()
 
 
 def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir: bool) -> None:
@@ -253,9 +223,13 @@ def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir
 
 def _verify(*, is_after_a_new_import: bool = False) -> None:
     assert _entered is not None
-    variables.verify()
-    library_values.verify()
-    _quantlib.verify(_entered.tables, may_have_more=is_after_a_new_import)
+    of_quantlib = _quantlib.findings(_entered.tables, may_have_more=is_after_a_new_import)
+    _refuse_if_any([*variables.findings(), *library_values.findings(), *of_quantlib])
+
+
+def _refuse_if_any(findings: list[tuple[str, str]]) -> None:
+    if findings:
+        refusal.refuse("\n\n".join(text for _, text in findings), [name for name, _ in findings])
 
 
 def begin_task() -> None:
@@ -264,14 +238,15 @@ def begin_task() -> None:
     torch_generator.begin_task()
 
 
-def start_task(
-    sent: Surroundings, function: Hashable, script_functions: Callable[[], Container[str]]
-) -> None:
+def start_task(sent: Surroundings, function: Hashable, script_functions: Callable[[], Iterable[str]]) -> None:
     """`function` names the task's, and the last gives the qualified names of those of the script it has."""
     pins.enter(sent.pins)
     if sent.origins.setters:
-        variables.verify(script_functions)
-    _quantlib.start_task(function)
+        of_arguments = _classes.running.functions.values() if _classes.running else ()
+        names = {*script_functions(), *(it.__code__.co_qualname for it in of_arguments)}
+        _refuse_if_any(list(variables.findings(names)))
+    if _quantlib.is_unfit_for(function):
+        refusal.refuse("A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"])
 
 
 def end_task() -> None:

@@ -91,10 +91,10 @@ def recording(name: str, *, is_job: bool) -> Iterator[None]:
     start, inner = moment.now(), list[str]()
     _starts[name] = start
     if is_job:
-        _values[name] = library_values.read()
+        _values[name] = library_values.read(for_an_import=True)
     _thread.imports.append((name, inner))
     try:
-        with native_writes.observing() if is_job else contextlib.nullcontext([]) as written:
+        with native_writes.observing(is_job) as written:
             yield
     finally:
         _thread.imports.pop()
@@ -252,8 +252,8 @@ def _generators_kept() -> Iterator[None]:
         if numpys:
             numpy.set_bit_generator(numpys[0])
             numpy.set_state(numpys[1])
-        elif hasattr(numpy := sys.modules.get("numpy.random"), "seed"):
-            numpy.seed()
+        elif (seed := getattr(sys.modules.get("numpy.random"), "seed", None)) is not None:
+            seed()
 
 
 @contextlib.contextmanager

@@ -9,12 +9,13 @@ import functools
 import itertools
 import pickle
 import sys
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import cloudpickle
 
 from tenure._native import checksum
-from tenure._state import declarations, modules, refusal
+from tenure._state import declarations, modules
 from tenure._state.surroundings import script_assignments
 from tenure._state.surroundings.script_assignments import Key, Path
 
@@ -43,8 +44,8 @@ _wanted: Values = {}
 _verified: set[tuple[Place, str]] = set()
 
 
-def read() -> Values:
-    """A task passes on its caller's."""
+def read(*, for_an_import: bool = False) -> Values:
+    """A task passes on its caller's. An import may come before the declaration that sends a value."""
     paths, sent = script_assignments.paths(), declarations.sent_names()
     if not paths and not sent:
         return _received
@@ -58,6 +59,7 @@ def read() -> Values:
                 value, is_sent = _value_at(place), any(path[: len(it)] == it for it in named)
                 # A property that is never the same would keep a call from being sent.
                 if (shown := _shown(value)) == _shown(_value_at(place)):
+                    is_sent |= for_an_import and _text_of(value) is not None
                     values[place] = Value(shown, _pickle_of(value) if is_sent else None)
     return {
         place: it for place, it in values.items() if it.pickled or not declarations.is_local(_name(place))
@@ -170,8 +172,8 @@ def _assign(place: Place, value: object) -> None:
         setattr(holder, last, value)
 
 
-def verify() -> None:
-    """Each is compared once, so what tasks assign afterwards is their own."""
+def findings() -> Iterator[tuple[str, str]]:
+    """The names that differ, with explanations. Each is compared once, before any task can assign it."""
     for place, value in _received.items():
         if (place, value.shown) in _verified or not _is_imported(place[0]):
             continue
@@ -179,9 +181,9 @@ def verify() -> None:
         own = _ABSENT if (it := _own(place)) is _ABSENT else _shown(it)
         if own != value.shown:
             name, keys = _name(place), "".join(f"[{it.key!r}]" for it in place[1] if isinstance(it, Key))
-            refusal.refuse(
+            explanation = (
                 f"{name}{keys} is {value.shown} in the caller, whose script assigns it, and {own} in the "
                 f'worker. If it is a setting, add tenure.send("{name}"), or assign it in a function that you '
-                f'call with tenure.setup. If each process has its own, add tenure.local("{name}").',
-                [name],
+                f'call with tenure.setup. If each process has its own, add tenure.local("{name}").'
             )
+            yield name, explanation

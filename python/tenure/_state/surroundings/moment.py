@@ -19,7 +19,7 @@ class Moment(NamedTuple):
     command_line: tuple[str, ...] | None = None
     options: dict[str, options.Options] = {}  # noqa: RUF012
 
-    def portable(self, *, to_a_pool: bool) -> "Moment":
+    def portable(self, *, to_a_pool: bool) -> Moment:
         """As it is sent. An import may come before `init`, so this cannot be decided when it is read."""
         sent = {
             it: self.variables[it]
@@ -30,7 +30,7 @@ class Moment(NamedTuple):
         place = directory.portable(self.place, to_a_pool=to_a_pool)
         return Moment(sent, place, None if is_as_at_start else self.command_line, self.options)
 
-    def followed_by(self, start: "Moment", end: "Moment") -> "Moment":
+    def followed_by(self, start: Moment, end: Moment) -> Moment:
         """With the changes that lead from `start` to `end`."""
         return Moment(*map(_with_changes, self, start, end))
 

@@ -47,8 +47,11 @@ _thread = _Observed()
 
 
 @contextlib.contextmanager
-def observing() -> Iterator[list[Written]]:
-    """The list is filled as the import ends."""
+def observing(is_job: bool) -> Iterator[list[Written]]:
+    """The list is filled as the import ends. Installed packages are not guarded, so theirs stays empty."""
+    if not is_job:
+        yield []
+        return
     _watch()
     words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_WORDS] for it in str(word).split("="))
     before, of_python, found = _stamps_of(words), set[str](), list[Written]()
@@ -74,7 +77,8 @@ def _stamps_of(words: Iterator[str]) -> dict[str, _Stamp]:
     found = {}
     for word in words:
         with contextlib.suppress(OSError, ValueError):
-            found[path] = _stamp_of(path := os.path.realpath(os.path.expanduser(word)))
+            path = os.path.realpath(os.path.expanduser(word))
+            found[path] = _stamp_of(path)
     return found
 
 

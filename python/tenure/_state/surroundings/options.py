@@ -152,7 +152,7 @@ def _write_pandas(pandas: Any, options: Options) -> None:
 # scikit-learn
 
 
-def _state_of_sklearn(sklearn: Any) -> Options:
+def _state_of_sklearn(sklearn: Any) -> Any:
     return getattr(sklearn._config._threadlocal, "global_config", None) or sklearn._config._global_config
 
 

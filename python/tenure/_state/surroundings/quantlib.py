@@ -6,11 +6,11 @@ QuantLib's extension module, so those are wrapped, and the tables are read again
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
 from tenure._native import checksum
-from tenure._state import declarations, refusal
+from tenure._state import declarations
 
 Tables = dict[str, dict[str, str]]
 """For "fixings" and for "holidays", a checksum by index or calendar. Empty ones are left out."""
@@ -118,14 +118,14 @@ def _calendars() -> list[tuple[str, Any]]:
             "BespokeCalendar",
             "JointCalendar",
         ):
-            markets = {name: (it,) for name, it in vars(kind).items() if type(it) is int and name[0] != "_"}
-            for market, arguments in (markets or {"": ()}).items():
+            markets = {name: [it] for name, it in vars(kind).items() if type(it) is int and name[0] != "_"}
+            for market, arguments in (markets or {"": []}).items():
                 with contextlib.suppress(RuntimeError, TypeError):
                     found.append((f"{kind.__name__}({market})", kind(*arguments)))
     return found
 
 
-def compare(callers: Tables, *, may_have_more: bool) -> None:
+def _differences(callers: Tables, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
     """`may_have_more` is for a worker that has imported a module which its caller has not."""
     for kind, own in (tables() or {}).items():
         theirs, dotted = callers[kind], f"QuantLib.{kind}"
@@ -133,9 +133,33 @@ def compare(callers: Tables, *, may_have_more: bool) -> None:
             it for it in {*theirs, *(() if may_have_more else own)} if own.get(it) != theirs.get(it)
         )
         if names and not declarations.is_local(dotted):
-            refusal.refuse(
+            explanation = (
                 f"QuantLib's {kind} differ between the caller and the worker, for {', '.join(names)}. Add "
                 "them in a function, and call that with tenure.setup(function, ...). If tasks add their own, "
-                f'or need none, add tenure.local("{dotted}").',
-                [dotted],
+                f'or need none, add tenure.local("{dotted}").'
             )
+            yield dotted, explanation
+
+
+class Worker:
+    """Tasks often set QuantLib's date and leave it so. Another function must not price at that date."""
+
+    def __init__(self) -> None:
+        self._is_compared = False
+        self._settings: object = None
+        self._function: Hashable = None
+
+    def findings(self, callers: Tables | None, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
+        """It looks once, after the first imports that bring QuantLib. What tasks add later is their own."""
+        if library is not None and self._settings is None:
+            self._settings = read_settings(library)
+        if library is not None and callers is not None and not self._is_compared:
+            self._is_compared = True
+            yield from _differences(callers, may_have_more=may_have_more)
+
+    def is_unfit_for(self, function: Hashable) -> bool:
+        """Setting the date back would undo a set-up that runs only once, so a fresh worker is needed."""
+        last, self._function = self._function, function
+        if library is None or last is None or last == function or declarations.is_local("QuantLib.Settings"):
+            return False
+        return read_settings(library) != self._settings

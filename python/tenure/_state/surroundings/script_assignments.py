@@ -66,7 +66,8 @@ def _outside_functions(source: str | bytes) -> list[ast.AST]:
         is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.name != "main"
         nodes += (it for it in ast.iter_child_nodes(node) if not (is_function and isinstance(it, ast.stmt)))
     kinds = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Attribute | ast.Subscript
-    return sorted((it for it in nodes if isinstance(it, kinds)), key=lambda it: (it.lineno, it.col_offset))
+    found = [it for it in nodes if isinstance(it, kinds)]
+    return [*sorted(found, key=lambda it: (it.lineno, it.col_offset))]
 
 
 def _count_names(module: str) -> int:

@@ -12,12 +12,12 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Container, Iterator
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from tenure._native import checksum
-from tenure._state import declarations, modules, refusal
+from tenure._state import declarations, modules
 
 Values = dict[bytes, bytes | None]
 """`None` stands for a deleted variable."""
@@ -61,7 +61,6 @@ _base: dict[bytes, bytes] = {}
 """As this process inherited them."""
 _at_init: dict[bytes, bytes] = {}
 _changed: Values = {}
-_ever_changed: set[bytes] = set()
 _of_libraries: set[bytes] = set()
 """Those that an installed package has set as it was imported. They may describe this machine."""
 _last_set: dict[bytes, tuple[bytes, bool, Setter | None]] = {}
@@ -92,12 +91,13 @@ def watch() -> None:
     assign, delete = kind.__setitem__, kind.__delitem__
 
     def assign_and_note(environment: Any, name: Any, value: Any) -> None:
+        was_absent = (key := environment.encodekey(name)) not in _data
         assign(environment, name, value)
-        _note(environment.encodekey(name))
+        _note(key, was_absent)
 
     def delete_and_note(environment: Any, name: Any) -> None:
         delete(environment, name)
-        _note(environment.encodekey(name))
+        _note(environment.encodekey(name), False)
 
     kind.__setitem__, kind.__delitem__ = assign_and_note, delete_and_note
 
@@ -144,13 +144,13 @@ def importing_module(frames: list[FrameType]) -> str | None:
     return None
 
 
-def _note(name: bytes) -> None:
+def _note(name: bytes, was_absent: bool) -> None:
     frames, value = stack(), _data.get(name)
     if _is_worker:
         _set_here[name] = value
         if not (was_imported := importing_module(frames)) or not modules.is_job(was_imported):
             _kept.discard(name)
-    if (last := _last_set.get(name)) is not None and last[0] == value and _changed.get(name, b"") is None:
+    if (last := _last_set.get(name)) is not None and last[0] == value and was_absent:
         _record(name, *last[1:])  # `mock.patch.dict` ends by deleting each variable and setting it again.
     elif (module := importing_module(frames)) is None:
         _record(name, False, _setter_among(frames))
@@ -187,7 +187,6 @@ def _remember(name: bytes, value: bytes | None) -> None:
         _changed.pop(name, None)
     else:
         _changed[name] = value
-        _ever_changed.add(name)
 
 
 def note_start_of_driver(env_vars: Container[str]) -> None:
@@ -197,7 +196,7 @@ def note_start_of_driver(env_vars: Container[str]) -> None:
     for name in list(_changed):
         _remember(name, _data.get(name))
     _kept.clear()
-    _kept.update(name for name in _ever_changed if os.fsdecode(name) in env_vars)
+    _kept.update(name for name in _changed if os.fsdecode(name) in env_vars)
     version += 1
 
 
@@ -223,14 +222,13 @@ def travels(name: bytes, *, to_a_pool: bool) -> bool:
     return name not in _of_libraries and not OF_ONE_MACHINE.fullmatch(name)
 
 
-def origins(*, to_a_pool: bool) -> Origins:
-    names = [it for it in sorted(_ever_changed.copy()) if travels(it, to_a_pool=to_a_pool)]
+def origins(names: list[bytes], *, to_a_pool: bool) -> Origins:
     running = {(_module_of(it), it.f_code.co_qualname) for it in stack()}
     for name, setter in _setters.copy().items():
         if setter[:2] in running and setter.function != _IMPORT:  # It is the program, and no set-up.
             _setters.pop(name, None)
     is_sent = {name: _dotted(name) in declarations.sent_names() for name in names}
-    setters = {it: setter for it in names if (setter := _setters.get(it)) and not is_sent[it]}
+    setters = {it: by for it in names if (by := _setters.get(it)) and not is_sent[it]}
     if _is_worker:
         unchanged = [it for it in _received.replaceable if _changed.get(it) == _expected.get(it)]
         replaceable = {} if to_a_pool else {it: _received.replaceable[it] for it in unchanged}
@@ -251,7 +249,7 @@ def origins(*, to_a_pool: bool) -> Origins:
 def note_start_of_worker() -> None:
     global _is_worker, version
     _is_worker, version = True, version + 1
-    for table in (_base, _changed, _ever_changed, _of_libraries, _last_set, _setters):
+    for table in (_base, _changed, _of_libraries, _last_set, _setters):
         table.clear()
     _base.update(_data)
 
@@ -291,11 +289,9 @@ def write(values: Values) -> None:
     global version
     assigned = differences(values)
     for name, value in assigned.items():
-        os.unsetenv(name) if value is None else os.putenv(name, value)
-        _data.pop(name, None) if value is None else _data.update({name: value})
+        _assign(name, value)
     for name in {*assigned, *values}:
         _changed[name] = values.get(name, _data.get(name))
-        _ever_changed.add(name)
         if name not in values:
             del _changed[name]
     version += 1
@@ -303,42 +299,58 @@ def write(values: Values) -> None:
         time.tzset()
 
 
-def verify(script_functions: Callable[[], Container[str]] = tuple) -> None:
-    """Refuses the task if the code that set a variable is here too, and has not given it the same value."""
+def _assign(name: bytes, value: bytes | None) -> None:
+    """It passes by the recording."""
+    if value is None:
+        os.unsetenv(name)
+        _data.pop(name, None)
+    else:
+        os.putenv(name, value)
+        _data[name] = value
+
+
+def findings(script_functions: Container[str] = ()) -> Iterator[tuple[str, str]]:
+    """Each variable whose setter is here too and has not given it the caller's value, with an explanation."""
     for name, setter in _received.setters.items():
         if name in _verified or name in _kept or name not in _expected:
             continue
         if setter.module == "__main__":
-            is_here = setter.function in script_functions()
+            is_here = setter.function in script_functions
         else:
             is_here = setter.module in sys.modules and (name in _set_here or setter.function != _IMPORT)
         if is_here:
             _verified.add(name)
-            _compare(name, setter)
+            if not _is_set_alike(name, setter):
+                yield _dotted(name), _explanation(_dotted(name), setter)
 
 
-def _compare(name: bytes, setter: Setter) -> None:
+def _is_set_alike(name: bytes, setter: Setter) -> bool:
+    """A path in this node's copy of the code counts as the caller's, and the worker keeps it."""
     own, callers = _set_here.get(name, b"\0"), _expected[name]
     root = Setter.of(setter.module, setter.function).root
-    if own == callers:
-        return
-    if own and root and own.replace(root, setter.root) == callers:  # It is a path in this node's copy.
-        os.putenv(name, own)
-        _data[name] = own
+    if own and root and own != callers and own.replace(root, setter.root) == callers:
+        _assign(name, own)
         _kept.add(name)
-        return
-    dotted = _dotted(name)
+    return own == callers or name in _kept
+
+
+def _explanation(dotted: str, setter: Setter) -> str:
+    owner = "the script" if setter.module == "__main__" else setter.module
     if setter.function == _IMPORT:
-        how = f"the import of {setter.module} gives it another value in a worker than in the caller."
+        how = f"The import of {owner} gives {dotted} another value in a worker than in the caller."
+    elif setter.function == _BEFORE_TENURE:
+        how = (
+            f"{dotted} was set before the import of tenure, perhaps by {owner}, which has not set it in the "
+            "worker. If you import tenure first, it can tell."
+        )
     else:
         how = (
-            f"{setter.function} of {setter.module} has set it in the caller, and the worker has that code "
-            "but has not run it. If it is a set-up, call it with tenure.setup(function, ...)."
+            f"The function {setter.function} of {owner} has set {dotted} in the caller, and this task has "
+            "that code too. If it is a set-up, call it with tenure.setup(function, ...)."
         )
-    refusal.refuse(
-        f'{dotted} differs: {how} To use the caller\'s value, add tenure.send("{dotted}"). '
-        f'If each process has its own, add tenure.local("{dotted}").',
-        [dotted],
+    return (
+        f'{how} To use the caller\'s value, add tenure.send("{dotted}"). '
+        f'If each process has its own, add tenure.local("{dotted}").'
     )
 
 
@@ -364,7 +376,7 @@ def seen_by_this_thread(values: Values) -> Iterator[None]:
                 raise KeyError(name)
             return environment.decodevalue(overlay[key][0])
 
-        kind.__getitem__ = look_up_in_overlay  # type: ignore[assignment]
+        kind.__getitem__ = look_up_in_overlay  # type: ignore[method-assign]
     outer = getattr(_overlay, "values", None)
     _overlay.values = {name: (it, _data.get(name)) for name, it in differences(values).items()}
     try:
