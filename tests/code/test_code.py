@@ -301,7 +301,9 @@ def test_a_reload_warns_that_tasks_keep_the_first_version(local, project):
     project.write({"desk.py": "VERSION = 2"})
     importlib.reload(desk)
     with pytest.warns(UserWarning, match="desk has been reloaded"):
-        assert get(attribute("desk", "VERSION")) == 1
+        handle = attribute("desk", "VERSION")
+    with pytest.raises(tenure.exceptions.StateError, match=r"desk\.VERSION"):
+        get(handle)
     tenure.shutdown()
     tenure.init(num_cpus=1)
     assert get(attribute("desk", "VERSION")) == 2

@@ -1,8 +1,9 @@
-"""Scripts that write in their own package between calls. Versions of its data broke most: see W331."""
+"""Scripts that write in their own package between calls."""
 
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -24,6 +25,12 @@ def insert():
     database.close()
     return 4
 """
+
+
+AGAIN_IF_REFUSED = (
+    "report(is_refused := run(model.tree, '{0}') == 'error'); "
+    "is_refused and (tenure.shutdown(), tenure.init()); report(run(model.tree, '{0}'))"
+)
 
 
 def start(site, script, home="home"):
@@ -99,7 +106,8 @@ def test_a_tasks_imports_leave_no_descriptors_open(site, name):
 @pytest.mark.parametrize("target", [pytest.param("v1", id="control"), "v2"])
 def test_tasks_follow_a_link_that_the_script_has_pointed_elsewhere(site, target, home):
     change = "pass" if target == "v1" else "os.remove('model/current'); os.symlink('v2', 'model/current')"
-    driver = start(site, f"{change}; report(run(model.tree, 'current'))", home)
+    driver = start(site, f"{change}; {AGAIN_IF_REFUSED.format('current')}", home)
+    assert driver.read() is (target == "v2" and home == "home"), driver.output()
     assert driver.read() == dict.fromkeys("abcdefgh", target[1])
 
 
@@ -112,8 +120,11 @@ def test_tasks_follow_a_link_that_the_script_has_pointed_elsewhere(site, target,
     ],
 )
 def test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew(site, name, first):
-    script = f"{first}; os.mkdir('model/{name}'); model.write('{name}/z'); report(run(model.tree, '{name}'))"
-    assert start(site, script).read() == {"z": "1"}
+    script = f"{first}; os.mkdir('model/{name}'); model.write('{name}/z'); {AGAIN_IF_REFUSED.format(name)}"
+    driver = start(site, script)
+    assert driver.read() is True, driver.output()
+    # With that file gone, no process can import the package again.
+    assert driver.read() == ("error" if name == "factor.txt" else {"z": "1"}), driver.output()
 
 
 @pytest.mark.parametrize("folder", [pytest.param("out", id="control"), "model/v1"])
@@ -336,21 +347,11 @@ def test_a_workers_import_keeps_what_the_driver_writes_meanwhile(site, prepare):
         while not os.path.exists(model.BEGUN):
             time.sleep(0.01)
         open(model.OUT, "w").close()
-        report([tenure.get(one), os.path.exists(model.OUT)])
+        report([outcome(lambda: tenure.get(one)), os.path.exists(model.OUT)])
         """)
-    assert driver.read() == [1, True], driver.output()
+    assert driver.read() == ["error", True] and "would remove" in driver.output(), driver.output()
 
 
-OPEN_CASES = {
-    "test_tasks_follow_a_link_that_the_script_has_pointed_elsewhere[v2-home]": "W331",
-    "test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew[added]": "W331",
-    "test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew[moved_away]": "W331",
-    "test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew[was_a_file]": "W331",
-    "test_an_earlier_import_whose_folder_has_no_variable_leaves_no_native_temporary_file[computed]": "R34",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew[added]": "FileNotFoundError",
-    "test_tasks_see_only_the_new_files_when_the_script_makes_a_folder_anew[was_a_file]": "NotADirectoryError",
+REMEDIES = {
+    "test_a_module_that_came_before_tenure_leaves_no_native_temporary_file": local("model.FILE"),
 }

@@ -1,10 +1,12 @@
 """A worker imports the driver's modules again. That must not undo what has been written to their files."""
 
 import os
+import textwrap
 
 import pytest
 
-from support.scenes.importing import start
+from support.remedies import local, send
+from support.scenes.importing import IN_EACH_PROCESS, start
 
 pytestmark = pytest.mark.by_version
 
@@ -30,6 +32,10 @@ report([open(cli.OUT).read(), os.listdir(os.path.dirname(cli.OUT))])
 """
 
 
+def is_refused(driver) -> bool:
+    return "StateError: The caller has imported cli" in driver.output()
+
+
 @pytest.mark.parametrize("is_named", [True, False], ids=["named", "fixed"])
 @pytest.mark.parametrize("way", WRITES_A_HEADING)
 def test_a_workers_import_leaves_the_drivers_rows(site, tmp_path, way, is_named):
@@ -37,8 +43,27 @@ def test_a_workers_import_leaves_the_drivers_rows(site, tmp_path, way, is_named)
     source = f"OUT = {'sys.argv[2]' if is_named else repr(str(out))}\n{WRITES_A_HEADING[way]}"
     driver = start(site, source, ADDS_ROWS, [out] if is_named else [])
     text, names = driver.read()
-    assert text == "head first 3 ", driver.output()
-    assert names == ["out"] or way == "rotate"
+    assert text == "head first error " and is_refused(driver), driver.output()
+    assert names == ["out"] or way in ("rotate", "rename over it")
+
+
+@pytest.mark.parametrize("way", WRITES_A_HEADING)
+def test_a_heading_that_is_written_in_a_function_needs_no_refusal(site, tmp_path, way):
+    (out := tmp_path / "results/out").parent.mkdir()
+    source = f"OUT = sys.argv[2]\ndef begin():\n{textwrap.indent(WRITES_A_HEADING[way], ' ')}"
+    driver = start(site, source, "import cli; cli.begin()" + ADDS_ROWS, [out])
+    assert driver.read()[0] == "head first 3 ", driver.output()
+
+
+@pytest.mark.parametrize(
+    "first",
+    ["tenure.local('cli')", "run = lambda it: outcome(tenure.Executor(1).submit(it).result)"],
+    ids=["a local module", "a pool"],
+)
+def test_the_drivers_rows_are_also_kept_from(site, tmp_path, first):
+    (out := tmp_path / "results/out").parent.mkdir()
+    driver = start(site, f"OUT = sys.argv[2]\n{WRITES_A_HEADING['open']}", first + ADDS_ROWS, [out])
+    assert driver.read() == ["head first error ", ["out"]] and is_refused(driver), driver.output()
 
 
 def test_a_task_does_not_empty_a_file_of_a_driver_that_has_no_arguments(site, tmp_path):
@@ -49,7 +74,7 @@ print("heading", file=cli.OUT, flush=True)
 print(run(lambda: cli.RATE), file=cli.OUT, flush=True)
 sys.argv[:] = arguments; report(open("{tmp_path}/out").read())"""
     driver = start(site, f"OUT = open('{tmp_path}/out', 'w')", program)
-    assert driver.read() == "heading\n3\n", driver.output()
+    assert driver.read() == "heading\nerror\n" and is_refused(driver), driver.output()
 
 
 @pytest.mark.parametrize("named", ["results", "results/out"])
@@ -57,14 +82,14 @@ def test_an_import_that_also_runs_a_command_leaves_the_drivers_rows(site, tmp_pa
     (out := tmp_path / "results/out").parent.mkdir()
     source = f"subprocess.run('true'); OUT = '{out}'\n{WRITES_A_HEADING['open']}"
     driver = start(site, source, ADDS_ROWS, [tmp_path / named])
-    assert driver.read() == ["head first 3 ", ["out"]], driver.output()
+    assert driver.read() == ["head first error ", ["out"]] and is_refused(driver), driver.output()
 
 
 def test_a_module_that_was_imported_before_tenure_leaves_the_drivers_rows(site, tmp_path):
     (out := tmp_path / "results/out").parent.mkdir()
     source = f"OUT = sys.argv[2]\n{WRITES_A_HEADING['open']}"
     driver = start(site, source, ADDS_ROWS, [out], before_tenure=True)
-    assert driver.read() == ["head first 3 ", ["out"]], driver.output()
+    assert driver.read() == ["head first error ", ["out"]] and is_refused(driver), driver.output()
 
 
 @pytest.mark.parametrize(
@@ -107,24 +132,19 @@ def test_an_import_that_may_be_making_a_saved_result_is_refused_once_that_has_gr
     assert driver.read() == ["head first error ", ["out"]], driver.output()
 
 
-STILL_EMPTIED = {
-    "W155": EMPTIES,
-    "W91-command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
-    "W91-map": "open(OUT, 'wb+').write(b'head ')",
-    "W91-lock": "import fcntl; fcntl.flock; pathlib.Path(OUT).unlink(True); open(OUT, 'a').write('head ')",
+EMPTIES_ANOTHER = {
+    "a shell": EMPTIES,
+    "a program": "subprocess.run(['install', '/dev/null', OUT]); os.system(f'printf \"head \" >> {OUT}')",
+    "beside a command": "subprocess.run('true'); open(OUT, 'w').write('head ')",
+    "for a map": "open(OUT, 'wb+').write(b'head ')",
+    "beside a lock": "import fcntl; fcntl.flock; pathlib.Path(OUT).unlink(True); open(OUT, 'a').write('head ')",
 }
 
 
-@pytest.mark.parametrize(
-    "bug",
-    [
-        pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
-        for it in STILL_EMPTIED
-    ],
-)
-def test_a_file_is_no_longer_emptied(site, tmp_path, bug):
+@pytest.mark.parametrize("way", EMPTIES_ANOTHER)
+def test_a_file_whose_name_is_made_from_an_argument_is_not_emptied(site, tmp_path, way):
     (out := tmp_path / "results/out").parent.mkdir()
-    source = f"OUT = sys.argv[2] + '.csv'\n{STILL_EMPTIED[bug]}"
+    source = f"OUT = sys.argv[2] + '.csv'\n{EMPTIES_ANOTHER[way]}"
     assert start(site, source, ADDS_ROWS, [out]).read()[0].startswith("head first")
 
 
@@ -241,17 +261,21 @@ RESETS = {
     "a URI": CONNECTS + "helper.reset(DB)",
     "a caught error": CONNECTS + "try: helper.reset(DB)\nexcept sqlite3.Error: pass",
     "an earlier connection": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.SHARED)",
-    "W155-derived": "helper.reset(DB := sqlite3.connect(OUT + '.db'))",
-    "W155-engine": "import _sqlite3; helper.reset(DB := _sqlite3.connect(OUT))",
+    "a name made from the argument": "helper.reset(DB := sqlite3.connect(OUT + '.db'))",
+    "the engine's own module": "import _sqlite3; helper.reset(DB := _sqlite3.connect(OUT))",
     "W155-threads": "import threading; DB = sqlite3.connect(OUT, check_same_thread=False)\n"
     "threading.Thread().start(); helper.reset(DB)",
-    "W155-callback": "IMPORTS = ['traces', 'cli']; import traces; helper.reset(DB := helper.SHARED)",
-    "W155-kept": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.connect(OUT))",
+    "an earlier connection with a callback": "IMPORTS = ['traces', 'cli']; import traces; helper.reset(DB := helper.SHARED)",
+    "a connect that an earlier import has kept": "IMPORTS = ['helper', 'cli']; helper.reset(DB := helper.connect(OUT))",
 }
+
+
+CONNECTIONS = local("cli.DB", "helper.SHARED").naming()
 
 
 def with_a_database(site, source: str, argument: object):
     site.write("home/job/helper.py", DATABASE_HELPER)
+    site.write("home/job/tenure.toml", "local = ['cli.DB', 'helper.SHARED']")
     site.write("home/job/traces.py", "import helper; helper.SHARED.set_trace_callback(len)")
     return start(site, f"import helper, sqlite3; OUT = sys.argv[2]\n{source}", ADDS_A_TRADE, [argument])
 
@@ -297,7 +321,6 @@ def test_an_import_with_a_named_database_may(site, tmp_path, what):
     assert driver.read() == [3, 1], driver.output()
 
 
-@pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("table", ["table if not exists a(b)", "virtual table if not exists a using fts5(b)"])
 def test_an_import_may_write_the_same_again_to_a_database(site, tmp_path, table):
     line = "'insert or replace into a(rowid, b) values (1, 2)'" if "fts5" in table else "'delete ' + 'from a'"
@@ -326,7 +349,6 @@ NOW_FAILS = {
 }
 
 
-@pytest.mark.xfail(reason="W229", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("case", NOW_FAILS)
 def test_an_import_may_write_the_same_again(site, tmp_path, case):
     (out := tmp_path / "results/out.npz").parent.mkdir()
@@ -368,7 +390,7 @@ READS_BACK = {
     "what it makes if it is missing": REMOVES + "os.path.exists(OUT) or open(OUT, 'a').write('1')" + READS,
     "what it has touched": REMOVES
     + "pathlib.Path(OUT).touch(); FOUND = open(OUT).read() + '1'; open(OUT, 'w').write('old')",
-    "W302": CLEARS
+    "a folder that native code has made": CLEARS
     + "import pyarrow.fs; pyarrow.fs.LocalFileSystem().create_dir(OUT)\nFOUND = str(int(os.path.isdir(OUT)))",
     "what it makes after an error": REMOVES
     + "try: open(OUT)\nexcept FileNotFoundError: pathlib.Path(OUT).write_text('1')"
@@ -380,22 +402,16 @@ READS_BACK = {
     "a folder that it has cleared": CLEARS
     + "os.mkdir(OUT); FOUND = str(1 + len(os.listdir(OUT)) + len(list(os.scandir(OUT))))\n"
     "open(OUT + '/part', 'w')",
-    "W134-size": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')" + READS,
-    "W134-overwritten": "import _io; open(OUT, 'w').close(); _io.FileIO(OUT, 'w').write(b'1')" + READS,
-    "W134-random-name": CLEARS + "os.mkdir(OUT); tempfile.mkstemp(dir=OUT)",
-    "W134-command": "from subprocess import run\nopen(OUT, 'w').close(); run(f'printf 1 >>{OUT}', shell=1)",
+    "what it adds if it is empty": "open(OUT, 'w').close(); os.path.getsize(OUT) or open(OUT, 'a').write('1')"
+    + READS,
+    "what native code has overwritten": "import _io; open(OUT, 'w').close(); _io.FileIO(OUT, 'w').write(b'1')"
+    + READS,
+    "a file with a random name": CLEARS + "os.mkdir(OUT); tempfile.mkstemp(dir=OUT)",
+    "what a command has added": "from subprocess import run\nopen(OUT, 'w').close(); run(f'printf 1 >>{OUT}', shell=1)",
 }
 
 
-@pytest.mark.parametrize(
-    "what",
-    [
-        pytest.param(
-            it, marks=[pytest.mark.xfail(reason=it[:4], raises=AssertionError, strict=True)] * (it[0] == "W")
-        )
-        for it in READS_BACK
-    ],
-)
+@pytest.mark.parametrize("what", READS_BACK)
 def test_a_workers_import_reads_back(site, tmp_path, what):
     source = f"""OUT, FOUND = '{tmp_path}/out', None\n{READS_BACK[what]}
 def read():
@@ -482,15 +498,18 @@ totals.fill_in(cli.OUT), report(open(sys.argv[2]).read())"""
     assert driver.read() == "1 row\n", driver.output()
 
 
-@pytest.mark.xfail(reason="W91", raises=AssertionError, strict=True)
-def test_a_driver_and_its_tasks_share_a_log_that_an_import_has_opened(site, tmp_path):
-    source = "logging.basicConfig(filename=sys.argv[2], filemode='w', format='%(message)s')\n"
+@pytest.mark.parametrize("mode", "wa")
+def test_a_driver_and_its_tasks_share_a_log_that_an_import_has_opened(site, tmp_path, mode):
+    source = f"logging.basicConfig(filename=sys.argv[2], filemode='{mode}', format='%(message)s')\n"
     program = """
 import cli
 for row in "ab": cli.log("driver " + row), run(cli.log, "task " + row)
 report(open(sys.argv[2]).read().splitlines())"""
     driver = start(site, source + "def log(text): logging.warning(text)", program, [tmp_path / "log"])
-    assert driver.read() == ["driver a", "task a", "driver b", "task b"], driver.output()
+    if mode == "w":
+        assert driver.read() == ["driver a", "driver b"] and is_refused(driver), driver.output()
+    else:
+        assert driver.read() == ["driver a", "task a", "driver b", "task b"], driver.output()
 
 
 @pytest.mark.parametrize("first", ["cli", "rest"])
@@ -528,4 +547,23 @@ EXPECTED_ERRORS = {
     "test_an_import_may_write_the_same_again[folder]": "Directory not empty",
     "test_an_import_may_write_the_same_again[named]": "This import would empty",
     "test_an_import_may_write_the_same_again_to_a_database": "This import would remove rows",
+}
+
+
+REMEDIES = {
+    "test_an_import_may_use_a_file_for_its_own_work": IN_EACH_PROCESS,
+    "test_a_worker_does_not_put_back_what_the_driver_replaces_during_its_import": IN_EACH_PROCESS,
+    "test_an_import_may_use[a log that begins afresh]": IN_EACH_PROCESS,
+    "test_an_import_may_use[a file of a subprocess]": IN_EACH_PROCESS,
+    "test_an_import_may_use[a lock]": IN_EACH_PROCESS,
+    "test_an_import_may_use[a table that it reads back]": IN_EACH_PROCESS,
+    "test_an_import_may_use[a temporary file]": local("cli.name", "cli.number").naming("cli.name"),
+    "test_an_import_may_use[a temporary folder]": local("cli.folder"),
+    "test_an_import_may_write_the_same_again_to_a_database": IN_EACH_PROCESS + CONNECTIONS,
+    "test_a_task_may_reset_a_database_that_its_import_has_opened": local("helper.SHARED"),
+    "test_an_import_may_write_the_same_again": IN_EACH_PROCESS + local("cli.new").naming(),
+    "test_a_workers_import_has_the_real_files_of[a dataset]": IN_EACH_PROCESS,
+    "test_a_workers_import_has_the_real_files_of[a slot]": IN_EACH_PROCESS + local("cli.SLOT").naming(),
+    "test_a_workers_import_reads_back": IN_EACH_PROCESS,
+    "test_a_module_that_was_imported_before_tenure_has_the_arguments_that_it_removed": send("cli.SHOCK"),
 }

@@ -1,8 +1,9 @@
-"""Right programs that attempts at the open bugs about imports have broken, and a case that is left."""
+"""Right programs that attempts at the open bugs about imports have broken."""
 
 import pytest
 
-from support.scenes.importing import start
+from support.remedies import local, send
+from support.scenes.importing import IN_EACH_PROCESS, start
 
 
 def test_an_import_that_clears_an_empty_folder_leaves_the_one_that_the_driver_is_in(site, tmp_path):
@@ -29,7 +30,8 @@ def test_an_import_may_build_a_table_again_in_a_database_that_no_argument_names(
     source = """import sqlite3; DB = sqlite3.connect(sys.argv[2] + '.db')
 DB.executescript('drop table if exists rates; create table rates as select 3')
 def rate(): return DB.execute('select * from rates').fetchall()"""
-    assert start(site, source, "import cli; report(run(cli.rate))", [tmp_path / "out"]).read() == [[3]]
+    driver = start(site, source, "import cli; report(run(cli.rate))", [tmp_path / "out"])
+    assert driver.read() == [[3]], driver.output()
 
 
 def test_a_pool_does_not_repeat_the_move_of_a_module_that_also_sets_a_variable(site, tmp_path):
@@ -60,9 +62,7 @@ def test_an_installed_module_has_a_setting_that_came_before_it_and_before_tenure
     assert after_lines_before_tenure(site, first, "import early; report(run(lambda: early.SEEN))").read() == 4
 
 
-@pytest.mark.parametrize(
-    "rate", [0, pytest.param(5, marks=pytest.mark.xfail(reason="W101", raises=AssertionError, strict=True))]
-)
+@pytest.mark.parametrize("rate", [0, 5])
 def test_a_librarys_import_has_what_the_module_took_before_the_import_of_tenure(site, rate):
     site.write("home/job/config.py", "RATE = 0")
     source = "import os; from config import RATE; OWN = os.getpid()\n"
@@ -71,3 +71,12 @@ def test_a_librarys_import_has_what_the_module_took_before_the_import_of_tenure(
 report(run(lambda: [*import_required("EARLY".lower(), "").seen(), config.RATE]))"""
     driver = after_lines_before_tenure(site, f"import config; config.RATE = {rate}; import early", program)
     assert driver.read() == [rate, True, 1], driver.output()
+
+
+REMEDIES = {
+    "test_an_import_may_build_a_table_again_in_a_database_that_no_argument_names": IN_EACH_PROCESS
+    + local("cli.DB").naming(),
+    "test_a_librarys_import_has_what_the_module_took_before_the_import_of_tenure[0]": local("early.OWN"),
+    "test_a_librarys_import_has_what_the_module_took_before_the_import_of_tenure[5]": local("early.OWN")
+    + send("early.RATE"),
+}

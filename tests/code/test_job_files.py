@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.remedies import local
 from tenure._code import folders
 
 MODEL = """
@@ -13,7 +14,6 @@ AT_IMPORT, TREE_AT_IMPORT = factor(), tree()
 def both(): return [AT_IMPORT, factor(), TREE_AT_IMPORT, tree()]
 cached = functools.cache(lambda: factor())
 """
-READS_OLD_DATA = pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 
 
 def start(site, script):
@@ -28,7 +28,6 @@ def start(site, script):
     return site.start(prelude + "run(model.factor)\nif True:" + script)
 
 
-@READS_OLD_DATA
 @pytest.mark.parametrize(
     "change",
     [
@@ -41,22 +40,25 @@ def start(site, script):
         "write('5'); importlib.reload(model)",
     ],
 )
-def test_tasks_and_new_pools_give_what_one_process_does_after_the_scripts_change(site, change):
+def test_tasks_and_new_pools_raise_after_the_scripts_change_until_the_package_is_sent_again(site, change):
     driver = start(
         site,
         f"""
         {change}
         nested = lambda: tenure.get(tenure.remote(model.both).remote())
-        report([model.both(), run(model.both), run(nested), tenure.Executor().submit(model.both).result()])
+        pooled = lambda: tenure.Executor().submit(model.both).result()
+        report([run(model.both), run(nested), outcome(pooled)])
+        tenure.shutdown(), tenure.send("model.AT_IMPORT", "model.TREE_AT_IMPORT"), tenure.init()
+        report([model.both(), run(model.both), run(nested), pooled()])
         """,
     )
+    assert driver.read() == ["error"] * 3, driver.output()
+    assert "tenure.shutdown() and tenure.init()" in driver.output()
     here, *there = driver.read()
     assert there == [here] * 3, driver.output()
-    assert "has changed" not in driver.finish()
 
 
-@READS_OLD_DATA
-def test_an_import_between_two_changes_finds_the_first(site):
+def test_an_import_between_two_changes_raises(site):
     driver = start(
         site,
         """
@@ -66,11 +68,10 @@ def test_an_import_between_two_changes_finds_the_first(site):
         report(run(lambda: [model.AT_IMPORT, late.get(), model.factor()]))
         """,
     )
-    assert driver.read() == [2, 3, 4], driver.output()
+    assert driver.read() == "error" and "model.late.AT_IMPORT" in driver.output()
 
 
-@READS_OLD_DATA
-def test_a_call_that_waits_has_the_data_of_its_submission(site):
+def test_a_call_that_waits_has_the_data_of_its_submission_or_raises(site):
     driver = start(
         site,
         """
@@ -79,15 +80,14 @@ def test_a_call_that_waits_has_the_data_of_its_submission(site):
             found.append(factor.remote(gate))
             write(number)
         report(run(model.factor))
-        report(tenure.get(found))
+        report([outcome(lambda: tenure.get(it)) for it in found])
         """,
     )
-    assert driver.read() == 5
+    assert driver.read() == "error"
     driver.go_on()
-    assert driver.read() == [2, 3, 4], driver.output()
+    assert driver.read() == [2, "error", "error"], driver.output()
 
 
-@READS_OLD_DATA
 def test_a_rebuild_has_the_data_of_its_first_run(site):
     site.write("home/job/model/factor.txt", "2")
     site.write("home/job/model/__init__.py", MODEL)
@@ -101,33 +101,29 @@ def test_a_rebuild_has_the_data_of_its_first_run(site):
             (model.HERE / "factor.txt").write_text(number)
         report(run(model.factor))
         pause()
-        report([it[0] for it in tenure.get(found)])
+        report([outcome(lambda: tenure.get(it)[0]) for it in found])
         """)
-    assert driver.read() == 4
+    assert driver.read() == "error"
     node.kill()
     node.start()
     driver.go_on()
-    assert driver.read() == [2, 3], driver.output()
+    assert driver.read() == [2, "error"], driver.output()
 
 
-@READS_OLD_DATA
-def test_an_edit_from_outside_does_not_come_along_with_the_scripts(site):
+def test_an_edit_from_outside_raises_as_the_scripts_does(site):
     driver = start(
         site,
         """
         os.system("echo 9 > model/data/a/1.csv; touch model/data/new.csv; echo 'raise' > model/late.py")
         write("5")
-        def look():
-            from model import late
-            return [late.get(), (model.HERE / "data/a/1.csv").read_text(), model.tree()]
-        report(run(look))
+        read = lambda: (model.HERE / "data/a/1.csv").read_text()
+        report([run(read), run(model.tree), run(lambda: __import__("model.late").late.get())])
         """,
     )
-    assert driver.read() == [5, "1", ["data/a", "data/a/1.csv"]], driver.output()
+    assert driver.read() == ["error"] * 3, driver.output()
 
 
-@READS_OLD_DATA
-def test_a_change_reaches_tasks_once_the_script_has_cleared_its_cache(site):
+def test_a_cached_read_of_a_changed_file_raises(site):
     driver = start(
         site,
         """
@@ -137,17 +133,16 @@ def test_a_change_reaches_tasks_once_the_script_has_cleared_its_cache(site):
         report([first, run(lambda: model.cached())])
         """,
     )
-    assert driver.read() == [2, 5], driver.output()
+    assert driver.read() == ["error", "error"], driver.output()
 
 
 @pytest.mark.parametrize("change", ["touch model/data/new.csv", "rm model/data/a/1.csv"])
 def test_the_driver_warns_of_a_file_that_another_process_has_added_or_removed(site, change):
     driver = start(site, f"\n        os.system({change!r}); report(run(model.tree))")
-    assert driver.read() == ["data/a", "data/a/1.csv"]
+    assert driver.read() == "error"
     assert "has changed" in driver.finish()
 
 
-@READS_OLD_DATA
 @pytest.mark.parametrize(
     "steps",
     [
@@ -259,3 +254,11 @@ def test_two_exports_are_two_file_systems():
     assert export("nfs", "files:/risk") == export("nfs4", "files:/risk/") is not None
     assert len({export("nfs", it) for it in ("files:/risk", "files:/home", "mirror:/risk")}) == 3
     assert export("tmpfs", "files:/risk") is None
+
+
+REMEDIES = {
+    "test_a_workers_import_rewrites_a_shared_file_that_the_driver_never_touched": local(
+        "model.__import__", "model.FILE"
+    ).naming("The caller has imported model"),
+    "test_a_workers_import_removes_its_own_native_temporary_file": local("model.FILE"),
+}

@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local, send
+from support.scenes.importing import IN_EACH_PROCESS
 
 pytestmark = REPRODUCTION
 
@@ -37,11 +39,11 @@ def rest(start): FILE.seek(start); return os.fsdecode(FILE.read())"""
 
 
 @pytest.mark.parametrize("how", LEAVES_IT_OPEN)
-def test_a_tasks_row_follows_the_heading_that_the_driver_has_not_flushed(site, tmp_path, how):
+def test_a_task_does_not_overwrite_the_heading_that_the_driver_has_not_flushed(site, tmp_path, how):
     source = f"""OUT = '{tmp_path}/out'\n{LEAVES_IT_OPEN[how]}; FILE.write(encode('head '))
 def add(): FILE.write(encode('row ')), FILE.flush()"""
     driver = start(site, source, "import cli; run(cli.add), cli.FILE.close(), report(open(cli.OUT).read())")
-    assert driver.read() == "head row ", driver.output()
+    assert driver.read() == "head " and "StateError: The caller has imported cli" in driver.output()
 
 
 ADDS_IN_NATIVE_CODE = {
@@ -101,7 +103,8 @@ def test_a_report_that_the_script_has_moved_away_from_keeps_its_rows(site, tmp_p
     program = f"""os.chdir('{tmp_path}'); import cli; os.chdir('work'); tenure.init()
 open(cli.OUT, 'a').write('row '); report([run(lambda: cli.RATE), open(cli.OUT).read()])"""
     driver = start(site, source, program)
-    assert driver.read() == [3, "head row "], driver.output()
+    assert driver.read() == ["error", "head row "], driver.output()
+    assert "StateError: The caller has imported cli" in driver.output()
 
 
 # Reloads
@@ -167,7 +170,6 @@ def test_a_task_imports_the_module_that_its_node_has_built(site, write):
 
 
 OPEN_CASES = {
-    "test_a_module_keeps_what_it_read_when_another_is_reloaded[reload]": "W304",
     "test_a_task_imports_the_extension_that_its_node_has_built[differs]": "W154",
     "test_a_task_imports_the_module_that_its_node_has_built[a command]": "W154?",
 }
@@ -176,4 +178,13 @@ OPEN_CASES = {
 EXPECTED_ERRORS = {
     "test_a_task_imports_the_extension_that_its_node_has_built[differs]": "UnsentDataError",
     "test_a_task_imports_the_module_that_its_node_has_built[a command]": "UnsentDataError",
+}
+
+
+REMEDIES = {
+    "test_a_task_reads_the_table_that_its_import_has_left_open": IN_EACH_PROCESS,
+    "test_a_file_that_an_import_empties_has_the_heading_that_it_adds_once": IN_EACH_PROCESS,
+    "test_a_module_that_is_the_first_to_import_tenure_reads_after_an_inner_move[moves]": send("early.RATE"),
+    "test_a_module_that_moves_to_a_new_folder_gives_each_process_its_own[relative]": send("cli.WORK"),
+    "test_a_module_that_moves_to_a_new_folder_gives_each_process_its_own[control]": local("cli.WORK"),
 }

@@ -1,4 +1,4 @@
-"""A package's data file changes after it was sent. Tasks keep the first version, and the driver warns."""
+"""A package's data file changes after it was sent. The driver warns, and a task that reads it raises."""
 
 import pytest
 
@@ -35,33 +35,32 @@ def test_a_function_that_was_already_used_warns_of_a_rewrite(site, change, call)
         for _ in range(3):
             {call}
         {change}
-        report({call})
+        report(outcome(lambda: {call}))
         """,
     )
-    driver.read()
+    assert driver.read() == "error" and "This task reads" in driver.output()
     assert "factor.txt has changed" in driver.finish()
 
 
-def test_tasks_go_on_after_changes_that_do_not_concern_them(site):
+def test_only_the_tasks_that_read_a_changed_file_raise(site):
     driver = start(
         site,
         """
         import model, shutil, sqlite3
         database = sqlite3.connect(model.FILE.with_name("model.db"))
         database.executescript("create table rates(r); insert into rates values (3); create table results(v)")
-        functions = [tenure.remote(it) for it in (model.factor, model.rate)]
-        def call(): return tenure.get([it.remote() for it in functions])
+        def call(): return [run(it) for it in (model.factor, model.rate, model.FILE.name.upper)]
         found = [call()]
         for i in range(20):
             database.executescript(f"insert into results values ({i})")
-            model.FILE.write_text(f"2 # note {i}")
             found.append(call())
-        model.cached()
-        model.FILE.write_text("50")
-        assert tenure.get(tenure.remote(lambda: model.cached()).remote()) == 2
+        model.FILE.write_text("2")
+        found.append(call())
         shutil.rmtree(model.FILE.parent)
         report([*found, call()])
         """,
     )
-    assert driver.read() == [[2, 3]] * 22
-    assert driver.finish().count("has changed") < 10
+    first, *middle, last = driver.read()
+    assert [first, last] == [[2, 3, "FACTOR.TXT"], ["error", "error", "FACTOR.TXT"]], driver.output()
+    assert middle == [[2, "error", "FACTOR.TXT"]] * 21
+    assert driver.finish().count("has changed since") < 10

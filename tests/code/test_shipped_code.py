@@ -7,6 +7,7 @@ import zipfile
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local, send
 from tenure._code.opens import Opens
 
 pytestmark = REPRODUCTION
@@ -313,8 +314,8 @@ def test_file_that_the_driver_makes_after_a_task_has_looked_for_it_is_not_passed
 
 
 def test_task_may_look_for_an_output_or_a_cache_that_it_then_makes(site):
-    for name in ("out/old.csv", "cache.txt", "book.csv", ".env"):
-        site.write(f"home/job/{name}", "the driver's")
+    for name in ("out/old.csv", "cache.txt", "book.csv", ".cache/rate"):
+        site.write(f"home/job/{name}", "made")
     site.write("home/job/model.py", "import os\nHAS_BOOK = os.path.exists('book.csv')\ndef one(): return 1")
     site.add_nodes()
     driver = site.start("""
@@ -331,7 +332,7 @@ def test_task_may_look_for_an_output_or_a_cache_that_it_then_makes(site):
             shutil.copytree(HERE / "out", HERE / "copy", symlinks=True, ignore=lambda *_: [])
             shutil.rmtree(HERE / "copy")
             assert pickle.loads(pickle.dumps(os.stat)) is os.stat and os.stat in os.supports_dir_fd
-            return [os.path.exists(it) for it in ("nobody.csv", ".env", "/book.csv", "\\0", "")]
+            return [os.path.exists(it) for it in ("nobody.csv", ".cache/rate", "/book.csv", "\\0", "")]
         report([run(make), run(make), run(others), run(model.one)])
         """)
     assert driver.read() == ["made", "made", [False] * 5, 1], driver.output()
@@ -346,7 +347,7 @@ def test_import_does_not_go_on_without_a_file_that_only_the_driver_has(site):
     assert site.start("import model; report(run(model.found))").read() in (True, "error")
 
 
-def test_import_may_miss_a_file_if_no_task_can_tell(site):
+def test_import_may_miss_a_file_if_what_it_gives_is_declared(site):
     site.write("home/job/style.txt", "dark")
     site.write("home/job/rate.txt", "0")
     source = """
@@ -365,7 +366,7 @@ def test_import_may_miss_a_file_if_no_task_can_tell(site):
         import model, user
         report([run(model.rate), tenure.get(model.sent.remote()), run(model.rate), run(user.shade)])
         """)
-    assert driver.read() == ["0", "dark", "0", "error"], driver.output()
+    assert driver.read() == ["0", "dark", "0", "dark"], driver.output()
 
 
 def test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths(site):
@@ -384,7 +385,7 @@ def test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths
     site.write("home/job/model.py", source)
     site.add_nodes()
     driver = site.start("import model; report([run(model.plain), run(model.rated)])")
-    assert driver.read() == [3, "error"], driver.output()
+    assert driver.read() == [3, 1], driver.output()
 
 
 def test_import_that_misses_a_saved_table_may_note_the_time(site):
@@ -411,7 +412,6 @@ SEEMS_ABSENT = {
 }
 
 
-@pytest.mark.xfail(reason="W40", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("case", SEEMS_ABSENT)
 def test_file_that_only_the_driver_has_does_not_seem_absent(site, case):
     for name, text in {".rate": "7", "rate": "7", "rate.ini": "[DEFAULT]\nrate = 7"}.items():
@@ -419,8 +419,13 @@ def test_file_that_only_the_driver_has_does_not_seem_absent(site, case):
     (site.root / "node/home/job").mkdir()
     site.write("home/job/model.py", f"import os\n{SEEMS_ABSENT[case]}")
     site.add_nodes()
-    driver = site.start("import model; report(run(model.read))")
-    assert driver.read() == "7", driver.output()
+    driver = site.start("""
+        import model
+        report(run(model.read))
+        tenure.shutdown(), tenure.local("model.RUN"), tenure.init(runtime_env={"working_dir": "."})
+        report(run(model.read))
+        """)
+    assert [driver.read(), driver.read()] == ["error", "7"], driver.output()
 
 
 def test_task_does_not_go_on_without_settings_that_only_the_driver_has(site):
@@ -491,7 +496,7 @@ def test_no_path_of_the_drivers_reads_other_data_in_the_nodes_old_checkout(site,
         (HERE / "same.csv").write_text("edited")
         report(run(read, "same.csv"))
         """)
-    expected = [["error"] * 5, ["same", "own", "written", "old"], "error"]
+    expected = [["new", *["error"] * 4], ["same", "own", "written", "old"], "error"]
     assert [driver.read() for _ in expected] == expected, driver.output()
     assert "has another checkout there" in driver.finish()
 
@@ -545,7 +550,6 @@ def test_a_large_file_or_a_database_in_the_nodes_old_checkout_is_not_read(site):
     assert [driver.read() for _ in range(3)] == [["error", 1], "error", 0], driver.output()
 
 
-@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
 def test_subprocess_does_not_read_other_data_in_the_nodes_old_checkout(site):
     write_checkouts(site)
     site.add_nodes()
@@ -792,7 +796,17 @@ def test_module_in_the_data_folder_of_a_wheel_is_found(site):
 
 
 EXPECTED_ERRORS = {
-    "test_file_that_only_the_driver_has_does_not_seem_absent[parser]": "UnsentDataError",
-    "test_file_that_only_the_driver_has_does_not_seem_absent[token]": "UnsentDataError",
     "test_folder_beside_a_module_counts_if_a_task_puts_it_first": "UnsentDataError",
+}
+
+
+REMEDIES = {
+    "test_task_may_look_for_an_output_or_a_cache_that_it_then_makes": send("model.HAS_BOOK"),
+    "test_import_may_miss_a_file_if_what_it_gives_is_declared": send("model.STYLE", "model.SENT")
+    + local("model.RNG", "model.CACHE").naming()
+    + send("user.SHADE").naming(),
+    "test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths": send(
+        "model.RATE", "model.RATED.size"
+    ).naming("model.RATE"),
+    "test_import_that_misses_a_saved_table_may_note_the_time": local("model.LOADED"),
 }

@@ -2,7 +2,8 @@
 
 import pytest
 
-from support.scenes.importing import start
+from support.remedies import local
+from support.scenes.importing import IN_EACH_PROCESS, start
 
 WRITES = "file = open(OUT, 'wb+'); file.write(b'1'); file.flush()\n"
 SHARES_IT = {
@@ -58,3 +59,11 @@ for rate in "67":
 report(seen)"""
     driver = start(site, f"RATE = open('{rate}').read()\ndef read(): return RATE", program)
     assert driver.read() == ["6"] * 3 + ["7"] * 3, driver.output()
+
+
+REMEDIES = {
+    "test_an_import_has_the_real_file_once_it_shares_that_with": IN_EACH_PROCESS
+    + local("cli.it", "cli.real").naming(),
+    "test_a_command_writes_to_the_real_file_that_an_import_has_opened_for_it": IN_EACH_PROCESS,
+    "test_an_import_writes_over_what_its_command_has_made": IN_EACH_PROCESS,
+}

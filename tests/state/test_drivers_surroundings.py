@@ -291,9 +291,9 @@ seen.append(call(late) == late())
     "what is declared local needs no new worker, and nor does a proxy": (
         """
         import library
+        tenure.local("os.environ.READY", "os.environ.TRACE")
         worker = call(os.getpid)
         library.kind(), library.trace(1), os.environ.update(https_proxy="http://127.0.0.1:1")
-        tenure.local("os.environ.READY", "os.environ.TRACE")
         seen += call(lambda: [library.kind(), os.getpid() == worker])
         """,
         ["a/b", True],

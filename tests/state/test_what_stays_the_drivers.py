@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local, send
 
 pytestmark = REPRODUCTION
 
@@ -142,9 +143,14 @@ def test_a_put_keeps_its_object_after_the_global_has_been_given_another(run, rat
     assert answers == ["1"]
 
 
+REMEDIES = {
+    "test_a_decorated_task_has_the_drivers_id_of_the_run": send("batch.RUN").naming()
+    + local("batch.GENERATOR"),
+    "test_a_decorated_task_follows_a_reload": local("batch.GENERATOR"),
+    "test_a_decorated_task_draws_from_what_the_driver_has_seeded": send("batch.GENERATOR"),
+}
+
+
 OPEN_CASES = {
-    "test_a_decorated_task_has_the_drivers_id_of_the_run[with_a_default]": "R142",
-    "test_a_decorated_task_follows_a_reload[with_a_default]": "R142",
-    "test_a_decorated_task_draws_from_what_the_driver_has_seeded": "R142",
     "test_a_put_keeps_its_object_after_the_global_has_been_given_another[equal]": "R143",
 }

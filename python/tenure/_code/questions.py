@@ -41,7 +41,7 @@ def answer(key: str, is_output: Callable[..., bool]) -> bytes:
     subjects: dict[str, Callable[..., object]] = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
-        "existing": lambda paths: list(filter(os.path.exists, paths)),
+        "existing": lambda paths: list(filter(_is_data, paths)),
         "files": lambda paths: list(filter(os.path.isfile, paths)),
         "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),
         "has_imported": lambda name: name in sys.modules,
@@ -75,6 +75,11 @@ def _import_variables(
         if any(own.get(name, it) != it for name, it in loaded[module].items()):
             return None
     return surroundings.variables_at_imports(imported)
+
+
+def _is_data(path: str) -> bool:
+    """A hidden folder is a tool's, or each machine's own."""
+    return os.path.exists(path) and not (os.path.basename(path).startswith(".") and os.path.isdir(path))
 
 
 def _data_in(folder: str, pattern: str) -> Iterator[str]:

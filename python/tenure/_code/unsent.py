@@ -3,7 +3,7 @@
 One inside a package has a placeholder. For those elsewhere the worker asks the driver, and the task fails if:
 
 - the job's own code lists a folder that stands for one of the driver's, and the driver would find more;
-- that code looks for a file that only the driver has, and the task ends without having made it;
+- that code looks for a file that only the driver has, and the task ends without having made the same;
 - it reads a file in the node's own checkout, and the driver's at that path differs;
 - it uses a relative path, and its caller has moved to a folder that the node lacks;
 - it reads or lists data in a package, and the driver has changed that since the package was sent.
@@ -20,12 +20,13 @@ import posix
 import stat
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from types import FrameType
 from typing import Any, cast
 
-from tenure._code import cache, folders, local, outputs, pins, questions, writes
+from tenure._code import cache, commands, folders, local, outputs, pins, questions, writes
 from tenure._code.opens import Opens
+from tenure._code.stand_ins import StandIn
 from tenure._native import Client
 
 _UNREADABLE = ("/sys/bus/clocksource/uevent", "/proc/self/clear_refs", "/proc/self/mem")
@@ -50,6 +51,7 @@ _LOOKUPS = {
     "lstat",
     "stat",
 }
+_LOOK_FOR_CODE = ("tenure", "importlib", "_frozen_importlib", "zipimport")
 _READS = {"open", "read_bytes", "read_text"}
 _REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
 _USES_OF_A_PATH = {"open", "os.chdir", "os.listdir", "os.mkdir", "os.scandir", "sqlite3.connect"}
@@ -88,8 +90,13 @@ _read_natively: dict[int, tuple[object, str]] = {}
 _opened_natively: set[str] = set()
 """What the kernel has reported in the running task."""
 
+_named_in_commands: dict[str, object] = {}
+"""The paths in a checkout that the running task has given to commands, each with its stamp at that time."""
+
 _compared: dict[str, object] = {}
 """The files of a checkout that the running task may read, each with its stamp at that time."""
+repeated: Container[str | None] = ()
+"""The modules that the caller has imported."""
 missed: dict[str, str] = {}
 """The files that the running task has looked for in vain, each with the path that it has for the driver."""
 
@@ -222,12 +229,11 @@ def drivers_modules() -> Iterator[tuple[str, bool]]:
         yield from questions.ask(_client, "modules", folder) or ()
 
 
-class _Lookup:
-    """Wraps `os.stat` or the like, which raise no audit event. Like them, it never becomes a method."""
+class _Lookup(StandIn):
+    """Stands in for `os.stat` or the like."""
 
     def __init__(self, function: Callable[..., object]) -> None:
-        functools.update_wrapper(self, function)
-        self.__wrapped__, self.__name__, self.__module__ = function, function.__name__, "os"
+        super().__init__(function, "os")
         for able in (
             os.supports_dir_fd,
             os.supports_effective_ids,
@@ -247,9 +253,6 @@ class _Lookup:
         finally:
             if found is False and options.get("dir_fd") is None:
                 _note_if_missed(path, sys._getframe().f_back)
-
-    def __reduce__(self) -> str:
-        return self.__name__
 
 
 class _Scan(_Lookup):
@@ -358,6 +361,9 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     elif event == "sqlite3.connect" and (path := _text(args[0])):
         _check_version(path, os.O_RDWR, sys._getframe())
         _check_reading(path)
+    elif event in commands.EVENTS and _checkouts:
+        paths = (it for it in commands.words_of(event, args) if it.startswith(tuple(_checkouts)))
+        _named_in_commands.update((it, outputs.stamp_of(it)) for it in paths)
     elif event in _LISTINGS and _is_called_by_the_job(_past_wrappers(sys._getframe().f_back)):
         _check_listing(*_pattern_of(event, args))
     elif missed and event in _REMOVALS and (path := _text(args[0])):
@@ -378,7 +384,6 @@ def _refuse_if_left_behind(what: str) -> None:
 
 
 def _check_version(path: str, flags: int, frame: FrameType) -> None:
-    """The comparison of modules judges what an import has read."""
     if not (path := os.path.abspath(path)).startswith(tuple(_modules)) or path.endswith((".py", ".pyc")):
         return
     if flags & os.O_TRUNC:
@@ -391,8 +396,9 @@ def _check_version(path: str, flags: int, frame: FrameType) -> None:
 
 
 def _is_for_a_task(frame: FrameType) -> bool:
+    """The comparison of modules judges what a repeated import has read."""
     caller = frame.f_back.f_globals.get("__name__") if frame.f_back else None
-    return _importing_module(frame) is None and not str(caller).startswith("tenure.")
+    return _importing_module(frame) not in repeated and not str(caller).startswith("tenure.")
 
 
 def _in_the_drivers_package(path: str) -> str:
@@ -499,7 +505,7 @@ def _check_listing(folder: str | None, pattern: str) -> None:
         return
     is_in_a_package = any(_is_within(os.path.abspath(folder), it) for it in _modules)
     changed = [it for it in _changes_around(drivers) if it[-1] != "/"] if is_in_a_package else []
-    if is_in_a_package and _changes_around(drivers) and _importing_module(sys._getframe()) is not None:
+    if is_in_a_package and _changes_around(drivers) and _importing_module(sys._getframe()) in repeated:
         return  # The driver's import may have come before the change.
     kept = changed and questions.ask(_client, "files", changed)
     for path in (it for it in changed if it not in (kept or ())):
@@ -580,7 +586,7 @@ def _differs(client: Client, path: str, drivers_path: str) -> bool:
 def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:
     """Native code raises no audit event. So a task's argument counts as read, unless it was written.
 
-    So does any file that the kernel says it has opened.
+    So does a path in one of its commands, and any file that the kernel says it has opened.
     """
 
     if not _checkouts:
@@ -595,10 +601,10 @@ def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]
         try:
             result = function(*args, **kwargs)
         finally:
-            for path, stamp in (_compared | stamps).items():
+            for path, stamp in (_compared | _named_in_commands | stamps).items():
                 if _client is not None and outputs.stamp_of(path) != stamp and os.path.isfile(path):
                     outputs.report(_client, path)
-        for path in paths:
+        for path in (*paths, *_named_in_commands):
             _check_reading(path)
         _check_native_reads(function)
         return result
@@ -621,19 +627,20 @@ def _note_if_missed(file: object, frame: FrameType | None) -> None:
     """It does not raise, since a task also looks for an output or a cache that it is about to make."""
     if (frame := _asking_frame(frame)) is None or not (path := _text(file)) or os.path.exists(path):
         return
-    # What the lack of a file does to an import shows when its module is compared with the caller's.
-    if (drivers := _drivers_file(path)) is not None and _importing_module(frame) is None:
+    if (drivers := _drivers_file(path)) is None:
+        return
+    # What the lack of a file does to a repeated import shows when its module is compared with the caller's.
+    if (module := _importing_module(frame)) is None or (module not in repeated and _is_of_the_job(frame)):
         missed[os.path.abspath(path)] = drivers
 
 
 def _asking_frame(frame: FrameType | None) -> FrameType | None:
-    """That of the job's code, unless it only asks in passing, as by `resolve`."""
+    """That of the job's code or of a library, unless it only asks in passing, as by `resolve`."""
     function = "stat"
-    if frame is not None and frame.f_globals.get("__name__") == "configparser":  # It skips a missing file.
-        frame = frame.f_back
     while frame is not None and (_is_lister(frame) or frame.f_globals.get("__name__") == "posixpath"):
         function, frame = frame.f_code.co_name, frame.f_back
-    return frame if frame is not None and function in _LOOKUPS | _READS and _is_of_the_job(frame) else None
+    is_the_runtimes = frame is None or str(frame.f_globals.get("__name__")).startswith(_LOOK_FOR_CODE)
+    return None if is_the_runtimes or function not in _LOOKUPS | _READS else frame
 
 
 def _importing_module(asking: FrameType) -> str | None:
@@ -655,29 +662,33 @@ def _drivers_file(path: str) -> str | None:
             return None
     theres = (*_others, *map(os.path.dirname, _modules.values()))
     common = max((os.path.commonpath([drivers, it]) for it in theres), key=len, default="")
-    return drivers if _is_data(drivers, common) else None
+    folder, name = os.path.split(drivers)  # A hidden file counts, but nothing inside a hidden folder does.
+    return drivers if _is_data(os.path.join(folder, name.lstrip(".")), common) else None
 
 
 def begin_task() -> None:
     missed.clear()
     _compared.clear()
+    _named_in_commands.clear()
     _opened_by_python.clear()
     _take_native_events()
     _opened_natively.clear()
 
 
 def _keep_only_the_drivers(files: dict[str, str]) -> None:
-    """Those that the driver has, and that are still missing here."""
+    """Those that the driver has, unless the task has since made the same here."""
     assert _client is not None
-    absent = [drivers for path, drivers in files.items() if not os.path.lexists(path)]
-    batches = (absent[at : at + _PATHS_PER_QUESTION] for at in range(0, len(absent), _PATHS_PER_QUESTION))
+    paths = [drivers for path, drivers in files.items() if not os.path.isdir(path)]
+    batches = (paths[at : at + _PATHS_PER_QUESTION] for at in range(0, len(paths), _PATHS_PER_QUESTION))
     existing = {path for batch in batches for path in questions.ask(_client, "existing", batch) or ()}
-    for path in [path for path, drivers in files.items() if drivers not in existing]:
-        del files[path]
+    for path, drivers in list(files.items()):
+        own = questions.content_of(path) if drivers in existing else None
+        if drivers not in existing or (own is not None and own == questions.ask(_client, "content", drivers)):
+            del files[path]
 
 
 def check_missed(files: dict[str, str]) -> None:
-    """Raises if the driver has any of these that is still missing here. Removes the others."""
+    """Raises if the driver has any of these, and this node has not. Removes the others."""
     _keep_only_the_drivers(files)
     for path, drivers in files.items():
         raise UnsentDataError(

@@ -2,6 +2,11 @@
 
 import json
 
+from support.remedies import local
+
+IN_EACH_PROCESS = local("cli.__import__").naming("The caller has imported cli")
+"""The remedy for an import that is meant to write its files again."""
+
 START = "import json, logging, os, pathlib, shutil, subprocess, sys, tempfile\nRATE = 3\n"
 
 

@@ -21,6 +21,7 @@ from itertools import chain
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from tenure._code.stand_ins import StandIn
 from tenure._native import Buffer, ObjectRef, hash_label
 from tenure._state.digests import caches, definitions, libraries
 from tenure._state.digests.definitions import Cached
@@ -166,6 +167,8 @@ class Contents:
         if (read := _IMMUTABLE.get(kind)) is not None:
             self.has_met_results |= kind is ObjectRef
             return read(value)
+        if issubclass(kind, StandIn):
+            return self._parts_of_immutable(value.__wrapped__, type(value.__wrapped__), content)
         if definitions.is_definition(kind):
             return self._parts_of_name(value, content)
         if kind is dict or kind is list:

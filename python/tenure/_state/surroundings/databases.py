@@ -1,7 +1,6 @@
 """Has SQLite ask before a guarded import drops a table or deletes rows, which no audit event shows."""
 
 import contextlib
-import functools
 import gc
 import os
 import sys
@@ -9,8 +8,9 @@ import threading
 import weakref
 from collections.abc import Callable
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
+from tenure._code.stand_ins import StandIn
 from tenure._native import add_audit_hook
 
 _DELETE, _DROP_TABLE, _DROP_VIEW, _DROP_VIRTUAL_TABLE = 9, 11, 17, 30
@@ -21,39 +21,49 @@ _shared: list[tuple[Any, weakref.ref[Any]]] = []
 """The connections that any thread may use, each with our authorizer."""
 
 
-def watch(
-    is_guarded: Callable[[], bool], is_existing: Callable[[str], bool], refuse: Callable[[str], object]
-) -> None:
+class Guard(NamedTuple):
+    is_on: Callable[[], bool]
+    is_existing: Callable[[str], bool]
+    refuse: Callable[[str], object]
+
+
+def watch(guard: Guard) -> None:
     """It is called as the import of `_sqlite3` ends, so `sqlite3` and all its users get the new `connect`."""
-    real = sys.modules["_sqlite3"].connect
-
-    @functools.wraps(real)
-    def connect(*args: Any, **options: Any) -> Any:
-        if not is_guarded():
-            return real(*args, **options)
-        if args and isinstance(args[0], str | os.PathLike):
-            is_existing(os.path.realpath(args[0]))  # If it is not, the import is about to make it.
-        connection = real(*args, **options)
-        with contextlib.suppress(sys.modules["_sqlite3"].Error):
-            cursor = sys.modules["_sqlite3"].Cursor(connection)
-            path = os.fsdecode(cursor.execute("pragma database_list").fetchall()[0][2])
-            # A connection refers to its module only through a callback, which may be its own authorizer.
-            has_callback = any(type(it) is ModuleType for it in gc.get_referents(connection))
-            if path and is_existing(path) and not has_callback:
-                connection.set_authorizer(authorize := _authorizer(path, is_guarded, refuse))
-                if not options.get("check_same_thread", all(args[4:5])):
-                    _shared.append((connection, weakref.ref(authorize)))
-                    if threading.active_count() > 1:
-                        release_shared()
-        return connection
-
+    connect = _Connect(real := sys.modules["_sqlite3"].connect, "sqlite3")
+    connect.guard = guard
     for module in filter(None, map(sys.modules.get, ("_sqlite3", "sqlite3", "sqlite3.dbapi2"))):
         if vars(module).get("connect") is real:
             vars(module)["connect"] = connect
     add_audit_hook(["_thread.start_new_thread", "_thread.start_joinable_thread"], lambda *_: release_shared())
 
 
-def _authorizer(path: str, is_guarded: Callable[[], bool], refuse: Callable[[str], object]) -> Any:
+class _Connect(StandIn):
+    guard: Guard
+
+    def __call__(self, *args: Any, **options: Any) -> object:
+        if not self.guard.is_on():
+            return self.__wrapped__(*args, **options)
+        if args and isinstance(args[0], str | os.PathLike):
+            self.guard.is_existing(os.path.realpath(args[0]))  # If it is not, the import is about to make it.
+        connection = self.__wrapped__(*args, **options)
+        with contextlib.suppress(sys.modules["_sqlite3"].Error):
+            self._protect(connection, is_shared=not options.get("check_same_thread", all(args[4:5])))
+        return connection
+
+    def _protect(self, connection: Any, *, is_shared: bool) -> None:
+        cursor = sys.modules["_sqlite3"].Cursor(connection)
+        path = os.fsdecode(cursor.execute("pragma database_list").fetchall()[0][2])
+        # A connection refers to its module only through a callback, which may be its own authorizer.
+        has_callback = any(type(it) is ModuleType for it in gc.get_referents(connection))
+        if has_callback or (is_shared and threading.active_count() > 1):
+            return
+        if path and self.guard.is_existing(path):
+            connection.set_authorizer(authorize := _authorizer(path, self.guard))
+            if is_shared:
+                _shared.append((connection, weakref.ref(authorize)))
+
+
+def _authorizer(path: str, guard: Guard) -> Any:
     views: set[str] = set()  # SQLite also asks for a `delete` from each that is dropped.
     is_refused = False
 
@@ -65,9 +75,9 @@ def _authorizer(path: str, is_guarded: Callable[[], bool], refuse: Callable[[str
         removes = action in (_DROP_TABLE, _DROP_VIRTUAL_TABLE) or (
             action == _DELETE and not table.startswith("sqlite_") and not table.endswith(_OF_AN_INDEX)
         )
-        if removes and database == "main" and trigger is None and table not in views and is_guarded():
+        if removes and database == "main" and trigger is None and table not in views and guard.is_on():
             is_refused = True
-            refuse(path)  # SQLite takes the exception for a denial, and the refusal stands.
+            guard.refuse(path)  # SQLite takes the exception for a denial, and the refusal stands.
         return is_refused
 
     return authorize

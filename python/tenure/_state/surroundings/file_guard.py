@@ -1,7 +1,7 @@
 """A repeated import of one of the job's modules may not truncate, remove or replace an existing file.
 
-The caller has run that import already, and may have written to the file since. `tenure.local(module)` lifts
-the guard, for an import that is meant to run in each process.
+The caller has run that import already, and may have written to the file since. `local("MODULE.__import__")`
+lifts the guard. Making the module or its package local does not, since that must not cost anybody a file.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import Any, NoReturn
 
-from tenure._code import cache, writes
+from tenure._code import cache, commands, writes
 from tenure._native import add_audit_hook
 from tenure._state import declarations, refusal
 from tenure._state.surroundings import databases, native_writes
@@ -36,7 +36,7 @@ _thread = _Guarded()
 @contextlib.contextmanager
 def guarding(module: str | None, written: Iterable[native_writes.Written]) -> Iterator[None]:
     """`module` is `None` for an installed package, whose import may well keep a cache up to date."""
-    if module is not None and declarations.is_local(module):
+    if module is not None and f"{module}.__import__" in declarations.in_force.local:
         module = None
     outer = _thread.module, _thread.made
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
@@ -53,13 +53,13 @@ def guarding(module: str | None, written: Iterable[native_writes.Written]) -> It
 
 
 def watch_databases() -> None:
-    databases.watch(_is_guarded, _is_existing, lambda path: _refuse(f"remove rows from {path}"))
+    databases.watch(databases.Guard(_is_guarded, _is_existing, lambda it: _refuse(f"remove rows from {it}")))
 
 
 @functools.cache
 def _watch() -> None:
     writes.watch_all(_check_change, tells_appends=True)
-    add_audit_hook(["os.system", "subprocess.Popen"], _check_command)
+    add_audit_hook(commands.EVENTS, _check_command)
 
 
 def _is_guarded() -> bool:
@@ -84,7 +84,7 @@ def _check_change(path: str, event: str) -> None:
 
 
 def _check_command(event: str, args: tuple[Any, ...]) -> None:
-    for path in _REDIRECTION.findall(native_writes.command_of(event, args)) if _is_guarded() else ():
+    for path in _REDIRECTION.findall(commands.text_of(event, args)) if _is_guarded() else ():
         _check_change(os.path.realpath(path), "open")
 
 
@@ -93,6 +93,6 @@ def _refuse(harm: str) -> NoReturn:
     refusal.refuse(
         f"The caller has imported {module}, and a worker that imports it again would {harm}. Do that in a "
         "function, and not at import. If it is meant to happen in each process, add "
-        f'tenure.local("{module}").',
+        f'tenure.local("{module}.__import__").',
         [module],
     )

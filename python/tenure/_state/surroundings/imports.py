@@ -15,6 +15,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+from tenure._code import unsent
 from tenure._native import add_audit_hook
 from tenure._state import refusal
 from tenure._state.surroundings import (
@@ -158,7 +159,7 @@ keeps_inherited_settings = False
 
 def adopt(sent: History, now: Moment) -> None:
     global _received, _callers_now
-    _received, _callers_now = sent, now
+    _received, _callers_now, unsent.repeated = sent, now, _callers
     for start, names in sent.batches:
         if _learned.get(names) != start:
             _learned[names] = start

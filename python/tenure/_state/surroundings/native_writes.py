@@ -8,18 +8,16 @@ import contextlib
 import fcntl
 import functools
 import os
-import re
 import stat
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from tenure._code import folders, writes
+from tenure._code import commands, folders, writes
 from tenure._native import add_audit_hook
 
-_MOST_WORDS = 200
-_WORD = re.compile(r"""[^\s"'<>|;&=]+""")
+_MOST_ARGUMENTS = 200
 
 _Stamp = tuple[int, int, int] | None
 
@@ -53,7 +51,7 @@ def observing(is_job: bool) -> Iterator[list[Written]]:
         yield []
         return
     _watch()
-    words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_WORDS] for it in str(word).split("="))
+    words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_ARGUMENTS] for it in str(word).split("="))
     before, of_python, found = _stamps_of(words), set[str](), list[Written]()
     descriptors = _descriptors()
     _thread.imports.append((before, of_python))
@@ -73,7 +71,7 @@ def _is_rewritten(old: _Stamp, new: _Stamp) -> bool:
     return new is not None and new != old and not has_grown
 
 
-def _stamps_of(words: Iterator[str]) -> dict[str, _Stamp]:
+def _stamps_of(words: Iterable[str]) -> dict[str, _Stamp]:
     found = {}
     for word in words:
         with contextlib.suppress(OSError, ValueError):
@@ -102,11 +100,6 @@ def _emptied_file(descriptor: tuple[int, str]) -> str | None:
     return descriptor[1] if os.path.isfile(descriptor[1]) else None
 
 
-def command_of(event: str, args: tuple[Any, ...]) -> str:
-    words = args[event == "subprocess.Popen"]
-    return " ".join(map(os.fsdecode, [words] if isinstance(words, str | bytes | os.PathLike) else words))
-
-
 @functools.cache
 def _watch() -> None:
     def note(event: str, args: tuple[Any, ...]) -> None:
@@ -114,12 +107,11 @@ def _watch() -> None:
             if event == "sqlite3.connect":  # `databases` guards those.
                 of_python.add(os.path.realpath(os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]))
             else:
-                words = iter(_WORD.findall(command_of(event, args))[:_MOST_WORDS])
-                before.update(_stamps_of(words) | before)
+                before.update(_stamps_of(commands.words_of(event, args)) | before)
 
     def note_change(path: str, event: str) -> None:
         for _, of_python in _thread.imports:
             of_python.add(path)
 
-    add_audit_hook(["os.system", "sqlite3.connect", "subprocess.Popen"], note)
+    add_audit_hook([*commands.EVENTS, "sqlite3.connect"], note)
     writes.watch_all(note_change)

@@ -27,7 +27,7 @@ OF_ONE_MACHINE = re.compile(
     rb"|PATH|HOME|USER|HOSTNAME|PWD|DISPLAY|TMPDIR|TEMP|TMP|VIRTUAL_ENV|JAX_PLATFORMS|JAX_PLATFORM_NAME"
     rb"|(?i:(https?|ftp|all|no)_proxy)|SSH_AUTH_SOCK|MPLBACKEND|OPENBLAS_CORETYPE|ATEN_CPU_CAPABILITY"
 )
-_SETS_FOR_ITS_CALLER = sys.stdlib_module_names | {"dotenv", "_pytest", "tenure"}
+_SETS_FOR_ITS_CALLER = sys.stdlib_module_names | {"dotenv", "_pytest", "pluggy", "tenure"}
 _IMPORT = "<module>"
 _BEFORE_TENURE = "code"
 
@@ -175,7 +175,8 @@ def _record(name: bytes, is_a_librarys: bool, setter: Setter | None) -> None:
     if (value := _data.get(name)) is not None:
         _last_set[name] = value, is_a_librarys, setter
     _of_libraries.add(name) if is_a_librarys else _of_libraries.discard(name)
-    _setters.update({name: setter}) if setter else _setters.pop(name, None)
+    is_checked = setter is not None and not OF_ONE_MACHINE.fullmatch(name)
+    _setters.update({name: setter}) if setter and is_checked else _setters.pop(name, None)
     _remember(name, value)
     version += 1
 
@@ -223,7 +224,8 @@ def travels(name: bytes, *, to_a_pool: bool) -> bool:
 
 
 def origins(names: list[bytes], *, to_a_pool: bool) -> Origins:
-    running = {(_module_of(it), it.f_code.co_qualname) for it in stack()}
+    frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
+    running = {(_module_of(it), it.f_code.co_qualname) for it in frames}
     for name, setter in _setters.copy().items():
         if setter[:2] in running and setter.function != _IMPORT:  # It is the program, and no set-up.
             _setters.pop(name, None)
