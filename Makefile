@@ -202,7 +202,7 @@ stubtest: install tools
 # This replaces the release build in the environment, so the next `make install` must install that again.
 quick-install: tools
 	rm -rf $(VENV)/.tenure $(VENV)/quick
-	CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=64 CARGO_PROFILE_RELEASE_INCREMENTAL=true \
+	CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=64 CARGO_INCREMENTAL=1 \
 	CARGO_PROFILE_RELEASE_OPT_LEVEL=2 CARGO_PROFILE_RELEASE_DEBUG=0 \
 		$(BIN)/maturin build --locked --release --interpreter $(BIN)/python --target-dir target/quick --out $(VENV)/quick
 	$(PIP) install --force-reinstall --no-deps $(VENV)/quick/*.whl

@@ -40,6 +40,16 @@ def pytest_runtest_setup(item):
         (pytest.skip if privileges.may_skip() else pytest.fail)(reason)
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item):
+    """A passed test's folder is removed. Its name stays taken, since this process caches imports by path."""
+    try:
+        return (yield)
+    finally:
+        if folder := item.funcargs.get("tmp_path"):
+            folder.mkdir(exist_ok=True)
+
+
 @pytest.fixture(autouse=True)
 def private_machine(tmp_path, request):
     """Keeps the test away from the user's own secret and clusters."""
