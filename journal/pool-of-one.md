@@ -34,7 +34,7 @@ that came back empty and an initializer whose command emptied the file that earl
 | `test_exact_moves.py`, on which initializers and threads allow a move | No move is allowed. The rows that calls wrote must outlast the three destructive initializers, and a count shows that the initializer runs once. |
 | The moves in `test_pools.py` | The same programs kill the worker under both pools, and must print the same, including `BrokenProcessPool`. The loss of a node is in `test_pool_of_one.py`. |
 | A call that raised in a second worker while the first was paused | `test_calls_wait_for_a_silent_node_that_nobody_has_declared_dead`: the call never leaves. |
-| A large variable and a text file's position in a checkpoint | Gone with the checkpoints. |
+| A large variable and a text file's position in a checkpoint, and `test_collected_pieces.py`, on the list of pieces that a checkpoint read | Gone with the checkpoints. |
 | Two tests of `test_connectors.py` that accepted the right value or an error | They demand the error after a kill, and the right value otherwise. |
 
 The known issues R157, R51 and W4d are closed.
