@@ -59,3 +59,12 @@ overloaded cores. So no case was given more cores.
   ordinary build, so that `make demo` and `make test` need no Zig.
 
 No test was removed or replaced.
+
+## Measured on four shared cores
+
+| Run | Time |
+|---|---|
+| `make quick` (subject `api`) after an edit to the core | 1:50 |
+| `make quick` (subject `store`) with no earlier quick build | 3:35 |
+| The 34 scenarios, 8 at once | 1:51 |
+| The chaos run | 1:08 |
