@@ -1,6 +1,7 @@
 """A worker imports the driver's modules again. That must not undo what has been written to their files."""
 
 import os
+import re
 import textwrap
 
 import pytest
@@ -33,7 +34,7 @@ report([open(cli.OUT).read(), os.listdir(os.path.dirname(cli.OUT))])
 
 
 def is_refused(driver) -> bool:
-    return "StateError: The caller has imported cli" in driver.output()
+    return bool(re.search("StateError:? The caller has imported cli", driver.output()))
 
 
 @pytest.mark.parametrize("is_named", [True, False], ids=["named", "fixed"])
@@ -165,7 +166,7 @@ def test_an_import_may_use_a_file_for_its_own_work(site, tmp_path, how):
 def test_a_worker_does_not_put_back_what_the_driver_replaces_during_its_import(site, tmp_path):
     source = f"""import time; OUT = '{tmp_path}/best'; os.system('touch ' + OUT)
 while os.path.getsize(OUT) > 4: os.makedirs(OUT + '.importing', exist_ok=True); time.sleep(0.01)"""
-    program = """import cli, time; open(cli.OUT, 'w').write('1000.25')
+    program = """import cli, time; open(cli.OUT, 'w').write('1000.25'); tenure.local("cli.__import__")
 rate = tenure.remote(lambda: cli.RATE).remote()
 while not os.path.exists(cli.OUT + '.importing'): time.sleep(0.01)
 open(cli.OUT, 'w').write('99.5'); report([tenure.get(rate), open(cli.OUT).read()])"""
@@ -433,7 +434,7 @@ with tenure.Executor(1) as pool: report(pool.submit(cli.read).result(60))"""
     "call",
     [
         pytest.param("tenure.Executor(1).submit(cli.read).result(60)", id="pool"),
-        pytest.param("run(cli.read)", id="W304"),
+        pytest.param("run(cli.read)", id="task"),
     ],
 )
 def test_a_module_that_is_reloaded_for_each_command_line_has_it(site, call):
@@ -448,12 +449,11 @@ report(seen)"""
     assert driver.read() == ["6", "7", "8"], driver.output()
 
 
-@pytest.mark.xfail(reason="W304", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("module", "between"),
     [
-        pytest.param("if sys.argv[-1].isdigit(): SIZE = sys.argv.pop()", "pass", id="W304-kept"),
-        pytest.param("SIZE = sys.argv[-1]", "sys.argv[-1] = '7'", id="W304-older-pool"),
+        pytest.param("if sys.argv[-1].isdigit(): SIZE = sys.argv.pop()", "pass", id="kept"),
+        pytest.param("SIZE = sys.argv[-1]", "sys.argv[-1] = '7'", id="an older pool"),
     ],
 )
 def test_a_reload_leaves_what_the_first_import_took_from_the_command_line(site, module, between):
@@ -552,7 +552,6 @@ EXPECTED_ERRORS = {
 
 REMEDIES = {
     "test_an_import_may_use_a_file_for_its_own_work": IN_EACH_PROCESS,
-    "test_a_worker_does_not_put_back_what_the_driver_replaces_during_its_import": IN_EACH_PROCESS,
     "test_an_import_may_use[a log that begins afresh]": IN_EACH_PROCESS,
     "test_an_import_may_use[a file of a subprocess]": IN_EACH_PROCESS,
     "test_an_import_may_use[a lock]": IN_EACH_PROCESS,

@@ -150,7 +150,7 @@ def test_the_driver_warns_of_a_file_that_another_process_has_added_or_removed(si
         pytest.param("model.cached(); write('5')", id="filled_cache"),
         pytest.param("file = open('model/factor.txt', 'w'); file.write('5'); file.flush()", id="still_open"),
         pytest.param(
-            "pool = tenure.Executor(); run = lambda it: pool.submit(it).result(); run(int); write('5')",
+            "pool = tenure.Executor(); run = lambda it: outcome(pool.submit(it).result); run(int); write('5')",
             id="older_pool",
         ),
     ],

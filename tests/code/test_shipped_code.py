@@ -598,8 +598,10 @@ def test_native_code_may_read_an_equal_file_of_a_checkout_and_write_another(site
         def write(): pyarrow.OSFile(f"{HERE}/out.csv", "wb").write(b"own"); return read("out.csv")
         def list_old(): os.system(f"cat {HERE}/rate.csv"); return read("same.csv")
         report([run(read, "risk/rate.csv"), run(write), run(list_old), run(lambda: read(".env"))])
+        report(run(lambda: read("same.csv")))
         """)
-    assert driver.read() == ["error", "own", "same", "old"], driver.output()
+    assert driver.read() == ["error", "own", "error", "old"], driver.output()
+    assert driver.read() == "same", driver.output()
 
 
 @needs_fanotify

@@ -79,7 +79,7 @@ def test_a_decorated_task_has_the_drivers_id_of_the_run(run, task, made):
 
 
 @pytest.mark.parametrize("task", ["plain", "with_a_default"])
-def test_a_decorated_task_follows_a_reload(run, task):
+def test_a_decorated_task_raises_after_a_reload_until_its_code_is_sent_again(run, task):
     answers = run(f"""
         import batch
 
@@ -87,9 +87,14 @@ def test_a_decorated_task_follows_a_reload(run, task):
         source = pathlib.Path("batch.py")
         source.write_text(source.read_text().replace("return RUN", "return RUN + 10"))
         importlib.reload(batch)
+        try:
+            tenure.get(batch.{task}.remote())
+        except tenure.exceptions.StateError as error:
+            print(*error.variables)
+        tenure.shutdown(), tenure.init(num_cpus=1, object_store_memory=64 << 20)
         print(tenure.get(batch.{task}.remote()))
     """)
-    assert answers == ["1", "11"]
+    assert answers == ["1", "batch", "11"]
 
 
 def test_a_decorated_task_draws_from_what_the_driver_has_seeded(run):
@@ -146,7 +151,7 @@ def test_a_put_keeps_its_object_after_the_global_has_been_given_another(run, rat
 REMEDIES = {
     "test_a_decorated_task_has_the_drivers_id_of_the_run": send("batch.RUN").naming()
     + local("batch.GENERATOR"),
-    "test_a_decorated_task_follows_a_reload": local("batch.GENERATOR"),
+    "test_a_decorated_task_raises_after_a_reload_until_its_code_is_sent_again": local("batch.GENERATOR"),
     "test_a_decorated_task_draws_from_what_the_driver_has_seeded": send("batch.GENERATOR"),
 }
 

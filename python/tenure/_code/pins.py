@@ -23,6 +23,8 @@ class Pins(NamedTuple):
     late_names: tuple[str, ...] = ()
     changed_data: tuple[str, ...] = ()
     """See `package_data`. Unlike the late names, these need no workers of their own."""
+    reloaded: tuple[str, ...] = ()
+    """The modules of which the driver now runs other code than it has sent. A task that has one is refused."""
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()

@@ -39,6 +39,8 @@ class Reloads:
         """A few of those, which are looked at for every value that is pickled."""
         self._mentioned: dict[str, tuple[str, str]] = {}
         """For each module that differs: its checksum in the driver, and what was said of it."""
+        self.reloaded: set[str] = set()
+        """Those of them that the driver has loaded anew."""
         self._shell: Any = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
         sys.meta_path.insert(0, self)
         if self._shell is not None:
@@ -99,6 +101,7 @@ class Reloads:
         if spec.name != name and local.has_replaced_itself(name, sent.path):  # It forwards in tasks too.
             return
         mentioned = self._mentioned.pop(name, None)
+        self.reloaded.discard(name)
         if checksum == sent.checksum:
             if name not in sys.modules or _AUTORELOAD in sys.modules:
                 return
@@ -109,7 +112,8 @@ class Reloads:
                 "so that both run the same code."
             )
         elif spec.origin == sent.path:
-            what = f"has been reloaded or changed, but a job's tasks keep its first version. {RESTART}"
+            what = f"has been reloaded or changed, but a job's nodes keep its first version. {RESTART}"
+            self.reloaded.update({name} & sys.modules.keys())
         else:
             what = (
                 f"is {spec.origin} in this driver, but its tasks run {sent.path or 'the one in an archive'}, "

@@ -113,8 +113,9 @@ class Sender:
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
             found = [*self._reloads.warnings(), *self._data.warnings()]
-            if len(self._data.changed) != len(pins.now().changed_data):
-                self._pin(pins.now()._replace(changed_data=tuple(sorted(self._data.changed))))
+            changed, reloaded = (tuple(sorted(it)) for it in (self._data.changed, self._reloads.reloaded))
+            if (latest := pins.now()._replace(changed_data=changed, reloaded=reloaded)) != pins.now():
+                self._pin(latest)
             for warning in found:
                 _warn(warning)
 

@@ -398,7 +398,7 @@ def _check_version(path: str, flags: int, frame: FrameType) -> None:
 def _is_for_a_task(frame: FrameType) -> bool:
     """The comparison of modules judges what a repeated import has read."""
     caller = frame.f_back.f_globals.get("__name__") if frame.f_back else None
-    return _importing_module(frame) not in repeated and not str(caller).startswith("tenure.")
+    return _importing_module(frame) not in repeated and not str(caller).startswith("tenure._code.")
 
 
 def _in_the_drivers_package(path: str) -> str:

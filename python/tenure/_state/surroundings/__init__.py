@@ -12,7 +12,7 @@ import pickle
 import random
 import sys
 import threading
-from collections.abc import Callable, Container, Hashable, Iterable
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import TracebackType
 from typing import Literal, NamedTuple
@@ -129,7 +129,7 @@ def _read(kind: Kind) -> Surroundings:
     registered = registrations.of_this_process()
     settings = inherited.read() if kind.startswith("fork") else {}
     seed = inherited.numpys_seed() if kind == "fork of one" else None
-    pinned = pins.Pins() if to_a_pool else pins.now()
+    pinned = pins.now()._replace(late_names=(), changed_data=()) if to_a_pool else pins.now()
     parts = [*now, sorted(values.items(), key=repr), tables, registered, settings, pinned.late_names]
     group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
     # A task that has changed a setting has spoiled a worker of the default group. Its children avoid those.
@@ -224,7 +224,17 @@ def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir
 def _verify(*, is_after_a_new_import: bool = False) -> None:
     assert _entered is not None
     of_quantlib = _quantlib.findings(_entered.tables, may_have_more=is_after_a_new_import)
-    _refuse_if_any([*variables.findings(), *library_values.findings(), *of_quantlib])
+    _refuse_if_any([*variables.findings(), *library_values.findings(), *of_quantlib, *_old_code(_entered)])
+
+
+def _old_code(sent: Surroundings) -> Iterator[tuple[str, str]]:
+    for name in sent.pins.reloaded:
+        if name in sys.modules and not declarations.is_local(name):
+            explanation = (
+                f"The driver has loaded a new version of {name}, and this job's nodes keep the first, which "
+                "rebuilds need. Call tenure.shutdown() and tenure.init() to send the new one."
+            )
+            yield name, explanation
 
 
 def _refuse_if_any(findings: list[tuple[str, str]]) -> None:
@@ -240,7 +250,11 @@ def begin_task() -> None:
 
 def start_task(sent: Surroundings, function: Hashable, script_functions: Callable[[], Iterable[str]]) -> None:
     """`function` names the task's, and the last gives the qualified names of those of the script it has."""
+    global _entered
+    _entered = sent
     pins.enter(sent.pins)
+    if sent.pins.reloaded:
+        _refuse_if_any(list(_old_code(sent)))
     if sent.origins.setters:
         of_arguments = _classes.running.functions.values() if _classes.running else ()
         names = {*script_functions(), *(it.__code__.co_qualname for it in of_arguments)}

@@ -1,6 +1,7 @@
 """Has SQLite ask before a guarded import drops a table or deletes rows, which no audit event shows."""
 
 import contextlib
+import functools
 import gc
 import os
 import sys
@@ -11,7 +12,6 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 from tenure._code.stand_ins import StandIn
-from tenure._native import add_audit_hook
 
 _DELETE, _DROP_TABLE, _DROP_VIEW, _DROP_VIRTUAL_TABLE = 9, 11, 17, 30
 _OF_AN_INDEX = ("_node", "_parent", "_rowid")
@@ -34,7 +34,6 @@ def watch(guard: Guard) -> None:
     for module in filter(None, map(sys.modules.get, ("_sqlite3", "sqlite3", "sqlite3.dbapi2"))):
         if vars(module).get("connect") is real:
             vars(module)["connect"] = connect
-    add_audit_hook(["_thread.start_new_thread", "_thread.start_joinable_thread"], lambda *_: release_shared())
 
 
 class _Connect(StandIn):
@@ -60,6 +59,7 @@ class _Connect(StandIn):
         if path and self.guard.is_existing(path):
             connection.set_authorizer(authorize := _authorizer(path, self.guard))
             if is_shared:
+                _release_before_threads()
                 _shared.append((connection, weakref.ref(authorize)))
 
 
@@ -81,6 +81,18 @@ def _authorizer(path: str, guard: Guard) -> Any:
         return is_refused
 
     return authorize
+
+
+@functools.cache
+def _release_before_threads() -> None:
+    start = threading.Thread.start
+
+    @functools.wraps(start)
+    def release_and_start(thread: threading.Thread) -> None:
+        release_shared()
+        start(thread)
+
+    threading.Thread.start = release_and_start  # type: ignore[method-assign,assignment]
 
 
 def release_shared() -> None:
