@@ -28,7 +28,7 @@ from tenure._code import cache, folders, local, packages, questions
 from tenure._code.sources import Source
 from tenure._native import add_audit_hook, checksum, die_with_node, make_private_folder
 from tenure._setup import Setup
-from tenure._state import surroundings
+from tenure._state.surroundings.preloading import settings_of_each_job
 
 VARIABLE = "TENURE_PRELOAD"
 """The node names the modules to its fork server in this, with commas between."""
@@ -270,7 +270,7 @@ def fork() -> int:
 
 def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
     """Returns what is wrong, if workers must not be forked from this process any longer."""
-    before, settings = _shared_state(), surroundings.of_each_job()
+    before, settings = _shared_state(), settings_of_each_job()
     # If the import kills this process, the node starts another, which finds this file.
     marker = f"preloading.{name}"
     with contextlib.suppress(OSError), folders.held(make_private_folder(cache.on_disk())) as folder:
@@ -293,7 +293,7 @@ def _import_for_forking(name: str, inputs: _Inputs) -> str | None:
         return f"forked workers could not share what importing it leaves: {', '.join(left)}."
     if inputs.unrepeatable:
         return f"its import {', and '.join(sorted(inputs.unrepeatable))}."
-    if changed := sorted({name for name, _ in surroundings.of_each_job().items() ^ settings.items()}):
+    if changed := sorted({name for name, _ in settings_of_each_job().items() ^ settings.items()}):
         return f"its import changes what belongs to each job: {', '.join(changed)}."
     return None
 

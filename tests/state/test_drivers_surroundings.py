@@ -139,6 +139,23 @@ PROGRAMS = {
         """,
         [["own", "own", "up+", "up+"]],
     ),
+    "nor does it for a child": (
+        """
+        import sets
+        os.environ["SCENARIO"] = "up"
+        def both(): return sets and read()
+        seen += call(lambda: [both(), call(both)])
+        """,
+        ["up", "up"],
+    ),
+    "a task's reload has its effects": (
+        """
+        import importlib, sets
+        os.environ["SCENARIO"] = "up"
+        seen += call(lambda: [read(), importlib.reload(sets) and read()])
+        """,
+        ["up", "own"],
+    ),
     "a task's own value wins": (
         """
         def parent(value):

@@ -128,6 +128,28 @@ def test_an_addition_that_an_import_makes_needs_no_declaration(seen, kind):
     assert seen(program.replace("; ", "\n"), adds=f"import market; market.add_{kind}()") is True
 
 
+def test_a_late_import_may_make_an_addition_after_another_has_brought_quantlib(seen):
+    program = """
+        import adds
+        run(lambda: __import__("adds").holiday())
+        """
+    assert seen(program, adds="from market import add_holiday, holiday; add_holiday()") is True
+
+
+def test_a_thread_keeps_the_date_while_another_imports_an_older_module(seen):
+    program = """
+        import concurrent.futures, waits
+        set_date(30)
+        def beside_an_import():
+            with concurrent.futures.ThreadPoolExecutor(1) as thread:
+                found = [thread.submit(date).result()]
+                sys.during_import = lambda: found.append(thread.submit(date).result())
+                return __import__("waits") and found
+        run(beside_an_import)
+        """
+    assert seen(program, waits="import sys; getattr(sys, 'during_import', int)()") == ["2020-06-30"] * 2
+
+
 def test_a_fixing_that_is_overwritten_after_its_set_up_raises(seen):
     assert seen("""
         import market

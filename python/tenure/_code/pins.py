@@ -24,7 +24,7 @@ class Pins(NamedTuple):
     changed_data: tuple[str, ...] = ()
     """See `package_data`. Unlike the late names, these need no workers of their own."""
     reloaded: tuple[str, ...] = ()
-    """The modules of which the driver now runs other code than it has sent. A task that has one is refused."""
+    """The modules of which the driver runs other code than it has sent. A task that has one is refused."""
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()

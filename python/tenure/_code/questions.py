@@ -64,8 +64,9 @@ def _import_variables(
     `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions. A
     constant that differs from the node's shows that, whatever the cause. `loaded` has those, by module.
     """
-    from tenure import _preload  # That module needs this one, and so does the next.
-    from tenure._state import modules, surroundings
+    from tenure import _preload  # These modules need this one.
+    from tenure._state import modules
+    from tenure._state.surroundings import preloading
 
     imported = sys.modules.copy().keys() & loaded
     if not all(it in sys.modules for it in preloaded) or any(map(modules.is_job, imported)):
@@ -74,7 +75,7 @@ def _import_variables(
         own = _preload.constants_of(module)
         if any(own.get(name, it) != it for name, it in loaded[module].items()):
             return None
-    return surroundings.variables_at_imports(imported)
+    return preloading.variables_at_imports(imported)
 
 
 def _is_data(path: str) -> bool:

@@ -45,7 +45,7 @@ def _find(name: str, import_: object) -> Any:
         return _find_and_load(name, import_)
     _thread.is_repeating = True
     try:
-        with worker:
+        with surroundings.importing_together(), worker:
             worker.import_all(worker.before(name))
             module = _find_and_load(name, import_)
     finally:
@@ -82,7 +82,7 @@ def _load(spec: ModuleSpec) -> Any:
 @_as_part_of_importlib
 def _reload(spec: ModuleSpec, module: ModuleType) -> Any:
     try:
-        with surroundings.importing(spec, modules.is_job_spec(spec)):
+        with surroundings.importing(spec, modules.is_job_spec(spec), is_reload=True):
             reloaded = _exec(spec, module)
     finally:
         modules.note_import(spec.name)

@@ -7,9 +7,7 @@ What cannot travel is compared, and a difference refuses the task.
 
 import contextlib
 import importlib
-import os
 import pickle
-import random
 import sys
 import threading
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator
@@ -161,9 +159,9 @@ def note_start_of_driver(working_dir: str | None, env_vars: Container[str]) -> N
 class importing:
     """Surrounds the execution of every module. It is a class, so that tracebacks show no frame of it."""
 
-    def __init__(self, spec: ModuleSpec, is_job: bool, is_repeated: bool = False) -> None:
+    def __init__(self, spec: ModuleSpec, is_job: bool, *, is_reload: bool = False) -> None:
         self._name, self._is_job, self._context = spec.name, is_job, contextlib.ExitStack()
-        self._is_repeat = imports.is_repeat(spec.name)
+        self._is_repeat = imports.is_repeat(spec.name) and not is_reload
 
     def __enter__(self) -> None:
         if self._is_repeat:
@@ -194,6 +192,18 @@ class importing:
                 file_guard.watch_databases()
             library_values.note_import(self._name)
             registrations.register_those_present()
+
+
+class importing_together:
+    """Surrounds the imports that a worker makes for the sake of one. Nothing is compared until they end."""
+
+    def __enter__(self) -> None:
+        _depth.imports += 1
+
+    def __exit__(self, kind: type | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        _depth.imports -= 1
+        if error is None and _has_started and not _depth.imports:
+            _verify()
 
 
 class _Depth(threading.local):
@@ -265,25 +275,3 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
 
 def end_task() -> None:
     directory.end_task()
-
-
-def variables_at_imports(names: Iterable[str]) -> list[tuple[str, str | None]] | None:
-    """Those that this process had changed, with checksums. `None` if it had set a library's options."""
-    found = set()
-    for start in imports.settings_at(names):
-        if options.without_defaults(start.options):
-            return None
-        found |= {(os.fsdecode(name), it) for name, it in start.variables.items()}
-    return [(name, None if it is None else checksum(it)) for name, it in found]
-
-
-def of_each_job() -> dict[str, str]:
-    """The settings that a worker takes from its caller, and the states of the global generators."""
-    now, numpy = moment.now(), sys.modules.get("numpy.random")
-    found: dict[str, object] = {"random": random.getstate(), "folder": now.place}
-    found["numpy.random"] = numpy and pickle.dumps(numpy.get_state(legacy=False))
-    found |= {f"{name} options": it for name, it in options.without_defaults(now.options).items()}
-    found |= {f"{name} options": it for name, it in inherited.read().items() if name != "warnings"}
-    shared = (it for it in os.environb if not variables.OF_ONE_MACHINE.fullmatch(it))
-    found |= {f"${os.fsdecode(it)}": os.environb[it] for it in shared}
-    return {name: repr(it) for name, it in found.items()}

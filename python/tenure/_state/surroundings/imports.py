@@ -152,6 +152,7 @@ def settings_at(names: Iterable[str]) -> list[Moment]:
 _received = History()
 _callers: dict[str, Moment] = {}
 _callers_now = Moment()
+_repeated: set[str] = set()
 _learned: dict[bytes, Moment] = {}
 keeps_inherited_settings = False
 """True in the worker of a pool that stands for a fork."""
@@ -167,7 +168,8 @@ def adopt(sent: History, now: Moment) -> None:
 
 
 def is_repeat(name: str) -> bool:
-    return name in _callers
+    """A task that removes a module from `sys.modules` means it to be imported anew."""
+    return name in _callers and name not in _repeated
 
 
 def is_within_a_repeat() -> bool:
@@ -199,10 +201,11 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
         _thread.repeats.append(name)
         stack.callback(_thread.repeats.pop)
         yield
+    _repeated.add(name)
 
 
 def _set_for_import(start: Moment, stack: contextlib.ExitStack) -> None:
-    """The environment and the directory belong to the whole process, and other threads may be using them."""
+    """Most settings belong to the whole process, and must not change under the task's other threads."""
     own, is_alone = moment.now(), threading.active_count() == 1
     if variables.differences(start.variables):
         if is_alone:
@@ -214,9 +217,11 @@ def _set_for_import(start: Moment, stack: contextlib.ExitStack) -> None:
             directory.visit(start.place)
         else:
             stack.enter_context(_refusing_relative_paths())
-    moment.write_command_line(start.command_line)
-    if own.options != start.options:
-        options.write(options.without_functions(start.options))
+    if is_alone:
+        moment.write_command_line(start.command_line)
+    wanted = start.options if is_alone else options.for_this_thread(start.options, own.options)
+    if wanted != own.options:
+        options.write(options.without_functions(wanted))
 
 
 @contextlib.contextmanager

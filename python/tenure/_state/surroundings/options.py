@@ -172,8 +172,9 @@ LIBRARIES = {
     "sklearn": _Library(_state_of_sklearn, _read_sklearn, _write_sklearn),
     "QuantLib": _Library(quantlib.read_settings, quantlib.read_settings, quantlib.write_settings),
 }
-_PER_THREAD = ("decimal", "numpy")
-"""These are imported at once, or the options would go to whichever thread imports them first."""
+_OF_ALL_THREADS = ("pandas", "QuantLib")
+_IMPORTED_AT_ONCE = ("decimal", "numpy")
+"""Otherwise their options would go to whichever thread imports them first."""
 
 _ready: dict[str, tuple[Any, _Library]] = {}
 """The libraries whose imports have ended."""
@@ -208,7 +209,7 @@ def write(options: dict[str, Options]) -> None:
             _write(name, options.get(name, {}))
         elif name in options:
             _waiting[name] = options[name]
-            if name in _PER_THREAD:
+            if name in _IMPORTED_AT_ONCE:
                 with contextlib.suppress(ImportError):
                     importlib.import_module(name)
         else:
@@ -221,6 +222,12 @@ def without_functions(options: dict[str, Options]) -> dict[str, Options]:
         library: {name: it for name, it in each.items() if type(it) is not bytes}
         for library, each in options.items()
     }
+
+
+def for_this_thread(wanted: dict[str, Options], now: dict[str, Options]) -> dict[str, Options]:
+    """The options of pandas and QuantLib stay as they are now, since all threads share them."""
+    shared = {name: it for name, it in now.items() if name in _OF_ALL_THREADS}
+    return {name: it for name, it in wanted.items() if name not in _OF_ALL_THREADS} | shared
 
 
 def without_defaults(options: dict[str, Options]) -> dict[str, Options]:

@@ -292,6 +292,8 @@ def write(values: Values) -> None:
     assigned = differences(values)
     for name, value in assigned.items():
         _assign(name, value)
+        setter = _received.setters.get(name) if _expected.get(name) == value else None
+        _setters.update({name: setter}) if setter else _setters.pop(name, None)
     for name in {*assigned, *values}:
         _changed[name] = values.get(name, _data.get(name))
         if name not in values:
