@@ -297,9 +297,12 @@ def test_reload_is_reported_to_a_function_that_was_sent_before(site, runtime_env
         tenure.get(task.remote())
         with open("pricing.py", "w") as file: file.write({NEW + " # edited"!r})
         {reload}
-        report(tenure.get([task.remote(), task.remote()]))
+        report([outcome(lambda: tenure.get(task.remote())) for _ in range(2)])
+        tenure.shutdown(), tenure.init(runtime_env={runtime_env})
+        report(tenure.get(task.remote()))
         """)
-    assert driver.read() == ["old", "old"]
+    assert [driver.read(), driver.read()] == [["error", "error"], "new"], driver.output()
+    assert "StateError: The driver runs another version of pricing" in driver.output()
     assert driver.finish().count("pricing has been reloaded") == 1
 
 
@@ -315,7 +318,7 @@ def test_edit_between_the_drivers_import_and_its_first_task_is_reported(site, mo
         with open("pricing.py", "w") as file: file.write({NEW + " # edited"!r})
         report(run(pricing.version))
         """)
-    assert_right_or_told(driver, "pricing has been edited", right="old")
+    assert driver.read() == "error" and "another version of pricing" in driver.output()
 
 
 LOADERS = """

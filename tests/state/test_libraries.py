@@ -91,6 +91,11 @@ def test_a_task_does_not_have_the_date_that_another_function_has_left(seen):
         """) == ["2020-06-30", None, "2020-06-30"]
 
 
+def test_nor_does_it_if_the_driver_has_set_no_date(seen):
+    before, _, after = seen("[run(date), run(set_date, 1), run(date)]")
+    assert after != "2020-06-01" and after >= before
+
+
 def test_functions_that_share_a_set_up_which_sets_the_date_once_all_have_it(seen):
     assert (
         seen("""

@@ -50,8 +50,12 @@ def _record(path: str) -> None:
         _checksums[path] = checksum
 
 
+def was_surely_edited(spec: ModuleSpec, checksum_now: str) -> bool:
+    return _checksums.get(spec.origin or "", checksum_now) != checksum_now
+
+
 def was_edited_since_import(spec: ModuleSpec, checksum_now: str) -> bool:
-    return _checksums.get(spec.origin or "", checksum_now) != checksum_now or _has_stale_bytecode(spec)
+    return was_surely_edited(spec, checksum_now) or _has_stale_bytecode(spec)
 
 
 def _has_stale_bytecode(spec: ModuleSpec) -> bool:

@@ -40,7 +40,7 @@ class Reloads:
         self._mentioned: dict[str, tuple[str, str]] = {}
         """For each module that differs: its checksum in the driver, and what was said of it."""
         self.reloaded: set[str] = set()
-        """Those of them that the driver has loaded anew."""
+        """Those of them that the driver has loaded anew, or that were edited before they were sent."""
         self._shell: Any = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
         sys.meta_path.insert(0, self)
         if self._shell is not None:
@@ -107,6 +107,7 @@ class Reloads:
                 return
             if not imports.was_edited_since_import(spec, checksum):
                 return
+            self.reloaded.update([name] if imports.was_surely_edited(spec, checksum) else [])
             what = (
                 "has been edited since this driver imported it, and tasks get the edited version. Reload it, "
                 "so that both run the same code."

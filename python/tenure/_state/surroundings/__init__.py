@@ -181,7 +181,7 @@ class importing:
             self._context.close()
         if error is not None:
             imports.forget_failed(self._name)
-        elif _has_started and not _depth.imports:
+        elif _has_started and not _depth.imports and imports.is_watched(self._name):
             _verify(is_after_a_new_import=self._is_job and not self._is_repeat)
 
     def _finish(self) -> None:
@@ -217,6 +217,8 @@ _depth = _Depth()
 _is_worker = False
 _entered: Surroundings | None = None
 _has_started = False
+_refused: set[str] = set()
+"""A refusal stands, so no later import, such as one that reports it, needs to raise it again."""
 _quantlib = quantlib.Worker()
 
 
@@ -239,10 +241,11 @@ def _verify(*, is_after_a_new_import: bool = False) -> None:
 
 def _old_code(sent: Surroundings) -> Iterator[tuple[str, str]]:
     for name in sent.pins.reloaded:
-        if name in sys.modules and not declarations.is_local(name):
+        if name in sys.modules and name not in _refused and not declarations.is_local(name):
+            _refused.add(name)
             explanation = (
-                f"The driver has loaded a new version of {name}, and this job's nodes keep the first, which "
-                "rebuilds need. Call tenure.shutdown() and tenure.init() to send the new one."
+                f"The driver runs another version of {name} than this job's nodes have, since its file has "
+                "been edited. Reload it if you have not, and call tenure.shutdown() and tenure.init()."
             )
             yield name, explanation
 
