@@ -63,6 +63,10 @@ def compare(*sources, change="", task="", **declared):
 
 
 EQUAL = {
+    "star imports": "from QuantLib import *\nfrom numpy import *\nfrom typing import *",
+    "a class with no module": """X = eval("type('Link', (), {})()", {})""",
+    "decorators with ids": "import dask, joblib\n@dask.delayed\ndef f(): pass\n@joblib.Memory(None).cache\ndef g(): pass",
+    "native helpers": "import ctypes, json, struct; X = json.JSONDecoder(), struct.Struct('i'), ctypes.CDLL(None).abs",
     "paths under the root": "import pathlib; X = __file__, pathlib.Path(__file__).parent / 'data', {__file__}",
     "locks and loggers": "import logging, sys, threading\nX = threading.RLock(), logging.getLogger('a'), sys.stdout",
     "global generators": "import numpy, random; X = random.gauss, numpy.random.normal",
@@ -104,6 +108,12 @@ def test_what_leaves_a_value_as_it_was_is_no_difference(source, change):
 
 
 CHANGES = {
+    "a calendar": (
+        "import numpy as n; X = n.busdaycalendar()",
+        "first.X = first.n.busdaycalendar('1111110')",
+        "X",
+    ),
+    "a hash": ("import hashlib; X = hashlib.sha1()", "first.X.update(b'a')", "X"),
     "a class attribute": ("class A:\n class B: rate = 1", "first.A.B.rate = 2", "A.B.rate"),
     "a default": ("def f(rate=1): pass", "first.f.__defaults__ = (2,)", "f"),
     "a method's default": ("class A:\n def f(self, memo=[]): memo.append(1)", "first.A().f()", "A.f"),
@@ -164,6 +174,13 @@ CHANGES = {
 @pytest.mark.parametrize(("source", "change", "path"), CHANGES.values(), ids=CHANGES)
 def test_a_change_is_a_difference(source, change, path):
     assert f"first.{path}" in compare(source, change=change)
+
+
+def test_compiling_a_function_with_numba_is_no_difference():
+    pytest.importorskip("numba")
+    source = "import numba\n@numba.njit\ndef f(it): return it\n@numba.vectorize\ndef g(it): return it"
+    assert compare(source, change="first.f(1), first.g(1)") == {}
+    assert compare(source, change="first.f = first.numba.njit(lambda: 1)").keys() == {"first.f"}
 
 
 def test_sharing_is_compared_in_both_directions():
@@ -321,3 +338,18 @@ def test_a_slow_check_warns_once_and_names_the_variable(monkeypatch):
             assert not any(caller.reader.has_changed() for _ in range(2 * slow_checks.IN_A_ROW))
             assert len(caught) == (0 if declared else 1)
     assert 'tenure.constant("first.HISTORY")' in str(caught[0].message)
+
+
+def test_a_difference_is_not_blamed_on_what_is_not_compared():
+    source = """
+        import os, tenure
+        class A:
+            def __init__(self): self.memo, self.file, self.rates = os.urandom(4), __file__, [1]
+        X = A()
+        @tenure.remote
+        def price(rates=X.rates): pass
+        """
+    assert compare(source, change="first.X.rates[0] = 2", local={"first.A.memo"}) == {
+        "first.X": "has .rates[0] = 2 in the caller and 1 in the worker",
+        "first.price": "has (default rates)[0] = 2 in the caller and 1 in the worker",
+    }

@@ -26,12 +26,12 @@ from tenure._native import Buffer, ObjectRef, hash_label
 from tenure._state.digests import caches, definitions, libraries
 from tenure._state.digests.definitions import Cached
 from tenure._state.digests.layouts import Layout, layout_of, name_of_class, package_of
-from tenure._state.digests.scope import Exemptions, Scope, namespace_of
+from tenure._state.digests.scope import Exemptions, Scope, module_of, namespace_of
 
 Hold = Callable[[object], None]
 """Notes what an object refers to. It is called before that is read, so that no change falls in between."""
 
-_ATOMS = frozenset({type(None), type(...), bool, bytes, complex, float, int, str})
+ATOMS = frozenset({type(None), type(...), bool, bytes, complex, float, int, str})
 _DEEPEST_FOLD = 24
 """An immutable value with more levels is a node, which keeps the stack shallow."""
 _DEEPEST_REDUCTION = 100
@@ -75,12 +75,20 @@ class Contents:
         """Whether it has met a handle or a view of the store."""
         self._layouts: dict[int, tuple[type, Layout]] = {}
         self._folded: dict[int, tuple[object, Content | None]] = {}
+        self._remembered: dict[int, tuple[object, Content | None]] = {}
         roots = sorted(scope.roots, key=len, reverse=True)
         self._roots = [it.encode(errors="surrogatepass") for it in roots]
         self._root_pattern = re.compile(f"(?:{'|'.join(map(re.escape, roots))})(?![\\w.-])")
 
     def forget_values(self) -> None:
         self._folded = {}
+
+    def remember_values_in(self, objects: Iterable[object]) -> None:
+        """Each call reads these objects again, but need not read the immutable values in them."""
+        self._folded, self._remembered = {}, {}
+        for obj in objects:
+            self.of_node(obj, hold_nothing)
+        self._folded, self._remembered = {}, self._folded
 
     def have_names_changed(self) -> bool:
         return any(definitions.name_of(it, self.scope.is_job) != name for it, name in self.names.values())
@@ -103,10 +111,13 @@ class Contents:
     def of_parts(self, parts: list[object]) -> Content:
         return self._encode(parts, Content(), 0)
 
+    def without_root(self, text: str) -> str:
+        return self._root_pattern.sub("<code>", text) if self._roots else text
+
     def _encode(self, parts: list[Any], content: Content, depth: int) -> Content:
-        if not _ATOMS.issuperset(map(type, parts)):
+        if not ATOMS.issuperset(map(type, parts)):
             parts = [
-                it if type(it) in _ATOMS else self._token(it, at, content, depth)
+                it if type(it) in ATOMS else self._token(it, at, content, depth)
                 for at, it in enumerate(parts)
             ]
         content.label = hash_label(self._dump(parts))
@@ -116,14 +127,13 @@ class Contents:
         data = marshal.dumps(tokens, 2)  # Later versions also record which strings are shared or interned.
         for root in self._roots:
             if root in data:
-                shorten = functools.partial(self._root_pattern.sub, "\0root")
-                return marshal.dumps([shorten(it) if type(it) is str else it for it in tokens], 2)
+                return marshal.dumps([self.without_root(it) if type(it) is str else it for it in tokens], 2)
         return data
 
     def _token(self, part: Any, position: int, content: Content, depth: int) -> tuple[object, ...]:
         if type(part) is _Members:
             tokens = (
-                it if type(it) in _ATOMS else self._token(it, position, content, depth) for it in part.items
+                it if type(it) in ATOMS else self._token(it, position, content, depth) for it in part.items
             )
             return tuple(sorted(self._dump([it]) for it in tokens))
         if (folded := self._fold(part, depth)) is None:
@@ -138,7 +148,7 @@ class Contents:
         """`None` for a node. The answer does not depend on the path by which the value was reached."""
         if ((kind := type(value)) is dict or kind is list) and not _is_of_the_interpreter(value):
             return None
-        if (known := self._folded.get(id(value))) is None:
+        if (known := self._folded.get(id(value)) or self._remembered.get(id(value))) is None:
             if depth > _DEEPEST_FOLD:
                 raise _TooDeepError
             try:
@@ -177,12 +187,17 @@ class Contents:
                 if _is_of_the_interpreter(value)
                 else None
             )
-        if (layout := self.layout(kind)).is_of_each_process:
-            return ["of each process", _database_of(value)]
+        if (layout := self.layout(kind)).defining_attributes:
+            values = (getattr(value, it, None) for it in layout.defining_attributes)
+            return [kind.__name__, *(str(it) if type(it).__name__ == "URL" else it for it in values)]
+        if layout.is_of_each_process:
+            return ["of each process"]
         if issubclass(kind, logging.Logger):
             return ["logger", value.name]
         if issubclass(kind, pathlib.PurePath) and layout.is_immutable:
             return [kind, str(value)]
+        if layout.is_immutable and module_of(kind) == "numpy" and hasattr(kind, "itemsize"):
+            return [kind, *libraries.parts_of_scalar(value)]
         if layout.is_immutable:
             return [kind, *self._reduction(value)]
         if kind.__name__ in ("Random", "RandomState") and libraries.is_global_generator(value):
@@ -194,6 +209,8 @@ class Contents:
 
     def _parts_of_name(self, definition: Any, content: Content) -> list[object] | None:
         home, name = definitions.home_of(definition), definitions.name_of(definition, self.scope.is_job)
+        if home is not None and home[0] == "__main__" and "<" not in home[1] and self.scope.names_the_script:
+            return ["name", *home]
         if home is None or "<" in home[1] or home[0] == "__main__":
             return None if name is None else ["name", *name]
         self.names[id(definition)] = definition, name
@@ -216,7 +233,7 @@ class Contents:
             return self._parts_of_definition(obj, hold)
         if (parts := self._parts_of_immutable(obj, kind, content)) is not None:
             return parts
-        if kind.__module__ == "tenure._remote" and kind.__name__ == "RemoteFunction":
+        if definitions.is_remote(kind):
             return ["remote", obj._function.function, repr(obj._options)]
         if issubclass(kind, weakref.ref):
             content.is_volatile = True
@@ -230,8 +247,8 @@ class Contents:
         content.is_volatile = True
         self.has_met_results |= package_of(kind) in ("pandas", "polars", "pyarrow", "torch")
         # A library's private attributes are its caches, unless its reducer shows them.
-        is_of_the_job = kind.__module__ == "__main__" or self.scope.is_job(kind.__module__)
-        attributes = [*chain(*self._named(obj, layout, with_private=is_of_the_job))]
+        is_of_the_job = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
+        attributes = [*chain(*self.attributes_of(obj, layout, with_private=is_of_the_job))]
         read = libraries.reader_for(kind)
         return [kind, len(attributes), *attributes, *(self._reduction(obj) if read is None else read(obj))]
 
@@ -243,9 +260,9 @@ class Contents:
             return [own] if type(obj).__dictoffset__ else []
         if type(obj).__dictoffset__:
             hold(own)
-        return [*chain(*self._named(obj, layout, with_private=True))]
+        return [*chain(*self.attributes_of(obj, layout, with_private=True))]
 
-    def _named(self, obj: Any, layout: Layout, with_private: bool) -> list[tuple[object, object]]:
+    def attributes_of(self, obj: Any, layout: Layout, with_private: bool) -> list[tuple[object, object]]:
         found = [*dict(namespace_of(obj)).items()]
         for name, slot in layout.slots:
             try:
@@ -272,12 +289,15 @@ class Contents:
             members = definitions.members_of(definition, self.exemptions.names_in(definition.__mro__))
             return ["class", definition.__qualname__, kind, definition.__bases__, *_sorted_items(members)]
         hold(own)
-        skipped = self.exemptions.attributes.get(id(definition), _NO_NEEDS) | definitions.BOOKKEEPING
-        attributes = _sorted_items({name: it for name, it in dict(own).items() if name not in skipped})
+        attributes = _sorted_items(self.attributes_of_definition(definition))
         if issubclass(kind, ModuleType):
             return ["module", *attributes]
         parts = definitions.parts_of_function(definition, hold)
-        return parts if parts[0] == "singledispatch" else [*parts, *attributes]
+        return parts if definitions.is_dispatcher(definition) else [*parts, *attributes]
+
+    def attributes_of_definition(self, definition: Any) -> dict[str, object]:
+        skipped = self.exemptions.attributes.get(id(definition), _NO_NEEDS) | definitions.BOOKKEEPING
+        return {name: it for name, it in dict(namespace_of(definition)).items() if name not in skipped}
 
     def _reduction(self, obj: Any) -> list[object]:
         """What its reducer shows, with the containers that the reducer made for the occasion taken apart.
@@ -293,7 +313,7 @@ class Contents:
             for first, second in pairs:
                 parts.append(len(first))
                 for one, other in zip(first, second, strict=True):
-                    if one is other or type(one) in _ATOMS or type(one) is _Members:
+                    if one is other or type(one) in ATOMS or type(one) is _Members:
                         parts.append(one)
                     elif id(one) in seen:
                         parts.append(("again", seen[id(one)][0]))
@@ -325,12 +345,6 @@ def _is_of_the_interpreter(container: Any) -> bool:
         return container is sys.path or container is sys.argv
     name = container.get("__name__")
     return namespace_of(sys.modules.get(name)) is container if type(name) is str else container is sys.modules
-
-
-def _database_of(obj: Any) -> str | None:
-    """The one setting of SQLAlchemy's objects that decides what a query returns."""
-    is_engine = package_of(type(obj)) == "sqlalchemy" and type(obj).__name__ == "Engine"
-    return str(obj.url) if is_engine else None
 
 
 def _sorted_items(attributes: dict[str, Any]) -> Iterable[object]:

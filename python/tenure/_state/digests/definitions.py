@@ -7,7 +7,7 @@ from collections.abc import Callable
 from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
-from tenure._state.digests.scope import namespace_of
+from tenure._state.digests.scope import module_of, namespace_of
 
 Cached = functools._lru_cache_wrapper
 
@@ -28,6 +28,14 @@ def is_definition(kind: type) -> bool:
     return kind is FunctionType or kind is Cached or issubclass(kind, type | ModuleType)
 
 
+def is_remote(kind: type) -> bool:
+    return module_of(kind) == "tenure._remote" and kind.__name__ == "RemoteFunction"
+
+
+def is_dispatcher(function: FunctionType) -> bool:
+    return function.__code__ is _DISPATCHER
+
+
 def home_of(definition: Any) -> tuple[str, str] | None:
     """The module and the qualified name that it claims. A module's qualified name is empty."""
     module: object
@@ -35,12 +43,7 @@ def home_of(definition: Any) -> tuple[str, str] | None:
     if issubclass(type(definition), ModuleType):
         module, name = namespace_of(definition).get("__name__"), ""
     elif issubclass(type(definition), type):
-        module = (
-            namespace_of(definition).get("__module__")
-            if definition.__flags__ & _HEAP_TYPE
-            else definition.__module__
-        )
-        name = type.__dict__["__qualname__"].__get__(definition)
+        module, name = module_of(definition), type.__dict__["__qualname__"].__get__(definition)
     else:
         module, name = getattr(definition, "__module__", None), getattr(definition, "__qualname__", None)
     return (module, name) if type(module) is str and type(name) is str else None
@@ -94,7 +97,7 @@ def parts_of_code(code: CodeType) -> list[object]:
 
 
 def parts_of_function(function: FunctionType, hold: Callable[[object], None]) -> list[object]:
-    if function.__code__ is _DISPATCHER:  # Its closure has a cache by class.
+    if is_dispatcher(function):  # Its closure has a cache by class.
         return ["singledispatch", vars(function).get("registry")]
     namespace = function.__globals__
     name = namespace.get("__name__")

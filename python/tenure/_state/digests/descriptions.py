@@ -3,16 +3,19 @@
 import datetime
 import decimal
 import enum
+import gc
 import itertools
+import logging
 import pathlib
 import re
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
 from tenure._state.digests import definitions
-from tenure._state.digests.scope import namespace_of
+from tenure._state.digests.contents import ATOMS, Contents
+from tenure._state.digests.scope import module_of, namespace_of
 
 Outline = tuple[tuple[str, str], ...]
 """A text for the value itself and for its first few parts, each after its path, such as `['rate']`."""
@@ -26,25 +29,52 @@ _PRINTED = datetime.date, datetime.datetime, datetime.time, datetime.timedelta, 
 _CONTAINERS: tuple[Any, ...] = dict, list, tuple, deque, set, frozenset
 
 
-def outline_of(name: str, value: object) -> Outline:
+def outline_of(name: str, value: object, contents: Contents) -> Outline:
+    """It leaves out what is not compared, which could otherwise pass for the difference."""
     found = [("", value)]
     for path, parent in found:  # Breadth first, since the list grows.
-        found += (
-            (path + step, it) for step, it in itertools.islice(_parts_of(parent), _MOST_PARTS - len(found))
-        )
-    return tuple((path, _text_of(name + path, it)) for path, it in found)
+        if type(parent) not in ATOMS:
+            parts = itertools.islice(_parts_of(parent, contents), _MOST_PARTS - len(found))
+            found += ((path + step, it) for step, it in parts)
+    return tuple((path, _text_of(name + path, _without_root(it, contents))) for path, it in found)
 
 
-def _parts_of(value: Any) -> Iterable[tuple[str, object]]:
-    if issubclass(kind := type(value), dict):
+def _without_root(value: object, contents: Contents) -> object:
+    if type(value) is pathlib.PosixPath:
+        return pathlib.PosixPath(contents.without_root(str(value)))
+    return contents.without_root(value) if type(value) is str else value
+
+
+def _parts_of(value: Any, contents: Contents) -> Iterable[tuple[str, object]]:
+    if (kind := type(value)) is FunctionType or definitions.is_remote(kind):
+        return _parts_of_function(value if kind is FunctionType else value._function.function, contents)
+    if definitions.is_definition(kind) or issubclass(kind, enum.Enum):
+        return ()
+    if (layout := contents.layout(kind)).is_of_each_process or issubclass(kind, logging.Logger):
+        return ()
+    if layout.defining_attributes:
+        return [(f".{it}", getattr(value, it, None)) for it in layout.defining_attributes]
+    if issubclass(kind, dict):
         items = list(itertools.islice(dict.items(value), _MOST_PARTS))
-        return [(f"[{_text_of('', key)}]", it) for key, it in items]
+        return [(f"[{_text_of('', _without_root(key, contents))}]", it) for key, it in items]
     for base in list, tuple:
         if issubclass(kind, base):
             return ((f"[{at}]", it) for at, it in enumerate(base.__iter__(value)))
-    if definitions.is_definition(kind) or issubclass(kind, enum.Enum) or not kind.__dictoffset__:
-        return ()
-    return [(f".{name}", it) for name, it in list(itertools.islice(namespace_of(value).items(), _MOST_PARTS))]
+    attributes = contents.attributes_of(value, layout, with_private=not layout.has_a_library_reducer)
+    return [(f".{name}", it) for name, it in attributes]
+
+
+def _parts_of_function(function: Any, contents: Contents) -> Iterator[tuple[str, object]]:
+    """Its defaults and its closure, by the names that they have in its source."""
+    if type(function) is FunctionType and not definitions.is_dispatcher(function):
+        code, defaults = function.__code__, function.__defaults__ or ()
+        named = zip(reversed(code.co_varnames[: code.co_argcount]), reversed(defaults), strict=False)
+        cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
+        yield from (
+            (f"(default {name})", it) for name, it in (*named, *(function.__kwdefaults__ or {}).items())
+        )
+        yield from ((f"(closure {name})", it) for name, cell in cells for it in gc.get_referents(cell))
+        yield from ((f".{name}", it) for name, it in contents.attributes_of_definition(function).items())
 
 
 def _text_of(name: str, value: Any) -> str:
@@ -57,20 +87,23 @@ def _text_of(name: str, value: Any) -> str:
     if kind in _SHOWN:
         return repr(value)
     if kind in _PRINTED or (
-        kind.__module__ == "numpy" and kind.__name__.startswith(("float", "int", "bool"))
+        module_of(kind) == "numpy" and kind.__name__.startswith(("float", "int", "bool"))
     ):
         return str(value)
     if issubclass(kind, enum.Enum):
         return f"{kind.__name__}.{namespace_of(value).get('_name_')}"
+    if definitions.is_remote(kind):
+        return "a remote function"
     if definitions.is_definition(kind):
         word = "module" if issubclass(kind, ModuleType) else "class" if issubclass(kind, type) else "function"
-        line = f" of line {value.__code__.co_firstlineno}" if kind is FunctionType else ""
-        return f"the {word} {'.'.join(filter(None, definitions.home_of(value) or ()))}{line}"
+        home = ".".join(filter(None, definitions.home_of(value) or ()))
+        line = f" of line {value.__code__.co_firstlineno}" if "<" in home and kind is FunctionType else ""
+        return f"the {word} {home}{line}" if home else f"a {word}"
     text = f"{'an' if kind.__name__[:1] in 'AEIOaeio' else 'a'} {kind.__name__}"
     for base in _CONTAINERS:
         if issubclass(kind, base):
             return f"{text} of {_count(base.__len__(value), 'item')}"
-    if kind.__name__ in ("ndarray", "DataFrame", "Series") and kind.__module__.startswith(
+    if kind.__name__ in ("ndarray", "DataFrame", "Series") and module_of(kind).startswith(
         ("numpy", "pandas")
     ):
         return f"{'an array' if kind.__name__ == 'ndarray' else text} of shape {value.shape}"

@@ -8,11 +8,12 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from tenure._state.digests.scope import Exemptions, namespace_of
+from tenure._state.digests.scope import Exemptions, module_of, namespace_of
 
 _OF_EACH_PROCESS = {
     "_abc._abc_data",
     "_io._IOBase",
+    "_json.Scanner",
     "_thread.RLock",
     "_thread.lock",
     "asyncio.events.AbstractEventLoop",
@@ -41,8 +42,16 @@ _PACKAGES_OF_EACH_PROCESS = {"_pytest", "sqlalchemy"}
 """Their objects are full of addresses and caches. pytest's marks also have the arguments of earlier tests."""
 
 _IMMUTABLE = {
-    *("__future__", "_operator", "_struct", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
-    *("typing", "typing_extensions", "uuid", "zoneinfo", "numpy.dtypes"),
+    *("__future__", "_operator", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
+    *(
+        "typing",
+        "typing_extensions",
+        "uuid",
+        "zoneinfo",
+        "numpy.dtypes",
+        "pandas._libs.tslibs.offsets",
+        "pandas.tseries.offsets",
+    ),
     *("builtins.range", "builtins.slice", "builtins.NotImplementedType", "builtins.method_descriptor"),
     *("builtins.wrapper_descriptor", "builtins.getset_descriptor", "builtins.member_descriptor"),
     *("collections._tuplegetter", "_collections._tuplegetter", "decimal.Decimal", "re.Pattern"),
@@ -53,6 +62,23 @@ _IMMUTABLE = {
     *("pandas._libs.missing.NAType", "pandas._libs.tslibs.nattype.NaTType"),
 }
 """Modules and classes. No call reads their instances again, and two equal ones count as one."""
+
+_DEFINING_ATTRIBUTES = {
+    "_ctypes.CFuncPtr": "__name__ restype",
+    "_ctypes.PyCFuncPtr": "__name__ restype",
+    "_struct.Struct": "format",
+    "ctypes.CDLL": "_name",
+    "dask.delayed.DelayedLeaf": "_obj _pure _nout",
+    "joblib.memory.MemorizedFunc": "func ignore",
+    "joblib.memory.Memory": "location",
+    "numba.core.dispatcher.Dispatcher": "py_func",
+    "numba.np.ufunc.dufunc.DUFunc": "_dispatcher",
+    "numba.np.ufunc.gufunc.GUFunc": "__wrapped__ signature",
+    "numba.np.ufunc.ufuncbuilder.UFuncDispatcher": "py_func",
+    "numpy.busdaycalendar": "weekmask holidays",
+    "sqlalchemy.engine.base.Engine": "url",
+}
+"""An instance counts as these attributes. Its others are addresses, ids, times or compiled code."""
 
 _READ_BY_ATTRIBUTES = {
     "__main__",
@@ -73,6 +99,7 @@ _HEAP_TYPE = 1 << 9
 class Layout(NamedTuple):
     is_of_each_process: bool
     is_immutable: bool
+    defining_attributes: list[str]
     native_base: type
     """The first class in the order of resolution that is not written in Python."""
     has_a_library_reducer: bool
@@ -84,14 +111,16 @@ class Layout(NamedTuple):
 
 def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions) -> Layout:
     bases, name = kind.__mro__, name_of_class(kind)
-    module = str(kind.__module__)
-    is_of_each_process = not exemptions.classes.isdisjoint(map(id, bases)) or (
+    module = module_of(kind)
+    is_local = not exemptions.classes.isdisjoint(map(id, bases))
+    is_of_each_process = is_local or (
         (
             not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, bases))
             or package_of(kind) in _PACKAGES_OF_EACH_PROCESS
         )
         and not issubclass(kind, io.StringIO | io.BytesIO)
     )
+    is_of_each_process |= kind.__name__.lower() == "swigvarlink"  # SWIG's `cvar` is the library's own state.
     is_immutable = module in _IMMUTABLE or name in _IMMUTABLE
     is_immutable |= (
         module == "numpy" and name != "numpy.void" and "numpy.generic" in map(name_of_class, bases)
@@ -102,13 +131,15 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
     libraries = [
         it
         for it in written_in_python
-        if it.__module__ not in _READ_BY_ATTRIBUTES and not is_job(it.__module__)
+        if module_of(it) not in _READ_BY_ATTRIBUTES and not is_job(module_of(it))
     ]
     cached = frozenset(name for name, it in members if issubclass(type(it), functools.cached_property))
     skipped = cached | exemptions.names_in(bases)
+    defining = (_DEFINING_ATTRIBUTES.get(name_of_class(it), "") for it in bases)
     return Layout(
         is_of_each_process,
         is_immutable,
+        defining_attributes=[] if is_local else " ".join(defining).split(),
         native_base=next(it for it in bases if not _is_written_in_python(it)),
         has_a_library_reducer=any(name in namespace_of(it) for it in libraries for name in _REDUCERS)
         or (kind in copyreg.dispatch_table and not is_job(module)),
@@ -119,11 +150,11 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
 
 
 def name_of_class(kind: type) -> str:
-    return f"{kind.__module__}.{kind.__qualname__}"
+    return f"{module_of(kind)}.{kind.__qualname__}"
 
 
 def package_of(kind: type) -> str:
-    return str(kind.__module__).partition(".")[0]
+    return module_of(kind).partition(".")[0]
 
 
 def _is_written_in_python(cls: type) -> bool:

@@ -10,6 +10,7 @@ from typing import Any
 
 from tenure._native import hash_pieces
 from tenure._state.digests.layouts import name_of_class
+from tenure._state.digests.scope import module_of
 
 
 class Memory:
@@ -31,10 +32,10 @@ def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
     if issubclass(kind, threading.local):
         return _parts_of_thread_local
     if any(
-        it.__name__ in ("DataFrame", "Series") and it.__module__.startswith("pandas") for it in kind.__mro__
+        it.__name__ in ("DataFrame", "Series") and module_of(it).startswith("pandas") for it in kind.__mro__
     ):
         return _parts_of_frame
-    if kind.__module__.startswith("pandas") and kind.__name__.endswith("Index"):
+    if module_of(kind).startswith("pandas") and kind.__name__.endswith("Index"):
         return _parts_of_index
     return _READERS.get(name_of_class(kind))
 
@@ -45,6 +46,11 @@ def reduced(obj: Any) -> list[object]:
     if isinstance(recipe, str):
         return [recipe]
     return [*recipe[:3], *(None if items is None else list(items) for items in recipe[3:5])]
+
+
+def parts_of_scalar(scalar: Any) -> list[object]:
+    """One of NumPy's. A long double has padding."""
+    return [scalar.dtype.str, repr(scalar) if scalar.dtype.char in "gG" else scalar.tobytes()]
 
 
 def memory_under_frame(frame: Any) -> list[Memory]:
@@ -128,6 +134,7 @@ def _parts_of_thread_local(local: threading.local) -> list[object]:
 
 _READERS: dict[str, Callable[[Any], list[object]]] = {
     "_contextvars.ContextVar": _parts_of_context_variable,
+    "_hashlib.HASH": lambda it: [it.name, it.digest()],
     "builtins.bytearray": lambda it: [bytes(it)],
     "builtins.memoryview": lambda it: [it.format, it.shape, it.tobytes()],
     "itertools.count": lambda it: [repr(it)],

@@ -141,7 +141,9 @@ class Objects:
             for node, known in self.volatile.items()
             if node in self._watched
         ]
-        self.contents.forget_values()
+        # An array has no such values, and reading it again would take as long as the first time.
+        others = (it for _, it, _ in self._watched_volatile if libraries.reader_for(type(it)) is None)
+        self.contents.remember_values_in(others)
 
     def _drop_notes(self, node: Node) -> None:
         for notes in self.needs, self.unreadable, self.caches, self.volatile:

@@ -115,7 +115,10 @@ class Reader:
         found = objects.graph.survey([[self._nodes[it] for it in each] for each in places], [*objects.caches])
         unreadable, frames = self._holders_of([*objects.unreadable], objects), self._frames(objects)
         variables = {
-            name: {path: Variable(it.label, outline_of(path, it.value)) for path, it in each.items()}
+            name: {
+                path: Variable(it.label, outline_of(path, it.value, objects.contents))
+                for path, it in each.items()
+            }
             for name, each in roots.items()
         }
         caches: dict[str, dict[CacheKey, Node]] = {name: {} for name in roots}
@@ -194,8 +197,9 @@ class _Search:
 
 def digest_of(value: object, scope: Scope) -> Variable:
     """What a variable with this value would have, apart from what it shares."""
-    [(digest, unreadable, _)] = Objects(Contents(scope), watches=False).digests_of([value], [])
-    return Variable(digest, outline_of("", value), unreadable)
+    contents = Contents(scope)
+    [(digest, unreadable, _)] = Objects(contents, watches=False).digests_of([value], [])
+    return Variable(digest, outline_of("", value, contents), unreadable)
 
 
 def _can_build_on(old: Contents, new: Contents) -> bool:

@@ -103,4 +103,9 @@ def _entries(
     found = objects.digests_of([result for *_, result in chosen], roots, seen_caches=seen)
     for ((path, at), key, result), (digest, unreadable, inner) in zip(chosen, found, strict=True):
         inner_caches = {(path, hash((at, key, place))): node for node, place in inner}
-        yield _Entry((path, at), key, Variable(digest, outline_of(path, result), unreadable), inner_caches)
+        yield _Entry(
+            (path, at),
+            key,
+            Variable(digest, outline_of(path, result, objects.contents), unreadable),
+            inner_caches,
+        )

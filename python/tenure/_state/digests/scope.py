@@ -17,6 +17,8 @@ class Scope(NamedTuple):
     constant: frozenset[str] = frozenset()
     sent: frozenset[str] = frozenset()
     """These are compared even inside a module or a class that is local."""
+    names_the_script: bool = False
+    """Whether the script's classes and functions count by name, because their copies are sent anyway."""
 
     def is_local(self, name: str) -> bool:
         """The most specific declaration decides."""
@@ -65,6 +67,14 @@ def resolve(name: str) -> tuple[Any, str, Any]:
                 owner = namespace_of(owner).get(part, ABSENT)
             return owner, parts[-1], namespace_of(owner).get(parts[-1], ABSENT)
     return ABSENT, parts[-1], ABSENT
+
+
+def module_of(cls: type) -> str:
+    """A class that native code or `eval` has made may have none."""
+    try:
+        return str(type.__dict__["__module__"].__get__(cls))
+    except AttributeError:
+        return ""
 
 
 def namespace_of(owner: Any) -> Mapping[str, Any]:
