@@ -21,10 +21,11 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _put_globals, _put_members, _quoted, _twins
+from tenure import _classes, _globals, _quoted, _twins
 from tenure._bytecode import defined_in, steps_of, uses_in
 from tenure._globals import has_identity
 from tenure._main_module import script_globals
+from tenure.exceptions import StateError
 
 _MOST_PARTS = 10_000
 
@@ -48,8 +49,6 @@ class Script:
         """For the other names, the time of the value that the running task has been given."""
         self._users = Counter[str]()
         """How many functions mention each of those. Without any, its handles and views must be let go."""
-        self.members: list[_put_members.Members] = []
-        """Those of the values that the running task has loaded."""
         self._admitted: list[FunctionType] = []
         self._links: list[tuple[_twins.Path, object, bool]] = []
         """What those and their classes keep of the globals, and whether each is as new as the call."""
@@ -74,19 +73,6 @@ class Script:
         current, self.is_loading_arguments = self, True
         self._times.clear()
 
-    def start(self) -> None:
-        """The task's inputs have been loaded."""
-        by_name: _put_members.Members = {}
-        for members in self.members:
-            for name, objects in members.items():
-                by_name.setdefault(name, {}).update(objects)
-        own = self.namespace.get(_put_members.OF_THE_FUNCTION, {}).keys() & self.namespace.keys()
-        if not own or not _is_only_in(self.namespace, _put_members.OF_THE_FUNCTION, *own):
-            return  # Another global that has one of the entries would no longer find it there.
-        for name in by_name.keys() - self._covered.keys():
-            if (table := _put_members.united(self.namespace, name, by_name[name])) is not None:
-                self._covered[name], self.namespace[name] = self.namespace[name], table
-
     def note_links(self, links: list[tuple[_twins.Path, object]]) -> None:
         if _classes.running is not None and not _classes.running.has_started:
             self._links += ((path, copy, self.is_loading_arguments) for path, copy in links)
@@ -95,8 +81,6 @@ class Script:
         """The task's inputs have been loaded, with these classes."""
         links, admitted, self._links, self._admitted = self._links, self._admitted, [], []
         twins = _twins.Twins()
-        of_puts = set[str]().union(self.namespace.get(_put_members.OF_THE_FUNCTION, ()), *self.members)
-        links = [it for it in links if it[0][0] not in of_puts]  # Those get the values' objects instead.
         # A global that came with an argument may be a part of one of the function's, which then counts.
         for path, copy, is_new in sorted(links, key=lambda it: it[0][0] in self._names):
             if (own := self._own_for(path, copy, is_new)) is not None and own is not copy:
@@ -129,7 +113,7 @@ class Script:
 
     def leave(self) -> None:
         global current
-        for loaded in (self.members, self._admitted, self._links):
+        for loaded in (self._admitted, self._links):
             loaded.clear()
         current, self._has_run = None, True
         while self._covered:
@@ -149,11 +133,13 @@ class Script:
                 keys = _keys_read(function.__code__, name)
                 own, theirs = (_parts(it.get(name), keys) for it in (self.namespace, function.__globals__))
                 if _globals.fingerprint_of(own) != _globals.fingerprint_of(theirs):
-                    raise RuntimeError(
+                    error = StateError(
                         f"This task changes the script's {name!r}, but {function.__qualname__} came with "
                         "another task's result, and has that task's value. Pass it as an argument, or put it "
                         "in a module with the class."
                     )
+                    error.variables = [f"__main__.{name}"]
+                    raise error
 
     def prefer_own_methods(self, bodies: Iterable[tuple[type, _classes.Attributes]]) -> None:
         """A class came with a `put` and with a newer result. The methods of the `put` have these globals."""
@@ -335,13 +321,12 @@ def is_callers(function: FunctionType) -> bool:
 def reduce(reduced: Any) -> Any:
     """Takes what cloudpickle makes of one of the script's functions."""
     _, arguments, state, *_ = reduced
-    members = _put_globals.note(arguments[0], state[1]["__globals__"])
     is_drivers = _classes.running is None
-    return make_function, (is_drivers, *arguments), (state, _classes.now(), members), None, None, set_state
+    return make_function, (is_drivers, *arguments), (state, _classes.now()), None, None, set_state
 
 
 def new_search(value: object) -> _twins.Search:
-    return _twins.Search(_put_globals.callers_globals(), value)
+    return _twins.Search(_globals.of_the_caller(), value)
 
 
 def with_links(code: Any, reduced: Any, search: _twins.Search) -> Any:
@@ -371,13 +356,11 @@ def make_function(is_drivers: bool, code: Any, copy: _globals.Namespace, *rest: 
     return cloudpickle._make_function(code, current.namespace if current and is_shared else copy, *rest)
 
 
-def set_state(function: FunctionType, dated: tuple[Any, int, _put_members.Members]) -> None:
-    state, time, members = dated
+def set_state(function: FunctionType, dated: tuple[Any, int]) -> None:
+    state, time = dated
     if (task := _classes.running) is not None:
         task.functions.setdefault(state[1]["__qualname__"], function)
     if current is not None and function.__globals__ is current.namespace:
         current.admit(function, state[1]["__globals__"], time)
-        if members and task is not None and not task.has_started:
-            current.members.append(members)
         state[1]["__globals__"] = {}
     cloudpickle._function_setstate(function, state)

@@ -34,7 +34,6 @@ _OLDER = {
     "RETURN_CONST": ("LOAD_CONST", "RETURN_VALUE"),
     "STORE_SLICE": ("BUILD_SLICE", "STORE_SUBSCR"),
 }
-_ADD_IN_PLACE = bytes((dis.opmap["BINARY_OP"], 13))
 _OF_A_LOCAL = re.compile(r"(?:LOAD|STORE)_FAST")
 _COMPREHENSIONS = ("<dictcomp>", "<listcomp>", "<setcomp>")
 _OPERANDS = {"LOAD_ATTR": 1, "STORE_ATTR": 1, "BINARY_SUBSCR": 2, "STORE_SUBSCR": 2, "BINARY_SLICE": 3}
@@ -67,16 +66,6 @@ def defined_in(code: CodeType) -> Iterator[CodeType]:
     """The functions, classes and generator expressions, whose steps are not among its own."""
     for inner in (it for it in code.co_consts if type(it) is CodeType):
         yield from defined_in(inner) if inner.co_name in _COMPREHENSIONS else [inner]
-
-
-def has_import(code: CodeType) -> bool:
-    """It is far quicker than `steps_of`."""
-    return dis.opmap["IMPORT_NAME"] in code.co_code[::2]
-
-
-def may_add_in_place(code: CodeType) -> bool:
-    """So is this."""
-    return _ADD_IN_PLACE in code.co_code
 
 
 def _read(code: CodeType) -> list[Step]:
@@ -176,7 +165,6 @@ class Uses(NamedTuple):
     """The globals that it changes as `CACHE[key] = value` does."""
     attributes: set[str]
     """Those of `self`, or of a global, that it assigns to or fills."""
-    attributes_read: set[str]
 
 
 @functools.lru_cache(maxsize=4096)
@@ -193,5 +181,4 @@ def uses_in(code: CodeType) -> Uses:
         {step.argval for step in steps if step.opname == "STORE_GLOBAL"},
         {step.argval for step in reads if step.start in fills},
         {step.argval for step in steps if step.start in places.get(step.opname, ())},
-        {step.argval for step in steps if step.opname == "LOAD_ATTR"},
     )

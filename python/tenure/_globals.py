@@ -10,7 +10,8 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _process
+from tenure import _classes, _process
+from tenure._main_module import script_globals
 from tenure._state import references, refusal
 
 Namespace = dict[str, Any]
@@ -74,6 +75,10 @@ loading: list[FunctionType] | None = None
 
 of_the_running_task: Namespace = {}
 """Its copy of the script's globals."""
+
+
+def of_the_caller() -> Namespace:
+    return script_globals() if _classes.running is None else of_the_running_task
 
 
 def set_state_of_copy(function: FunctionType, state: Any) -> None:

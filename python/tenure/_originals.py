@@ -3,7 +3,6 @@
 import copyreg
 import functools
 import sys
-from collections.abc import Callable, Container, Iterable
 from types import CodeType, FunctionType
 from typing import Any
 
@@ -42,26 +41,3 @@ def _always_makes_one(code: CodeType) -> bool:
 def home_of_nan(value: object) -> str | None:
     """The module whose `nan` it is. That equals nothing, so `in` and a dict would not find a copy."""
     return next((it for it in ("math", "numpy") if value is getattr(sys.modules.get(it), "nan", None)), None)
-
-
-def slices_among(values: Iterable[Any], memo: Callable[[], Container[int]]) -> set[int]:
-    """The ids of the slices whose arrays are in the same pickle."""
-    array = getattr(sys.modules.get("numpy"), "ndarray", None)
-    views: list[Any] = [it for it in values if type(it) is array is type(it.base) and _is_plain(it)]
-    pickled = memo() if views else ()
-    return {id(it) for it in views if id(it.base) in pickled}
-
-
-def _is_plain(view: Any) -> bool:
-    are_numbers = all(it.flags.writeable and it.dtype.kind in "biufc" for it in (view, view.base))
-    return bool(are_numbers and view.size and view.base.flags.forc)
-
-
-def reduce_slice(view: Any) -> Any:
-    return type(view), (
-        view.shape,
-        view.dtype,
-        view.base,
-        view.ctypes.data - view.base.ctypes.data,
-        view.strides,
-    )

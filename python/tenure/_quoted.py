@@ -5,7 +5,6 @@ in a formula such as `"y ~ np.log(x)"`. One that cannot be pickled is left out, 
 """
 
 import inspect
-import io
 import itertools
 import re
 from collections.abc import Iterator
@@ -42,19 +41,13 @@ def note(function: FunctionType) -> None:
 
 
 def _can_travel(value: object) -> bool:
-    from tenure._pickling import FunctionPickler, despite_threads, dump  # That module needs this one.
-
-    def attempt() -> None:
-        dump(FunctionPickler(io.BytesIO(), protocol=5, buffer_callback=lambda _: None), value)
+    from tenure._pickling import failure_to_pickle  # That module needs this one.
 
     token = _is_trying.set(True)
     try:
-        despite_threads(attempt)()
-    except Exception:
-        return False
+        return failure_to_pickle(value) is None
     finally:
         _is_trying.reset(token)
-    return True
 
 
 def _looked_up(code: CodeType, function: FunctionType) -> Iterator[str]:

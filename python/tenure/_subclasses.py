@@ -18,7 +18,7 @@ _VALUES = bytes, complex, float, int, str, tuple
 _COLLECTIONS = deque, list, set
 _WITHOUT_ATTRIBUTES = {"Counter", "Decimal", "date", "datetime", "time", "timedelta"}
 _LIBRARIES = {"collections", "datetime", "decimal"}
-_MIXINS = {"abc", "collections.abc", "typing"}
+_MIXINS = {"abc", "collections.abc", "numbers", "typing"}
 _PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
 _HOOKS = {*_PICKLING, "__getinitargs__", "__setstate__"}
 _WITH_ATTRIBUTES = deque, SimpleNamespace, tzinfo
@@ -42,7 +42,8 @@ def base_of(kind: type) -> Any:
         return None
     if base.__module__ in _LIBRARIES and base.__name__ in _WITHOUT_ATTRIBUTES:
         return base
-    names = ("__new__",) if base in _VALUES else ("__new__", "__init__") if base is frozenset else ()
+    is_a_value = base in _VALUES or base.__module__ == "fractions"
+    names = ("__new__",) if is_a_value else ("__new__", "__init__") if base is frozenset else ()
     is_converting = any(name in vars(it) for it in written for name in _FILLERS.get(base, names))
     return base if is_converting else None
 

@@ -43,7 +43,9 @@ def is_wrapper(obj: object) -> bool:
 def recipe_for(wrapper: Any) -> tuple[Any, ...]:
     """The copy starts with an empty cache, and without `attributes_of` the wrapper."""
     if type(wrapper) is Cached:
-        return _cache, (wrapper.__wrapped__, wrapper.cache_parameters())
+        from tenure._script_globals import cached_results  # That module needs this one.
+
+        return _cache, (cached_results.function_to_send(wrapper), wrapper.cache_parameters())
     return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))
 
 

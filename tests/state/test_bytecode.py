@@ -15,7 +15,7 @@ pytestmark = REPRODUCTION
 
 READ = """
 import json, sys, types
-from tenure import _arguments, _originals, _put_members, _reach
+from tenure import _arguments, _bytecode, _originals
 
 def functions_in(code):
     for inner in (it for it in code.co_consts if type(it) is types.CodeType):
@@ -25,11 +25,11 @@ def functions_in(code):
 found = {}
 for path in sys.argv[1:]:
     for code in functions_in(compile(open(path, "rb").read(), path, "exec")):
-        uses = _reach.uses_in(code)
+        uses = _bytecode.uses_in(code)
         found[f"{path}:{code.co_firstlineno}:{code.co_name}"] = [
-            [sorted(it) for it in (*uses, _reach._logs_of(code), _arguments.globals_changed_by(code))],
+            [sorted(it) for it in (*uses, _arguments.globals_changed_by(code))],
             {it: sorted(set(map(str, _arguments._keys_read(code, it) or ()))) for it in uses.read},
-            [_originals._always_makes_one(code), _put_members._compares(code), _reach._may_write(code)],
+            _originals._always_makes_one(code),
         ]
 print(json.dumps(found))
 """
@@ -51,8 +51,8 @@ def test_a_python_with_an_unknown_instruction_is_refused():
     program = """if 1:
         import dis
         dis.opname[dis.opmap["STORE_SUBSCR"]] = dis._all_opname[dis.opmap["STORE_SUBSCR"]] = "STORE_ITEM"
-        from tenure import _reach
-        _reach.uses_in((lambda: 1).__code__)
+        from tenure import _bytecode
+        _bytecode.uses_in((lambda: 1).__code__)
         """
     errors = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stderr
     assert "RuntimeError: tenure cannot read the bytecode of Python" in errors

@@ -411,12 +411,18 @@ def test_script_gives_the_same_answers_under_the_profiler(site, case):
     assert run_with(site, *case, "job.py") == [100, 200, 300]
 
 
-@cases(run="%run book.py", control=BOOK)
+@cases(run="%run -i book.py", control=BOOK)
 def test_put_value_follows_a_notebook_that_has_run_its_definitions_from_a_file(site, case):
-    """Every scenario is priced at the rate of the `put`, as under the profiler."""
     site.add_nodes()
     site.write("home/job/book.py", BOOK)
     assert run_notebook(site, case, SCENARIOS) == [100, 200, 300]
+
+
+def test_put_value_is_refused_after_a_change_to_a_global_of_a_file_that_was_run_apart(site):
+    site.add_nodes()
+    site.write("home/job/book.py", BOOK)
+    with pytest.raises(AssertionError, match=r"StateError.*MARKET.*%run without -i"):
+        run_notebook(site, "%run book.py", SCENARIOS)
 
 
 @cases(after_an_earlier_call="tenure.get(price.remote(Model()), timeout=60)", control="pass")
@@ -467,11 +473,17 @@ def test_script_may_bump_a_global_for_a_put_and_set_it_back(site, case):
 # What the script assigns in libraries
 
 
+SEND = "tenure.send('precise.context.digits')"
+REFUSAL = r"StateError.*precise\.context\.digits"
+
+
 def test_task_has_what_a_notebook_has_assigned_in_a_library(site):
-    """The task computes with 15 digits. Assignments are looked for in `__main__.__file__`, which a notebook
-    does not have."""
+    """A notebook has no `__main__.__file__` in which to look for assignments."""
     install_library(site)
-    assert run_notebook(site, "import precise, tenure", "precise.context.digits = 50", PRECISION) == [50, 50]
+    cells = "precise.context.digits = 50", PRECISION
+    with pytest.raises(AssertionError, match=REFUSAL):
+        run_notebook(site, "import precise, tenure", *cells)
+    assert run_notebook(site, "import precise, tenure", SEND, *cells) == [50, 50]
 
 
 @cases(
@@ -480,9 +492,12 @@ def test_task_has_what_a_notebook_has_assigned_in_a_library(site):
     control="from precise import context",
 )
 def test_task_has_what_the_script_has_assigned_in_a_library(site, case):
-    """The task computes with 15 digits, since only a name that an import statement spells out is followed."""
     install_library(site)
-    site.write("home/job/job.py", f"import precise, tenure\n{case}\ncontext.digits = 50\n{PRECISION.strip()}")
+    script = f"{case}\ncontext.digits = 50\n{PRECISION.strip()}"
+    site.write("home/job/job.py", f"import precise, tenure\n{script}")
+    with pytest.raises(AssertionError, match=REFUSAL):
+        run_with(site, "job.py")
+    site.write("home/job/job.py", f"import precise, tenure\n{SEND}\n{script}")
     assert run_with(site, "job.py") == [50, 50]
 
 
@@ -695,7 +710,6 @@ def test_exception_is_of_its_own_class_though_its_init_takes_other_arguments(sit
 
 
 OPEN_CASES = {
-    "test_put_value_follows_a_notebook_that_has_run_its_definitions_from_a_file[run]": "R44",
     "test_process_of_multiprocessing_can_be_a_driver[forkserver]": "R49",
     "test_process_of_multiprocessing_can_be_a_driver[spawn]": "R49",
 }
@@ -703,5 +717,4 @@ OPEN_CASES = {
 
 EXPECTED_ERRORS = {
     "test_process_of_multiprocessing_can_be_a_driver": "No module named '__mp_main__'",
-    "test_put_value_follows_a_notebook_that_has_run_its_definitions_from_a_file": "[0, 0, 0] ==",
 }

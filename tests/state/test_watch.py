@@ -4,6 +4,8 @@ import textwrap
 
 import pytest
 
+from support.remedies import edit, send
+
 pytestmark = pytest.mark.by_version
 
 MANY_GLOBALS = """
@@ -225,7 +227,6 @@ def test_a_change_beside_a_deep_value_of_a_module_is_seen(site):
     assert start(site, "import deep\ndeep.X['rate'] = 1\nreport(run(lambda: deep.X['rate']))").read() == 1
 
 
-@pytest.mark.xfail(reason="R39", raises=AssertionError, strict=True)
 def test_a_task_sees_a_new_text_of_a_helper(site):
     program = """
         def note(): pass
@@ -233,3 +234,15 @@ def test_a_task_sees_a_new_text_of_a_helper(site):
         report([tenure.get(task.remote(), timeout=60) for note.__doc__ in "ab"])
         """
     assert start(site, program).read() == ["a", "b"]
+
+
+REMEDIES = {
+    "test_a_task_sees_a_change_to[the end of a module's large array]": send("large.X"),
+    "test_a_task_sees_a_change_to[a table that many globals of a module lead to]": send("many").naming(
+        "many.TRADE199"
+    ),
+    # It is too deep for a pickle.
+    "test_a_change_beside_a_deep_value_of_a_module_is_seen": edit(
+        "deep.X['rate'] = 1", "tenure.setup(lambda: deep.X.update(rate=1))", names="deep.X"
+    ),
+}

@@ -1,8 +1,9 @@
-"""R41: a change between two calls of one function must be noticed, even if no new object takes part in it."""
+"""A change between two calls of one function must be noticed, even if no new object takes part in it."""
 
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
@@ -54,7 +55,7 @@ def test_a_task_sees_what_a_thread_set_while_an_earlier_call_was_made(site, kind
     case = f"import collections\nOPTIONS = {kind}(rate=1)\ndef read(): return OPTIONS['rate']"
     site.write("home/job/case.py", case)
     site.add_nodes(cpus=1)
-    # The profiler only picks the moment: the call has read every object, and is about to note their parts.
+    # The profiler only picks the moment: the call has just read the options.
     program = """
         import case, sys, threading
         read, now, end = tenure.remote(case.read), threading.Event(), threading.Event()
@@ -64,11 +65,11 @@ def test_a_task_sees_what_a_thread_set_while_an_earlier_call_was_made(site, kind
             done.set()
             end.wait()
         def pause(frame, event, result):
-            is_added = event == "return" and frame.f_code.co_name == "_add"
-            if is_added and frame.f_locals.get("value") is options:
+            is_added = event == "return" and frame.f_code.co_name == "of_node"
+            if is_added and frame.f_locals.get("obj") is options:
                 now.set()
                 done.wait()
-        options, done = case.OPTIONS, threading.Event()
+        options, done = getattr(case.OPTIONS, "data", case.OPTIONS), threading.Event()
         threading.Thread(target=change, daemon=True).start()
         sys.setprofile(pause)
         first = read.remote()
@@ -79,3 +80,9 @@ def test_a_task_sees_what_a_thread_set_while_an_earlier_call_was_made(site, kind
         report(tenure.get(read.remote()))
         """
     assert site.start(program).read(180) == 2
+
+
+REMEDIES = {
+    "test_a_task_sees_that_a_value_has_moved_next_door": send("case.A", "case.B").naming("case.A"),
+    "test_a_task_sees_what_a_thread_set_while_an_earlier_call_was_made": send("case.OPTIONS"),
+}

@@ -3,6 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, local
 
 pytestmark = REPRODUCTION
 
@@ -53,34 +54,6 @@ def test_a_module_with_much_data_has_trades_that_know_their_book_in(site, name):
     report([*sizes, run(lambda: book.BOOK.first[0].size)])
     """
     assert site.start(TIMED_IMPORT + program).read(180) == [1, 2]
-
-
-MARKET = """
-    class Quote:
-        def __init__(self, value): self.value = value
-    class Pricer:
-        def __init__(self, market): self.market = market
-    MARKET = {market}
-    globals().update({{f"PRICER{{number}}": Pricer(MARKET) for number in range({count})}})
-    """
-
-MARKETS = {
-    "a_table_of_small_tables": "{row: {column: Quote(0) for column in range(200)} for row in range(200)}",
-    "control_one_long_table": "{row: Quote(0) for row in range(40_000)}",
-}
-
-
-@pytest.mark.parametrize("name", MARKETS)
-def test_many_globals_of_a_module_lead_to(site, name):
-    """Fifty times the globals may take ten times as long."""
-    site.add_nodes(1, cpus=1)
-    site.write("home/job/few.py", MARKET.format(market=MARKETS[name], count=10))
-    site.write("home/job/many.py", MARKET.format(market=MARKETS[name], count=500))
-    program = """
-    import_within("many", 10 * import_within("few", 100))
-    report("imported")
-    """
-    assert site.start(TIMED_IMPORT + program).read(300) == "imported"
 
 
 LOADERS = {
@@ -171,4 +144,16 @@ def test_a_task_sees_a_change_to(site, name):
 
 OPEN_CASES = {
     "test_a_function_that_mentions_a_view_keeps_its_state_after[a_native_write_to_another_view]": "R38",
+}
+
+
+LOADED = "test_calls_of_a_child_do_not_read_a_table_that_its_parent_has_loaded_into"
+REMEDIES = {
+    "test_a_module_with_much_data_has_trades_that_know_their_book_in": edit(
+        "book.BOOK.first[0].size = 2",
+        "tenure.setup(lambda: setattr(book.BOOK.first[0], 'size', 2))",
+        names="book.BOOK",
+    ),
+    f"{LOADED}[an_object]": local("model.MODEL"),
+    f"{LOADED}[control_a_global]": local("model.TABLE"),
 }

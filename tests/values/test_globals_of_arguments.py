@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local
 from support.scenes.identity import PRELUDE
 from support.scenes.lost_nodes import assert_outlives, replace
 
@@ -185,6 +186,7 @@ def test_a_call_can_use_a_proxy_that_a_managers_dict_holds(run, rows):
             except multiprocessing.AuthenticationError:
                 pass
 
+        tenure.local("tempfile.tempdir")
         tempfile.tempdir = "/tmp"  # The test's own is too long for a socket's path.
         with multiprocessing.Manager() as manager:
             books = manager.dict(rows=(rows := manager.list()))
@@ -197,4 +199,11 @@ def test_a_call_can_use_a_proxy_that_a_managers_dict_holds(run, rows):
 OPEN_CASES = {
     "test_a_call_can_use_a_proxy_that_a_managers_dict_holds[nested]": "R102",
     "test_a_task_can_filter_and_sum_what_the_script_has_in_mapped_files[map]": "R190",
+}
+
+
+REMEDIES = {
+    "test_an_installed_tasks_helper_draws_from_each_workers_own_generator": local(
+        "pricing.Model.generator"
+    ).naming("pricing.MODEL"),
 }

@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, local, send
 from support.scenes.identity import PRELUDE
 
 pytestmark = REPRODUCTION
@@ -293,5 +294,17 @@ def test_an_installed_packages_task_has_its_sentinel_for_a_default(site):
 
 OPEN_CASES = {
     "test_an_arguments_class_keeps_a_late_entry_of_a_large_global": "R143",
-    "test_an_installed_packages_task_has_its_sentinel_for_a_default": "R144",
+}
+
+
+REMEDIES = {
+    "test_each_worker_has_what_its_own_import_has_made": local("simulation.GENERATOR", "simulation.default"),
+    "test_a_decorated_task_in_an_argument_has_the_workers_generator": local(
+        "simulation.GENERATOR", "simulation.default"
+    ),
+    "test_an_installed_packages_task_draws_from_the_workers_generator": local("paths.GENERATOR"),
+    "test_the_drivers_changes_reach_a_decorated_task_by_every_route": send("pricing.CURVE").naming(
+        "pricing.CURVE", "pricing.price"
+    )
+    + edit("pricing.SETTERS[0](number)", "tenure.setup(lambda it: pricing.SETTERS[0](it), number)"),
 }

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit
 
 pytestmark = REPRODUCTION
 
@@ -248,4 +249,11 @@ def test_a_task_returns_an_instance_of_a_class_that_has_a_typing_form(site, form
 
 OPEN_CASES = {
     "test_an_old_groups_value_is_freed_though_its_worker_owns_a_small_one[returns_a_put]": "R65?",
+}
+
+
+REMEDIES = {
+    "test_a_value_inside_a_list_keeps_the_curve_that_its_method_bumps[changed]": edit(
+        "trades[0]).delta(), trades", "trades[0]).delta(), [tenure.put(Trade())]", names="__main__.CURVE"
+    ),
 }

@@ -1,6 +1,7 @@
 """R44: more programs in which a `put` value's methods read the script's variables."""
 
 from support.marks import REPRODUCTION
+from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -67,3 +68,10 @@ def test_control_a_flag_does_not_travel_without_its_connection(site):
     report(run(lambda stores: tenure.get(stores[0]).read(), stores))
     """
     assert site.start(BOOK + script).read() == 1
+
+
+REMEDIES = {
+    "test_control_a_flag_does_not_travel_without_its_connection": local(
+        "__main__.CONNECTION", "__main__.IS_OPEN"
+    ).naming("__main__.CONNECTION"),
+}

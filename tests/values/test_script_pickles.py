@@ -4,6 +4,8 @@ import textwrap
 
 import pytest
 
+from support.remedies import edit, local
+
 pytestmark = pytest.mark.by_version
 
 PRELUDE = """
@@ -270,20 +272,20 @@ LATER_CHANGES = {
         Book.active = book.rows
         agree(handle, book)
         """,
-    "W164-object": """
+    "a change, if its handle is inside an object": """
         MARKET["rate"] = 1
         job = types.SimpleNamespace(book=handle)
         assert call(lambda it: tenure.get(it.book).price(), job) == bond.price()
         """,
-    "W164-lock": """
+    "a lock in a table": """
         MARKET.update(rate=1, lock=threading.Lock())
         agree(handle, bond)
         """,
-    "W164-sentinel": """
+    "a sentinel in a table": """
         MARKET.update(rate=1, cap=MISSING)
         agree(handle, bond)
         """,
-    "W164-handles": """
+    "a handle in a table": """
         MARKET.update(rate=1, curve=tenure.put(1))
         agree(handle, bond)
         """,
@@ -699,7 +701,7 @@ COPIES = {
                 return super().__new__(cls)
         check(lambda given: Trade.count, Trade())
         """,
-    "W171-slices": """
+    "slices that overlap, without their array": """
         import numpy as np
         CURVE = np.zeros(10)
         FRONT, BACK = CURVE[:6], CURVE[4:]
@@ -816,6 +818,27 @@ def test_the_method_of_a_tasks_input_sees(script, what):
         BOND = tenure.remote(lambda: Bond()).remote()"""
     succeed(script, program + RESULTS[what])
 
+
+AGREES = "test_a_put_value_agrees_with_the_script_after"
+REMEDIES = {
+    "test_a_put_value_is_still_in_the_scripts_tables_after": edit(
+        "tenure.put(Desk(name))", "Desk(name)", names="__main__.BY_NAME"
+    ),
+    f"{AGREES}[a flag that notes a set-up, set through a setter]": local("__main__.Model.is_ready"),
+    f"{AGREES}[a set that notes a set-up, filled through a local name]": local("__main__.Model.loaded"),
+    f"{AGREES}[an attribute that is given a part of the value]": edit(
+        "agree(handle, book)", "agree(tenure.put(book), book)", names="__main__.Book.active"
+    ),
+    f"{AGREES}[a lock in a table]": edit(", lock=threading.Lock()", "", names="__main__.MARKET"),
+    f"{AGREES}[a handle in a table]": edit(
+        "agree(handle, bond)", "agree(tenure.put(bond), bond)", names="__main__.MARKET"
+    ),
+    "test_a_tasks_copy_is_like_the_original_for[an entry that another global has too, after a put]": edit(
+        "lambda desk: (desk.others(), HOME in DESKS), handle",
+        "lambda: (HOME.others(), HOME in DESKS)",
+        names="__main__.DESKS",
+    ),
+}
 
 EXPECTED_ERRORS = {
     "test_a_task_can_use_the_scripts_model_of[ctypes]": "Could not pickle the function",

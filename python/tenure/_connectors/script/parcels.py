@@ -6,7 +6,7 @@ from collections.abc import Container
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _native, _pickling, _state, _summaries, _wrappers
+from tenure import _checksums, _native, _pickling, _state, _wrappers
 from tenure._native import ObjectRef
 
 
@@ -80,7 +80,7 @@ class _FingerprintPickler(_pickling.ValuePickler):
             return id, (id(obj),)
         reduced = _wrappers.reduce(obj) or super().reducer_override(obj)
         if reduced is NotImplemented and str(type(obj).__module__).startswith("pandas"):
-            return _summaries.reduce_without_caches(obj)
+            return _checksums.without_caches(obj, obj.__reduce_ex__(5))
         return reduced
 
 

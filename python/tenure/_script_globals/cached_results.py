@@ -1,0 +1,97 @@
+"""The results in the cache of one of the script's functions. A task's copy of the function starts with none.
+
+The script may have changed a result, as in `settings()["paths"] = 2`. So the copy has the digests of the
+mutable ones, and the task raises if it computes another result for one of those keys.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+from tenure import _classes
+from tenure._state import declarations, modules, refusal
+from tenure._state.digests import Scope, Variable, describe, digest_of
+from tenure._state.digests.caches import Cache
+from tenure._state.digests.contents import Contents
+from tenure._state.digests.descriptions import outline_of
+from tenure._state.digests.objects import Objects
+
+_SCOPE = Scope(modules.is_job, names_the_script=True)
+
+
+class Results:
+    """The mutable results that a function of the driver's has now."""
+
+    def __init__(self, cached: Any) -> None:
+        self._cache = Cache(cached, frozenset())
+        is_compared = _classes.running is None and not declarations.is_local(_name_of(cached))
+        self._objects = Objects(Contents(_SCOPE), watches=True) if is_compared else None
+        self._version: object = None
+        self.digests = self._read()
+
+    def has_changed(self) -> bool:
+        if self._objects is None or (
+            self._version == self._cache.version() and not self._objects.has_changed()
+        ):
+            return False
+        return self._read() != self.digests
+
+    def _read(self) -> dict[int, Variable]:
+        if (objects := self._objects) is None:
+            return {}
+        self._version, roots = self._cache.version(), list[int]()
+        objects.read_changed()
+        entries = self._cache.entries()
+        mutable = [entries[at] for at, _ in objects.contents.of_parts([it for _, it in entries]).children]
+        mutable = list({id(it): it for it in mutable}.values())
+        keys, results = (objects.digests_of([it[at] for it in mutable], roots) for at in (0, 1))
+        objects.keep(roots, [])
+        if (
+            objects.contents.has_met_results
+        ):  # Watching them would keep handles after the cache has dropped them.
+            self._objects = None
+            return {}
+        # What cannot be read, such as a connection, is each process's own.
+        return {
+            key.digest: Variable(result.digest, outline_of("", value, objects.contents))
+            for key, result, (_, value) in zip(keys, results, mutable, strict=True)
+            if not result.unreadable
+        }
+
+
+def function_to_send(cached: Any) -> Callable[..., object]:
+    function: Callable[..., object] = cached.__wrapped__
+    if not (digests := Results(cached).digests):
+        return function
+    is_typed = cached.cache_parameters()["typed"]
+    checked = functools.partial(_call_and_compare, function, _name_of(cached), is_typed, digests)
+    return functools.update_wrapper(checked, function)
+
+
+def _call_and_compare(
+    function: Callable[..., object],
+    name: str,
+    is_typed: bool,
+    callers: dict[int, Variable],
+    /,
+    *args: Any,
+    **kwargs: Any,
+) -> object:
+    result = function(*args, **kwargs)
+    scratch = functools.lru_cache(None, is_typed)(lambda *_, **__: None)
+    scratch(*args, **kwargs)
+    [(key, _)] = Cache(scratch, frozenset()).entries()
+    if (expected := callers.get(digest_of(key, _SCOPE).digest)) is not None:
+        own = digest_of(result, _SCOPE)
+        if own.digest != expected.digest and _classes.running is not None:
+            refusal.refuse(
+                f"The script's function {name.removeprefix('__main__.')} has a cached result that "
+                f"{describe(expected, own)}. A task starts with an empty cache, so keep a result that you "
+                f'change in a global. If each process may have its own, add tenure.local("{name}").',
+                [name],
+            )
+    return result
+
+
+def _name_of(cached: Any) -> str:
+    return f"__main__.{getattr(cached, '__qualname__', 'function')}"

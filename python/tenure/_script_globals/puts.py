@@ -1,0 +1,292 @@
+"""The script's variables that the code in a `put` value mentions, such as a rate that a method reads.
+
+The value has them as they were at the `put`. **A task has them as they are at the call, or the call raises.**
+A variable that has changed travels with the task's function, whose globals the value's code then shares
+(`_arguments`). The call raises if that variable cannot be pickled, or if it would be parted from the value's
+own objects, so that `self in DESKS` would be false.
+"""
+
+import builtins
+import enum
+import functools
+import itertools
+import weakref
+from collections.abc import Callable, Collection, Iterable
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple, NoReturn
+
+from cloudpickle import cloudpickle
+
+from tenure import _classes, _globals, _pickling
+from tenure._main_module import script_globals
+from tenure._native import ObjectRef
+from tenure._script_globals import versions
+from tenure._script_globals.data import objects_in, with_identity
+from tenure._script_globals.versions import Version
+from tenure._state import declarations
+from tenure.exceptions import StateError
+
+Given = frozenset[str | type]
+"""The globals and classes that travel with a function although it may not mention them."""
+
+_Noted = list[tuple[CodeType | None, list[Version]]]
+
+_GIVEN = "__tenure_given__"
+_CONSTRUCTORS = {"__init__", "__init_subclass__", "__new__", "__post_init__"}
+_FLAT = frozenset({ObjectRef, type(None), bool, float, int, str})
+_NO_INSTANCE = None, ()
+_NOTHING = Given()
+
+
+class Record(NamedTuple):
+    """What one value's code mentions."""
+
+    versions: frozenset[Version]
+    used: frozenset[str]
+    """The names in its code, apart from constructors, which have run already for the value's own objects."""
+    shared: frozenset[str]
+    """The globals among those that had one of the value's objects."""
+
+
+class Brought(NamedTuple):
+    """What a function's pickle has of the script."""
+
+    names: frozenset[str] = frozenset()
+    classes: Collection[type] = ()
+
+
+by_handle: dict[int, frozenset[Record]] = {}
+"""By the handle's hash, so that the value can be freed. It has the records of the handles inside it too."""
+
+_interned: dict[frozenset[Record], frozenset[Record]] = {}
+_instances: dict[int, tuple[weakref.ref[object], set[Record]]] = {}
+"""By `id`, the objects of values that have been put. The script may add one to a global later."""
+
+
+# At a `put`
+
+
+def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
+    noted: _Noted = []
+    token = _pickling.on_definition.set(functools.partial(_note, noted) if _classes.running is None else None)
+    try:
+        handle = store(value)
+    finally:
+        _pickling.on_definition.reset(token)
+    records = records_in([value]) if by_handle else frozenset()
+    if any(found for _, found in noted):
+        records |= {_record(value, noted)}
+    if records:
+        by_handle[hash(handle)] = _interned.setdefault(records, records)
+    return handle
+
+
+def _note(noted: _Noted, definition: Any) -> None:
+    if type(definition) is FunctionType:
+        namespace, code = definition.__globals__, definition.__code__
+        # A function that came with a result has a copy of some globals, which is no module's namespace.
+        if namespace is script_globals() or (
+            definition.__module__ == "__main__" and "__spec__" in namespace and namespace["__spec__"] is None
+        ):
+            names = (it for it in cloudpickle._extract_code_globals(code) if _is_variable(namespace, it))
+            noted.append((code, [versions.of_a_global(namespace, it) for it in names]))
+    elif _is_class(definition) and _is_of_the_script(definition):
+        noted.append((None, versions.of_a_class(definition)))
+
+
+def _is_of_the_script(cls: type) -> bool:
+    """An enum's attributes do not change, and a version would keep alive a class that a function has made."""
+    return cls.__module__ == "__main__" and "<" not in cls.__qualname__ and not issubclass(cls, enum.Enum)
+
+
+def _is_variable(namespace: _globals.Namespace, name: str) -> bool:
+    if name not in namespace:
+        return name not in vars(builtins)
+    return name[:2] != "__" and not issubclass(type(namespace[name]), ModuleType)
+
+
+def _record(value: object, noted: _Noted) -> Record:
+    found = frozenset(version for _, each in noted for version in each)
+    used = frozenset[str]().union(
+        *(_names_in(it) for it, _ in noted if it and it.co_name not in _CONSTRUCTORS)
+    )
+    tables = {it.key: _objects_of(it) for it in found if it.cls is None and it.key in used}
+    own = with_identity(objects_in([value])) if any(tables.values()) else {}
+    record = Record(
+        found, used, frozenset(key for key, it in tables.items() if not own.keys().isdisjoint(it))
+    )
+    for key, it in own.items():
+        if type(it).__weakrefoffset__ and type(it).__name__ != "ndarray":  # That could no longer be resized.
+            entry = _instances.get(key) or (weakref.ref(it, functools.partial(_instances.pop, key)), set())
+            _instances.setdefault(key, entry)[1].add(record)
+    return record
+
+
+@functools.lru_cache(maxsize=4096)
+def _names_in(code: CodeType) -> frozenset[str]:
+    """With its strings, since those may go to `getattr`."""
+    inner = (_names_in(it) for it in code.co_consts if type(it) is CodeType)
+    return frozenset(code.co_names).union((it for it in code.co_consts if type(it) is str), *inner)
+
+
+def _objects_of(version: Version) -> dict[int, object]:
+    return with_identity(objects_in([version.namespace.get(version.key)]))
+
+
+# At a call
+
+
+def records_in(values: Collection[object], hashes: Iterable[int] = ()) -> frozenset[Record]:
+    """Of the handles in these values, and of those that have these hashes."""
+    objects = values if _FLAT.issuperset(map(type, values)) else objects_in(values).values()
+    keys = itertools.chain(hashes, (hash(it) for it in objects if type(it) is ObjectRef))
+    return frozenset[Record]().union(*filter(None, set(map(by_handle.get, keys))))
+
+
+class Call:
+    """The `put` values that a call leads to."""
+
+    def __init__(self, records: frozenset[Record], arguments: tuple[object, ...]) -> None:
+        self._records, self._arguments = records, arguments
+        self._changes = frozenset(
+            _Change(record, it, key)
+            for record in records
+            for it in record.versions
+            for key in it.changed_keys()
+        )
+        self.key = records, self._changes
+        """Until the function changes, a call with the same key needs no other variables."""
+
+    def to_give(self, given: Given, own: Brought, now: Brought) -> Given:
+        """`own` is what the function brings by itself, and `now` what it brings with `given`."""
+        local = {it for it in self._changes if declarations.is_local(it.name)}
+        changes = sorted(self._changes - local, key=lambda it: it.name)
+        wanted = Given(it.variable for it in changes)
+        for change in changes:
+            if change.version.cls is None:
+                _check_global(change, is_sent=change.key in now.names)
+                wanted |= _sharing_with(change)
+            elif change.version.cls not in own.classes and not self._brings_newer(change.version.cls):
+                _check_attribute(change)
+        wanted = (wanted & given) | that_can_travel(wanted - given)
+
+        # A variable brings along all that its own code mentions, and some of that must come with the value.
+        staying = {it.variable: it.name for it in local}
+        staying |= {
+            it.key: it.name_of(it.key)
+            for each in self._records
+            for it in each.versions
+            if _is_shared(it, each)
+        }
+        added = {*now.names, *now.classes} - {*own.names, *own.classes}
+        if not (parted := [name for variable, name in staying.items() if variable in added]):
+            return given | wanted
+        if given != wanted:
+            return wanted
+        _refuse(changes[0].name, f"It would bring along {min(parted)}, which has to stay with the value")
+
+    def _brings_newer(self, cls: type) -> bool:
+        """A task has the newest copy of a class."""
+        kinds: set[Any] = {
+            *map(type, objects_in(self._arguments).values()),
+            *filter(_is_class, self._arguments),
+        }
+        outdated = {it.record for it in self._changes if it.version.cls is cls}
+        is_in_a_later_put = any(it.cls is cls for each in self._records - outdated for it in each.versions)
+        return is_in_a_later_put or any(cls in it.__mro__ for it in kinds)
+
+
+class _Change(NamedTuple):
+    record: Record
+    version: Version
+    key: str
+
+    @property
+    def name(self) -> str:
+        return self.version.name_of(self.key)
+
+    @property
+    def variable(self) -> str | type:
+        return self.key if self.version.cls is None else self.version.cls
+
+
+def _check_global(change: _Change, is_sent: bool) -> None:
+    record, version, key = change
+    value = version.namespace.get(key)
+    if version.namespace is not script_globals():
+        _refuse(change.name, "It is a global of a file that was run apart, as by %run without -i")
+    if versions.has_handles(value) and not version.is_for_handles:
+        _refuse(change.name, "It now has handles, where that code had values")
+    has_its_object = any(record in _instances.get(it, _NO_INSTANCE)[1] for it in _objects_of(version))
+    if key in record.used and (has_its_object or _is_shared(version, record)):
+        _refuse(change.name, "It shares an object with the value, and a new copy of it would not")
+    if not is_sent and (failure := _pickling.failure_to_pickle(value)):
+        _refuse(change.name, f"It can no longer be pickled ({failure})")
+
+
+def _check_attribute(change: _Change) -> None:
+    """One that the methods use may be the flag of a set-up, which a task would skip if it were sent."""
+    if change.key in change.record.used:
+        _refuse(change.name, "The value has its own copy of the class")
+    if failure := _pickling.failure_to_pickle(change.version.cls):
+        _refuse(change.name, f"Its class can no longer be pickled ({failure})")
+
+
+def _is_class(value: Any) -> bool:
+    return issubclass(type(value), type)
+
+
+def _is_shared(version: Version, record: Record) -> bool:
+    is_same = version.cls is None and version.key in record.shared and not version.is_rebound
+    return is_same and not declarations.is_local(version.name_of(version.key))
+
+
+def _sharing_with(change: _Change) -> set[str]:
+    """The other globals that must travel with it, so that a sentinel or a key in both stays one object."""
+    record, version, _ = change
+    if not (objects := _objects_of(version).keys()):
+        return set()
+    others = {
+        it.key: _objects_of(it).keys() for it in record.versions if it.cls is None and it is not version
+    }
+    found, reached = set[str](), set(objects)
+    while new := {key for key, it in others.items() if key not in found and not reached.isdisjoint(it)}:
+        found |= new
+        reached.update(*(others[it] for it in new))
+    return found
+
+
+def _refuse(name: str, why: str) -> NoReturn:
+    error = StateError(
+        "This call is given a value from tenure.put, whose code mentions the script's "
+        f"{name.removeprefix('__main__.')}. That has changed since the put. {why}. If it is a cache, or a "
+        f'flag that says that a set-up has run, add tenure.local("{name}"), and tasks will have it as it was '
+        "at the put. Otherwise pass the value itself as the argument, or put it after the last change."
+    )
+    error.variables = [name]
+    raise error
+
+
+# With the function
+
+
+def that_can_travel(given: Given) -> Given:
+    values = {it: _globals.of_the_caller().get(it) if isinstance(it, str) else it for it in given}
+    return Given(key for key, it in values.items() if not _pickling.failure_to_pickle(it))
+
+
+def function_that_mentions(given: Given) -> Any:
+    names = sorted(it for it in given if isinstance(it, str) and it.isidentifier())
+    function = eval(f"lambda *_: [{', '.join(names)}]", _globals.of_the_caller())
+    function.__defaults__ = *names, *sorted((it for it in given if isinstance(it, type)), key=repr)
+    return function
+
+
+def note_given(function: FunctionType) -> None:
+    """A worker is loading what `function_that_mentions` has made."""
+    function.__globals__[_GIVEN] = Given(function.__defaults__ or ())
+
+
+def given_to_the_running_task() -> Given:
+    """It passes them all on to its children, since only the driver knows which handle needs which."""
+    return _globals.of_the_running_task.get(_GIVEN, _NOTHING)  # type: ignore[no-any-return]

@@ -1,0 +1,61 @@
+"""Arrays of the script that share memory. Their copies share it too, or a write to one would be lost."""
+
+import itertools
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+from tenure._script_globals.data import objects_in
+
+_FEW = 32
+"""Among more views of one array, only neighbours are compared."""
+
+Slices = dict[int, tuple[Any, ...]]
+"""By a view's `id`, what makes it again over a copy of the memory."""
+
+
+def among(values: Iterable[object], arrays: list[Any]) -> Slices:
+    """`arrays` are all that the pickle has. Those inside a frame are its own, so only `values` count."""
+    owners = Counter(id(it if it.base is None else it.base) for it in arrays)
+    if not any(owners[id(it.base)] > 1 for it in arrays):
+        return {}
+    array, pickled = type(arrays[0]), set(map(id, arrays))
+    groups = defaultdict[int, list[Any]](list)
+    for it in objects_in(values).values():
+        if type(it) is array is type(it.base) and id(it) in pickled and _is_plain(it):
+            groups[id(it.base)].append(it)
+    slices: Slices = {}
+    for key, views in groups.items():
+        if key in pickled or _overlap(views):
+            memory = views[0].base if key in pickled else _span_of(views)
+            for it in views:
+                offset = it.ctypes.data - memory.ctypes.data
+                slices[id(it)] = array, (it.shape, it.dtype, memory, offset, it.strides)
+    return slices
+
+
+def _is_plain(view: Any) -> bool:
+    are_numbers = all(it.flags.writeable and it.dtype.kind in "biufc" for it in (view, view.base))
+    return bool(are_numbers and view.size and view.base.flags.forc)
+
+
+def _bounds_of(view: Any) -> tuple[int, int]:
+    reaches = [(length - 1) * stride for length, stride in zip(view.shape, view.strides, strict=True)]
+    start = view.ctypes.data
+    return start + sum(min(it, 0) for it in reaches), start + sum(
+        max(it, 0) for it in reaches
+    ) + view.itemsize
+
+
+def _overlap(views: list[Any]) -> bool:
+    ordered = sorted(views, key=_bounds_of)
+    pairs = itertools.combinations(ordered, 2) if len(views) <= _FEW else itertools.pairwise(ordered)
+    return any(itertools.starmap(sys.modules["numpy"].shares_memory, pairs))
+
+
+def _span_of(views: list[Any]) -> Any:
+    """The bytes of their array from the first that one of them has to the last."""
+    starts, ends = zip(*map(_bounds_of, views), strict=True)
+    whole = views[0].base.ravel("K").view("u1")
+    return whole[min(starts) - whole.ctypes.data : max(ends) - whole.ctypes.data]
