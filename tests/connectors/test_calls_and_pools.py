@@ -68,6 +68,7 @@ def test_what_a_call_sends_down_a_pipe_arrives_or_the_call_is_refused(printed, p
         """
         import multiprocessing, os, tempfile
         tempfile.tempdir = "/tmp"  # The test's own is too long for a socket's path.
+        __import__("tenure").local("tempfile.tempdir")
         reader, writer = multiprocessing.Pipe(duplex=False)
         import tenure
         from concurrent.futures import ProcessPoolExecutor
@@ -99,6 +100,7 @@ def test_calls_on_the_same_machine_may_fill_a_managers_dict(printed, pool):
             table[key] = True
 
         tempfile.tempdir = "/tmp"  # The test's own is too long for a socket's path.
+        tenure.local("tempfile.tempdir")
         table, name = multiprocessing.Manager().dict(), os.environ["POOL"]
         tenure.init(num_cpus=2, object_store_memory=64 << 20)
         try:

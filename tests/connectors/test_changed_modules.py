@@ -1,7 +1,9 @@
-"""An Executor's workers have the program's modules as a fork would, and watching them harms no program."""
+"""An Executor's workers have the program's modules as a fork would, or they raise and name a remedy."""
 
 import pytest
 
+from support.remedies import edit, local, send
+from support.scenes.changed_modules import imported_first
 from support.scenes.changed_modules import run as run
 
 pytestmark = pytest.mark.by_version
@@ -521,23 +523,44 @@ PROJECTS = {
 }
 
 
-@pytest.mark.parametrize("name", PROJECTS)
+WRITING_IMPORTS = {
+    "a worker's import empties no file that the caller is writing": ("log", "WARNING:root:caller\n"),
+    "an import reads back what it writes, and leaves the file as the caller has made it": ("state", "done"),
+    "an import makes files that it shares in memory, or fills in native code": ("shared", "10"),
+    "a call writes where it should in a file that the caller has open": ("rows", "heading"),
+}
+"""Each with a file that the worker's import would empty, and what the caller has left in that."""
+
+
+@pytest.mark.parametrize("name", [it for it in PROJECTS if it not in WRITING_IMPORTS])
 def test_a_project_prints_what_it_does_with_the_standard_pool(run, name):
     assert run("tenure", **PROJECTS[name]) == run("standard", **PROJECTS[name]) != ""
 
 
-def test_a_value_that_cannot_be_sent_fails_only_the_calls_that_use_it(run):
+@pytest.mark.parametrize("name", WRITING_IMPORTS)
+def test_an_import_that_would_empty_the_callers_file_raises_and_leaves_it(run, tmp_path, name):
+    """The remedy that the error gives is to move the write into a function."""
+    (tmp_path / "tenure.toml").write_text('send = ["registry.REPORTS"]')
+    with pytest.raises(AssertionError, match=r"StateError: .*a worker that imports it again would empty"):
+        run(**PROJECTS[name])
+    file, content = WRITING_IMPORTS[name]
+    assert (tmp_path / file).read_text() == content
+
+
+def test_a_value_that_cannot_be_sent_fails_only_the_calls_that_load_its_module(run):
     main = """
         import pytest, tenure, config
         config.SHOCKS = (shock for shock in [2])
-        assert in_a_pool(config.rate) == 1
-        with pytest.raises(RuntimeError, match="changed config.SHOCKS"):
+        assert in_a_pool(int) == 0
+        with pytest.raises(tenure.exceptions.StateError, match="config.SHOCKS .* cannot be sent"):
             in_a_pool(config.shocks)
+        tenure.local("config.SHOCKS")
+        assert in_a_pool(config.rate) == 1
         """
     run(main=main, config="SHOCKS = [1]\ndef rate(): return 1\ndef shocks(): return list(SHOCKS)")
 
 
-def test_what_is_only_read_or_is_worked_out_by_a_module_is_not_sent(run):
+def test_what_is_only_read_is_no_difference_but_a_process_id_and_a_time_are(run):
     data = """
         import datetime, decimal, enum, logging, numpy as np, os, pandas as pd, pathlib, re, scipy.sparse
         from scipy.stats import norm
@@ -548,12 +571,14 @@ def test_what_is_only_read_or_is_worked_out_by_a_module_is_not_sent(run):
         OTHERS = [np.arange(9)[::2], np.float32(1), decimal.Decimal(1), datetime.datetime.now(), 1j, range(3)]
         """
     main = """
-        from tenure import _inheritance
+        import pytest, tenure
         import data
         data.FRAME.groupby("kind").loss.sum(), data.FRAME.loc[1], str(data.FRAME), str(data.HERE)
         data.LOG.info("")
         data.norm.rvs(), data.BELL.rvs(), data.MATRIX @ data.MATRIX, data.Kind.A | data.Kind.B
-        assert not (sent := _inheritance.of_this_process(lambda value: value)), sent
+        with pytest.raises(tenure.exceptions.StateError) as raised:
+            in_a_pool(lambda: data.FRAME.size)
+        assert raised.value.variables == ["data.OTHERS", "data.PID"], raised.value
         """
     run(main=main, data=data)
 
@@ -627,58 +652,6 @@ def test_a_deep_value_does_not_crash_its_import(run):
     run(main="import tenure, chain\nassert sys.getrecursionlimit() == 10**6", chain=chain)
 
 
-def test_a_table_that_many_globals_lead_to_is_not_read_for_each(run):
-    book = """
-        class Quote: pass
-        MARKET = [Quote() for _ in range(20_000)]
-        globals().update({f"TRADE{number}": [MARKET] for number in range(200)})
-        """
-    main = """
-        import tenure._inheritance, book
-        assert sum(it.summary.size for it in tenure._modules.records["book"].marks.values()) < 1 << 30
-        assert not tenure._inheritance.of_this_process(lambda value: value)
-        """
-    run(main=main, book=book)
-
-
-def test_a_worker_does_not_copy_each_row_of_a_large_table_for_a_late_import(run):
-    main = """
-        import gc, tenure, data, reader
-        def copies():
-            import data
-            return sum(type(it).__name__ == "_Sequence" for it in gc.get_objects())
-        assert in_a_pool(copies) < 100
-        """
-    run(
-        main=main, data="ROWS = [[it] for it in range(110_000)]", reader="import data\nCOUNT = len(data.ROWS)"
-    )
-
-
-def test_importing_many_modules_looks_at_each_a_few_times(run):
-    main = """
-        import importlib, tenure
-        looks, summary_of = [], tenure._modules.summary_of
-        tenure._modules.summary_of = lambda *args: looks.append(1) or summary_of(*args)
-        for number in range(200):
-            importlib.import_module(f"plugin{number}")
-        assert 200 < len(looks) < 2000, len(looks)
-        """
-    plugins = {f"plugin{number}": "from core import TABLE\nOWN = [1]" for number in range(200)}
-    run(main=main, core="TABLE = list(range(100_000))", **plugins)
-
-
-def test_an_import_looks_at_little_of_what_it_uses_through_others(run):
-    main = """
-        import tenure, layer199
-        looks, summary_of = [], tenure._modules.summary_of
-        tenure._modules.summary_of = lambda *args: looks.append(1) or summary_of(*args)
-        import user
-        assert 0 < len(looks) < 25, len(looks)
-        """
-    layers = {f"layer{n}": f"from layer{n - 1} import *\nTABLE = [1.0] * 5000" for n in range(171, 200)}
-    run(main=main, user="import layer199", layer170="", **layers)
-
-
 def test_the_tools_for_modules_work_as_without_tenure(run):
     main = """
         import importlib.resources, importlib.util, inspect, pkgutil, runpy, tenure, warnings
@@ -703,3 +676,63 @@ def test_the_tools_for_modules_work_as_without_tenure(run):
         desk__in__lazy="import desk\ndesk.RUNS.append(1)\nRATE = 1",
         user="import desk",
     )
+
+
+SAME = "test_a_project_prints_what_it_does_with_the_standard_pool"
+REMEDIES = {
+    f"{SAME}[a plugin is the first to import its registry]": imported_first("swap", "registry.PRICERS"),
+    f"{SAME}[an import registers a plugin, or sets a value]": imported_first("swap", "registry.PRICERS"),
+    f"{SAME}[plugins and the script add subclasses, and implementations of a function]": edit(
+        "class Bond", "tenure.setup(__import__, 'texts')\nclass Bond", "prices.price"
+    )
+    + edit(
+        "prices.price.register(int, lambda trade: -trade)",
+        "tenure.setup(lambda: prices.price.register(int, lambda trade: -trade))",
+    ),
+    f"{SAME}[a function that the script registers shares its globals with the call]": send("hooks.HOOKS"),
+    f"{SAME}[attributes of an inner class, a function and a member of an enum are set]": edit(
+        "config.Model.Options.steps = config.read.shock = config.Desk.RATES.limit = 2",
+        "@tenure.setup\ndef _(): config.Model.Options.steps = config.read.shock = config.Desk.RATES.limit = 2",
+        "config.Model.Options.steps config.read config.Desk.RATES",
+    )
+    + edit("config.STATE.seed(2)", "tenure.setup(lambda: config.STATE.seed(2))", "config.STATE"),
+    f"{SAME}[an import reads a value through another module]": send(
+        "config.SHOCKS", "second.VALUE", "third.VALUE", "first.VALUE"
+    ).naming("config.SHOCKS"),
+    f"{SAME}[calls import in another order than the script did]": send(
+        "config.PLUGINS", "config.SHOCKS", "first.VALUE", "second.VALUE", "third.VALUE"
+    ).naming("config.PLUGINS", "config.SHOCKS")
+    + imported_first("first", "")
+    + imported_first("second", "")
+    + imported_first("third", ""),
+    f"{SAME}[a late import sees no later registration, nor a later change beside a lock]": edit(
+        "config.price.register(int, abs); config.DESK.book.size = 2",
+        "tenure.setup(__import__, 'early')\n@tenure.setup\ndef _(): config.price.register(int, abs); config.DESK.book.size = 2",
+        "config.DESK config.price",
+    ),
+    f"{SAME}[an import has the settings of its time, and overrules no later ones]": send("model.VALUES"),
+    f"{SAME}[a late import sees nothing that the initializer or the call has changed]": imported_first(
+        "desk.early", "desk.early.VALUE"
+    ),
+    f"{SAME}[an initializer makes up for the changes that cannot be sent]": edit(
+        "\nold.load()", "\n__import__('tenure').setup(old.load)", "old.RATES"
+    )
+    + edit("\nstore.connect()", "\ntenure.setup(store.connect)")
+    + local("store.DATABASE"),
+    f"{SAME}[imports add to environment variables once]": send("os.environ.RUN", "other.RUN").naming(
+        "other.RUN"
+    ),
+    f"{SAME}[an import that read a large value between two changes keeps its other objects]": send(
+        "book.BOOK", "book.FIRST", "data.PRICES"
+    ),
+    f"{SAME}[a module has read a library's value before the script assigns it]": send("string.digits"),
+    f"{SAME}[large values, library objects and slots are changed in place]": send(
+        *(f"data.{it}" for it in ["DICE", "FRAME", "GRID", "LIMIT", "MODEL", "TABLE"])
+    ),
+    f"{SAME}[settings are changed beside a lock and a connection]": send("config.DESK", "config.SETTINGS")
+    + local("config._database"),
+    f"{SAME}[a constant is changed before tenure is imported]": send("config.LIMITS", "config.SHOCK"),
+    f"{SAME}[the module that is changed is the first to import tenure]": send("config.RATE"),
+    f"{SAME}[a call imports a module afresh, so that it sees a change]": local("late.RATE"),
+    "test_no_copy_overwrites_a_singleton_or_cleans_up_for_its_original": send("config.SETTINGS"),
+}

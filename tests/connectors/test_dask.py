@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 import tenure.dask
-from support import MIB, PATIENCE_S
+from support import MIB, PATIENCE_S, RECLAIM_LIMIT_S
 from support.trace import eventually
 
 
@@ -109,10 +109,12 @@ def test_a_result_is_freed_once_its_readers_are_done(cluster, trace):
         try:
             trace.wait_for("gate")
             cluster.wait_until_finished(2)
-            cluster.wait_until_empty()
+            # What is left is the caller's state, which lasts as long as the graph.
+            eventually(lambda: cluster.total("store_bytes") < 8 * MIB, "it to be freed", RECLAIM_LIMIT_S)
         finally:
             trace.open("gate")
         assert computing.result(PATIENCE_S) == 32 * MIB
+    cluster.wait_until_empty()
 
 
 def test_an_error_is_raised_at_once_and_cancels_the_rest(local, trace):
@@ -191,8 +193,6 @@ def test_an_input_is_loaded_only_after_the_initializer_has_run(project, pair):
     """Loading it imports its module, which must see the worker as the calls do."""
     source = "import os\nRATE = os.environ.get('RATE')\nclass Trade: pass"
     project.write({"late_rates.py": source})
-    # This file has threads, so a module that its functions name in a statement may be loaded ahead of time.
-    rates = __import__("late_rates")
 
     def price(trade):
         return __import__("late_rates").RATE
@@ -200,5 +200,5 @@ def test_an_input_is_loaded_only_after_the_initializer_has_run(project, pair):
     def initialize():
         os.environ["RATE"] = "5"
 
-    trade = dask.delayed(rates.Trade())
+    trade = dask.delayed(lambda: __import__("late_rates").Trade())()
     assert dask.delayed(price)(trade).compute(scheduler=tenure.dask.get, initializer=initialize) == "5"

@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, local, send
 
 pytestmark = REPRODUCTION
 
@@ -263,11 +264,39 @@ def test_a_calls_globals_have_no_function_that_the_script_lacks(run, where):
     assert run(main) == "([], True)"
 
 
-OPEN_CASES = {
-    "test_a_call_does_with_the_workers_own_client[optional_client]": "R41",
-    "test_a_call_does_with_the_workers_own_client[reconnected]": "R41",
-    "test_a_call_does_with_the_workers_own_client[new_event]": "R41",
-    "test_a_call_has_a_set_up_that_runs_on_first_use[default-used_first]": "R41",
-    "test_a_call_has_a_set_up_that_runs_on_first_use[object_with_a_lock-used_first]": "R41",
-    "test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report[once_with_no_result]": "R41",
+HOOKED = "test_the_scripts_function_in_a_module_sees_what_a_call_changes"
+FIRST_USE = "test_a_call_has_a_set_up_that_runs_on_first_use"
+BEGUN = "test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report"
+OWN_GENERATOR = "test_graphs_keep_their_own_generator_behind_a_later_import"
+RATE = send("app.DESK.rate").naming("app.DESK")
+REMEDIES = {
+    **{
+        f"{HOOKED}[{hook}-{where}]": send("market.HOOKS")
+        for hook in ("control", "closure", "default")
+        for where in ("in_a_pool", "in_a_graph")
+    },
+    **{
+        f"{HOOKED}[self-{where}]": edit(
+            "market.CURVE = Flat()\n", "@tenure.setup\ndef _(): market.CURVE = Flat(); ", "market.HOOKS"
+        )
+        for where in ("in_a_pool", "in_a_graph")
+    },
+    "test_an_attribute_that_cannot_be_sent_leaves_the_others_usable": RATE,
+    "test_a_pool_of_one_goes_on_from_an_object_with_an_attribute_that_cannot_be_sent": local(
+        "app.DESK.lines"
+    ).naming("app.DESK"),
+    "test_a_call_does_with_the_workers_own_client": RATE,
+    "test_a_call_does_with_the_workers_own_client[optional_client]": RATE + local("app.METRICS"),
+    "test_control_a_late_import_gets_an_object_that_a_call_has_dropped": edit(
+        "def read", "tenure.setup(__import__, 'other')\ndef read", "other.CURVE"
+    ),
+    "test_graphs_do_not_repeat_the_draws_of_an_unseeded_default": local("dice.draw"),
+    f"{FIRST_USE}[default-used_first]": local("logs.default"),
+    f"{FIRST_USE}[object_with_a_lock-used_first]": local("logs.LOG"),
+    f"{OWN_GENERATOR}[global]": local("dice.OWN", "game.OWN"),
+    f"{OWN_GENERATOR}[attribute]": local("dice.Dice.own"),
+    f"{OWN_GENERATOR}[first_use]": local("dice.OWN", "game.OWN"),
+    **{f"{BEGUN}[{it}]": send(f"report.{it}") for it in ("once", "once_with_no_result")},
+    f"{BEGUN}[default]": send("report.default.__defaults__").naming("report.default"),
+    f"{BEGUN}[object_with_a_lock]": send("report.LOG"),
 }

@@ -1,8 +1,9 @@
-"""A pool's workers get the patches that tasks get, and with them what a fork would have."""
+"""A pool's workers have what a fork would, if the program has declared the changes that it makes in place."""
 
 import pytest
 
-from support.scenes.changed_modules import run
+from support.remedies import edit, local, send
+from support.scenes.changed_modules import imported_first, run
 
 pytestmark = pytest.mark.by_version
 
@@ -322,7 +323,7 @@ def test_a_write_to_a_modules_shared_memory_is_not_lost_in_silence(run):
     main = """
         import numpy as np, pytest, tenure, data
         data.LOSSES = np.memmap(data.__file__ + ".losses", mode="w+", shape=3)
-        with pytest.raises(ValueError, match="read-only"):
+        with pytest.raises((ValueError, tenure.exceptions.StateError), match="read-only|data.LOSSES"):
             in_a_pool(data.write)
         """
     run(main=main, data="LOSSES = None\ndef write(): LOSSES[0] = 1")
@@ -360,20 +361,19 @@ def test_a_dask_graph_has_a_setting_in_a_closure(run):
     run(main=main, config=PROJECTS["settings in a closure, a default and a library's object"]["config"])
 
 
-@pytest.mark.xfail(reason="W311", raises=AssertionError, strict=True)
-def test_a_task_sees_what_the_scripts_function_in_a_module_assigns(run):
+def test_a_task_raises_rather_than_miss_what_the_scripts_function_in_a_module_assigns(run):
     main = """
-        import tenure, hooks
+        import pytest, tenure, hooks
         tenure.init(num_cpus=1)
         SHOCK = 0
         def stress(): global SHOCK; SHOCK = 5
         hooks.HOOK = stress
-        assert tenure.get(tenure.remote(lambda: (hooks.HOOK(), SHOCK)[1]).remote()) == 5
+        with pytest.raises(tenure.exceptions.StateError, match="assigned the script's global SHOCK"):
+            tenure.get(tenure.remote(lambda: (hooks.HOOK(), SHOCK)[1]).remote())
         """
     run(main=main, hooks="HOOK = None")
 
 
-@pytest.mark.xfail(reason="R41", raises=AssertionError, strict=True)
 def test_a_tasks_late_import_does_not_see_a_plugin_that_came_after_it(run):
     main = """
         import importlib, tenure, registry, book, swap
@@ -383,3 +383,59 @@ def test_a_tasks_late_import_does_not_see_a_plugin_that_came_after_it(run):
         """
     book, swap = "import registry\nNAMES = list(registry.NAMES)", "import registry\nregistry.NAMES.append(1)"
     run(main=main, registry="NAMES = []", book=book, swap=swap)
+
+
+SAME = "test_a_project_prints_what_it_does_after_a_fork"
+REMEDIES = {
+    f"{SAME}[settings in a closure, a default and a library's object]": edit(
+        "config.put(1);",
+        "@tenure.setup\ndef _(): config.put(1);",
+        "config.BASE config.WRAPPER config.get config.limits",
+    ),
+    f"{SAME}[flags that the call's own code may set, and a name with the process id]": send(
+        "config.IS_STRESSED", "config.RUN", "config.read.is_stressed"
+    ).naming("config.IS_STRESSED", "config.RUN"),
+    f"{SAME}[the script's own function connects if a module has no client]": local("db.CLIENT", "db.CLIENTS"),
+    f"{SAME}[generators are seeded in place, before and after an import that draws]": edit(
+        "dice.OLD.seed(2)", "tenure.setup(lambda: dice.OLD.seed(2))", "dice.OLD"
+    )
+    + edit("import book", "book = tenure.setup(__import__, 'book')", "book.SHOCK")
+    + edit("dice.OLD.seed(3),", "@tenure.setup\ndef _(): dice.OLD.seed(3),", "dice.NEW"),
+    f"{SAME}[two imports draw from one generator]": edit(
+        "import tenure, first, second",
+        "import tenure\ntenure.setup(__import__, 'first'), tenure.setup(__import__, 'second')",
+        "second.SHOCK",
+    ),
+    f"{SAME}[the initializer's changes stay when a module is imported late]": send(
+        "config.LIMITS", "book.THEN"
+    ).naming("config.LIMITS"),
+    f"{SAME}[the initializer fills a table that the script has changed after an import]": send(
+        "config.LIMITS", "config.ROWS", "book.THEN"
+    ).naming("config.LIMITS", "config.ROWS"),
+    f"{SAME}[a new object has a lock]": send("config._desk"),
+    f"{SAME}[a changed object has a function of the script's that needs what cannot be sent]": edit(
+        'hooks.HOOKS["log"] = lambda: OUT.fileno()',
+        "tenure.setup(lambda: hooks.HOOKS.update(log=lambda: __import__('__main__').OUT.fileno(), rate=2))",
+        "hooks.HOOKS",
+    ),
+    f"{SAME}[a plugin makes a connection, and sets up a library]": imported_first(
+        "swap", "registry.MAIN registry.SOURCES"
+    )
+    + local("registry.MAIN", "registry.SOURCES"),
+    f"{SAME}[W104: an import has made a default, a closure and a sample of a large value]": edit(
+        "import book", "book = tenure.setup(__import__, 'book')", "book.SAMPLE book.last book.read"
+    ),
+    f"{SAME}[W181: a changed object is also in a slot, under a tuple key and in a large list]": send(
+        "market.CURVE", "market.KEYED", "market.ROWS"
+    ),
+    f"{SAME}[W248 and W256: a new factory, a wrapper, and a patch that has ended]": send("rates.LOSS"),
+    "test_an_unseeded_generator_that_the_caller_has_not_used_is_each_workers_own": local("dice.STATE"),
+    "test_a_dask_graph_has_a_setting_in_a_closure": edit(
+        "config.put(2)", "tenure.setup(lambda: config.put(2))", "config.get"
+    ),
+    "test_a_tasks_late_import_does_not_see_a_plugin_that_came_after_it": edit(
+        "def read",
+        "tenure.setup(__import__, 'book'), tenure.setup(__import__, 'swap')\ndef read",
+        "book.NAMES",
+    ),
+}

@@ -16,6 +16,7 @@ import pytest
 
 import tenure
 from support import PATIENCE_S
+from support.remedies import edit, local, send
 from support.trace import eventually
 
 PRELUDE = """
@@ -336,6 +337,22 @@ PROGRAMS = {
         with Pool() as pool:
             print(pool.submit(shock).result(), pool.submit(shock).result())
         """,
+    "slices that overlap are views of one array, though no call uses that": """
+        GRID = np.zeros((3, 1 << 20))
+        CORNER, COLUMN = GRID[0, :2], GRID[:, 0]
+        def shock(): CORNER[:] = 1; return COLUMN.sum()
+        start()
+        print(Pool().submit(shock).result())
+        """,
+    "also if each comes with a call of its own": """
+        GRID = np.zeros((3, 1 << 20))
+        CORNER, COLUMN = GRID[0, :2], GRID[:, 0]
+        def corner(): return CORNER.sum()
+        def shock(): COLUMN[:] = 1
+        start()
+        with Pool() as pool:
+            print([pool.submit(it).result() for it in (corner, shock, corner)])
+        """,
     "dates are globals like any others": """
         import pandas as pd
         DAYS = np.arange("2024-01-01", "2024-01-05", dtype="datetime64[D]")
@@ -351,8 +368,8 @@ PROGRAMS = {
         class Amounts(np.ndarray):
             scale = 1
         AMOUNTS, BOOK = np.ones(2).view(Amounts), pd.DataFrame({"loss": [1]})
-        AMOUNTS.scale, BOOK.desk = 1000, "rates"
-        def read(): return AMOUNTS.scale * AMOUNTS.sum(), getattr(BOOK, "desk", None)
+        AMOUNTS.scale, BOOK.desk, BOOK._unit = 1000, "rates", "EUR"
+        def read(): return AMOUNTS.scale * AMOUNTS.sum(), getattr(BOOK, "desk", None), getattr(BOOK, "_unit", None)
         start()
         with Pool() as pool:
             print(pool.submit(read).result())
@@ -387,6 +404,26 @@ PROGRAMS = {
         start()
         with Pool() as pool:
             print(pool.submit(shock).result(), pool.submit(read).result())
+        """,
+    "nor what a call has changed in a frame": """
+        import pathlib
+        pathlib.Path(FOLDER, "rates.py").write_text("import pandas\\nRATES = pandas.Series([1])")
+        pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
+        import rates, reader
+        def shock(): rates.RATES[0] = 2
+        def read(): return reader.FIRST
+        start()
+        with Pool() as pool:
+            print(pool.submit(shock).result(), pool.submit(read).result())
+        """,
+    "a plugin that no call needs does not run its command again": """
+        import pathlib
+        plugin = "import config, os\\nconfig.PRICERS.append(1)\\nos.system(': > %s/losses')" % FOLDER
+        pathlib.Path(FOLDER, "report.py").write_text(plugin)
+        import config, report
+        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
+        start()
+        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
         """,
     "a new worker does not go on with an empty compressor": """
         import signal, zlib
@@ -955,41 +992,22 @@ def test_a_write_to_a_slice_that_came_before_its_array_is_not_missed(run, values
     run(program, "tenure").succeed()
 
 
-STILL_DIFFERENT = {
-    "W5g": """
-        import mimetypes
+def test_what_an_installed_library_keeps_inside_itself_reaches_a_pool_only_through_a_set_up(run):
+    """It is a limit of any pool that does not fork, so loky's worker misses it too."""
+    program = """
+        import joblib, mimetypes
+        def guess(): return mimetypes.guess_type("monday.trades")[0]
+        start()
         mimetypes.add_type("text/csv", ".trades")
-        start()
-        print(Pool().submit(mimetypes.guess_type, "monday.trades").result())
-        """,
-    "W96": """
-        import pathlib
-        pathlib.Path(FOLDER, "rates.py").write_text("import pandas\\nRATES = pandas.Series([1])")
-        pathlib.Path(FOLDER, "reader.py").write_text("from rates import RATES\\nFIRST = RATES[0]")
-        import rates, reader
-        def shock(): rates.RATES[0] = 2
-        def read(): return reader.FIRST
-        start()
-        with Pool() as pool:
-            print(pool.submit(shock).result(), pool.submit(read).result())
-        """,
-    "W5-slices": """
-        GRID = np.zeros((3, 1 << 20))
-        CORNER, COLUMN = GRID[0, :2], GRID[:, 0]
-        def shock(): CORNER[:] = 1; return COLUMN.sum()
-        start()
-        print(Pool().submit(shock).result())
-        """,
-    "W91-native": """
-        import pathlib
-        plugin = "import config, os\\nconfig.PRICERS.append(1)\\nos.system(': > %s/losses')" % FOLDER
-        pathlib.Path(FOLDER, "report.py").write_text(plugin)
-        import config, report
-        with open(f"{FOLDER}/losses", "a") as file: file.write("1")
-        start()
-        print(Pool().submit(config.read).result(), pathlib.Path(FOLDER, "losses").read_text())
-        """,
-    "W91-both-write": """
+        print(Pool().submit(guess).result(), *joblib.Parallel(2, backend="loky")([joblib.delayed(guess)()]))
+        tenure.setup(mimetypes.add_type, "text/csv", ".trades")
+        print(Pool().submit(guess).result())
+        """
+    assert run(program, "tenure").succeed().split() == ["None", "None", "text/csv"]
+
+
+def test_a_call_raises_rather_than_open_a_file_again_that_the_caller_writes(run, tmp_path):
+    program = """
         import pathlib
         source = "FILE = open(%r, 'w')\\ndef write(row): print(row, file=FILE, flush=True)"
         pathlib.Path(FOLDER, "report.py").write_text(source % f"{FOLDER}/losses")
@@ -997,21 +1015,9 @@ STILL_DIFFERENT = {
         start()
         Pool().submit(report.write, "worker").result(), report.write("caller")
         print(pathlib.Path(FOLDER, "losses").read_text())
-        """,
-}
-
-
-@pytest.mark.parametrize(
-    "bug",
-    [
-        pytest.param(
-            it, marks=pytest.mark.xfail(reason=it, strict=it != "W96")
-        )  # Its calls may get two workers.
-        for it in STILL_DIFFERENT
-    ],
-)
-def test_a_known_difference_from_the_standard_pool_is_gone(run, bug):
-    assert run(STILL_DIFFERENT[bug], "tenure").succeed() == run(STILL_DIFFERENT[bug], "standard").succeed()
+        """
+    program = run(program, "tenure")
+    assert program.exit_code() == 1 and "a worker that imports it again would empty" in program.stderr
 
 
 def test_a_call_has_the_globals_that_the_caller_had_when_it_was_submitted(run):
@@ -1274,3 +1280,35 @@ def test_a_failure_is_warned_of_only_if_its_future_is_dropped_unread(run):
         while "in a task" not in sys.stderr.getvalue(): time.sleep(0.02)
         """
     run(program, "tenure").succeed()
+
+
+SAME = "test_a_program_prints_what_it_does_with_the_standard_pools"
+IMPORTED_FIRST = edit("\nstart()", "\ntenure.setup(__import__, 'reader'), start()", "reader.FIRST")
+REMEDIES = {
+    f"{SAME}[nor does it for Dask, unless only a function imports it]": local("lazy.RATE")
+    + edit("start(), read()", "start(), IS_STANDARD or tenure.setup(__import__, 'eager'), read()"),
+    f"{SAME}[a late import does not see what a call has changed in a large table]": IMPORTED_FIRST,
+    f"{SAME}[nor what a call has changed in a frame]": IMPORTED_FIRST,
+    f"{SAME}[a plugin that no call needs does not run its command again]": send("config.PRICERS"),
+    f"{SAME}[what the script has changed in a module is there in the workers]": send(
+        "config.Model.volatility", "config.SHOCKS", "config.RATE", "config.PRICERS", "late.RATE"
+    ).naming("config.Model.volatility", "config.SHOCKS"),
+    f"{SAME}[so are the plain values that it has assigned in installed packages]": send(
+        "string.digits",
+        "csv.excel.delimiter",
+        "calendar.mdays",
+        "email.charset.CHARSETS",
+        "http.client._MAXLINE",
+    ).naming("string.digits"),
+    f"{SAME}[a generator that the script has seeded in its module goes on from there]": send(
+        "config.GENERATOR"
+    ),
+    f"{SAME}[a name that the script imported is the module's object]": send("market.LIMITS"),
+    f"{SAME}[the script and the calls both fill a cache, and keep counts]": local(
+        "__main__.COUNTS", "__main__.PRICER"
+    ).naming("__main__.COUNTS"),
+    f"{SAME}[the caller fills its own cache meanwhile]": local("__main__.CACHE", "__main__.MISSES").naming(
+        "__main__.CACHE"
+    ),
+    f"{SAME}[a plugin does not empty a file that the script has closed]": send("config.PRICERS"),
+}

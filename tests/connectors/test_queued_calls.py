@@ -135,6 +135,7 @@ SMALL_DISK = """
     assert ctypes.CDLL(None).unshare(0x20000) == 0  # CLONE_NEWNS
     os.mkdir("disk")
     os.environ["TMPDIR"] = tempfile.tempdir = os.path.abspath("disk")
+    __import__("tenure").local("tempfile.tempdir")
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "disk", "disk"], check=True)
     begin()

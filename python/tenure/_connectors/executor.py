@@ -33,6 +33,7 @@ from tenure._writable import Writable
 from tenure.exceptions import (
     ObjectStoreFullError,
     OutOfMemoryError,
+    StateError,
     TaskError,
     TaskTimeoutError,
     WorkerCrashedError,
@@ -89,9 +90,7 @@ class Executor(concurrent.futures.Executor):
         self._name = options.get("name")
         self._client = _session.client()
         self._max_workers = max_workers or 2 * max(count_cpus(), os.cpu_count() or 1)
-        self._pool = Pool(
-            "fork of one" if max_workers == 1 else "fork", initializer, initargs, keeps_globals=True
-        )
+        self._pool = Pool("fork of one" if max_workers == 1 else "fork", initializer, initargs, is_fork=True)
         self._lock = threading.Lock()
         self._queued: deque[tuple[CallFuture[Any], Call, str, int]] = deque()
         self._running: dict[CallFuture[Any], ObjectRef[Any]] = {}
@@ -292,13 +291,15 @@ class Executor(concurrent.futures.Executor):
         is_refused = isinstance(error, only_worker.WorkerLostError)
         has_crashed = isinstance(error, _ENDS_OF_A_WORKER) and not isinstance(error, TaskError)
         if self._only_worker is not None and self._only_worker.calls_ended and (is_refused or has_crashed):
-            self._broken = only_worker.LOST
+            self._broken = self._only_worker.why_lost
             # If it is still there, its threads may wait for a call that can no longer reach them.
             self._unfinished_on.clear()
             return BrokenProcessPool(self._broken) if is_refused else error
         if not has_crashed:
             unknown = _Report(None, _task_errors.node_of(error))
             self._note(vars(_task_errors.as_raised(error)).pop(_task_errors.ATTACHED, unknown))
+        if self._only_worker is not None and isinstance(error, StateError):
+            self._only_worker.note_refusal(as_raised(error))
         return self._as_raised(error)
 
     def _note(self, report: _Report) -> None:

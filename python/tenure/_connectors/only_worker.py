@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from tenure._results import put
 
-LOST = (
+_LOST = (
     "This executor's only worker was lost, and with it whatever earlier calls had left there. Make a new "
     "executor. If the calls do not depend on each other, give it more than one worker: they are then retried."
 )
@@ -38,6 +38,8 @@ class Record:
         self.node: int | None = None
         self._worker: bytes | None = None
         self.calls_ended = 0
+        self.why_lost = _LOST
+        """What to say if the next call finds the worker gone."""
 
     def next_turn(self, may_repeat: bool) -> Turn:
         return Turn(self.calls_ended + 1, self._worker, may_repeat)
@@ -47,6 +49,11 @@ class Record:
         self.calls_ended += 1
         self._worker = worker or self._worker
         self.node = self.node if node is None else node
+        self.why_lost = _LOST
+
+    def note_refusal(self, error: BaseException) -> None:
+        """A worker whose modules differ from the caller's is retired."""
+        self.why_lost = f"This executor's only worker has ended, after a call raised StateError: {error}"
 
 
 class _ThisWorker:

@@ -16,7 +16,6 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable
-from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure import _native, _session, _state, _task_errors, _waiting
@@ -52,13 +51,14 @@ class Pool:
         initializer: Callable[..., object] | None = None,
         initargs: Iterable[Any] = (),
         *,
-        keeps_globals: bool = False,
+        is_fork: bool = False,
     ) -> None:
+        """`is_fork` says that the pool which it stands for would fork its workers, and not spawn them."""
         if initializer is not None and not callable(initializer):
             raise TypeError("initializer must be a callable")
-        self._kind = kind
+        self._kind, self._is_fork = kind, is_fork
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
-        self._script = Script() if keeps_globals or initializer is not None else None
+        self._script = Script(is_fork) if is_fork or initializer is not None else None
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None
@@ -84,7 +84,7 @@ class Pool:
                 return Deferred(obj.value, pickler).__reduce__()
             return reducer and reducer(obj)
 
-        script, mentions = self._script, Mentions({}, [], [])
+        script, mentions = self._script, Mentions({}, [], [], set())
         if script is None:
             pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
         else:
@@ -93,23 +93,16 @@ class Pool:
         return None if script is None else script.describe(mentions), packed
 
     def _pack_first(self, call: object, reducer: Reducer | None) -> "Call":
-        modules: set[str] = set()
-
-        def note_modules(obj: Any) -> Any:
-            modules.add(_module_of(obj))
-            return reducer and reducer(obj)
-
         snapshot, initializer = _state.current(), None
         if self._script is not None:
             self._script.note_inherited(snapshot)
         if self._script is not None and self._initializer is not None:
             # It comes first, so that the closures that share its cells are known.
             initializer = self._script.describe_initializer(self._initializer)
-        state, packed = self._pickle(call, note_modules)
+        state, packed = self._pickle(call, reducer)
         inheritance = Inheritance(
             snapshot,
             surroundings.current(self._kind),
-            snapshot.needs(*modules),
             self._pickle_subclasses(),
             None if initializer is None else state,
             initializer,
@@ -126,7 +119,9 @@ class Pool:
 
     def _begin(self, inheritance: Inheritance) -> None:
         pool, packed = int.from_bytes(os.urandom(8)), Deferred(inheritance)
-        start = Start(pool, self._kind, self._kind != "spawn" or self._script is not None, packed)
+        start = Start(
+            pool, self._kind, self._is_fork, self._kind != "spawn" or self._script is not None, packed
+        )
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         self.start = start if packed.detach_if_small(_INLINE_START_BYTES) else put(start)
         if start.has_own_workers:
@@ -134,13 +129,6 @@ class Pool:
         else:
             shared = self._kind, inheritance.snapshot.group, inheritance.surroundings.group
             self.group = int(_native.checksum(repr(shared).encode())[:16], 16), False
-
-
-def _module_of(obj: Any) -> str:
-    """The one that a worker imports in order to load it."""
-    if issubclass(type(obj), ModuleType):
-        return str(_state.modules.namespace_of(obj).get("__name__"))
-    return str((obj if issubclass(type(obj), type | FunctionType) else type(obj)).__module__)
 
 
 def await_workers(client: Client, group: int, nodes: set[int]) -> None:

@@ -6,7 +6,7 @@
 import contextlib
 import functools
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple, TypeVar
 
@@ -14,7 +14,7 @@ from tenure import _classes, _globals, _session, _state, _wrappers
 from tenure._code import pins
 from tenure._connectors.script import caller, worker
 from tenure._connectors.script.parcels import State
-from tenure._state.surroundings import Kind, Surroundings
+from tenure._state.surroundings import Kind, Surroundings, imports
 from tenure._writable import GuardingPickler, Writable, WritablePickler
 
 _T = TypeVar("_T")
@@ -25,6 +25,7 @@ class Start(NamedTuple):
 
     pool: int
     kind: Kind
+    is_fork: bool
     has_own_workers: bool
     load: Any
     """A `Deferred` of an `Inheritance`."""
@@ -35,8 +36,6 @@ class Inheritance(NamedTuple):
 
     snapshot: _state.Snapshot
     surroundings: Surroundings
-    modules: list[str]
-    """Those that the first call uses. They are imported before the initializer can change what they read."""
     subclasses: tuple[State | None, Any]
     """The script's classes that only `__subclasses__()` may lead to: their state, and a `Deferred`."""
     of_first_call: State | None
@@ -65,7 +64,7 @@ _kept: list[object] = []
 def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterator[_T]:
     """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs."""
     try:
-        _prepare(start)
+        _prepare(start, () if state is None else state.modules)
         if state is not None:
             worker.current.update(state)
             _globals.of_the_running_task = worker.current.main_globals
@@ -78,7 +77,7 @@ def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterat
         raise error from request
 
 
-def _prepare(start: Start) -> None:
+def _prepare(start: Start, modules: Iterable[str]) -> None:
     global _start, _inheritance, _ready_for
     if _start is None or _start.pool != start.pool or _inheritance is None:
         _start, _inheritance, _ready_for = start._replace(load=None), start.load(), None
@@ -89,18 +88,18 @@ def _prepare(start: Start) -> None:
         worker.current.is_only_worker = True
     if _ready_for is None:
         try:
-            _begin(_inheritance)
+            # loky runs the initializer before it imports anything. Dask first runs the top of the script.
+            _begin(_inheritance, () if start.kind == "spawn" else modules, start.is_fork)
         except BaseException:
             _inheritance = None  # Its parts can be loaded only once.
             raise
         _ready_for = start.pool
-    _state.enter(_inheritance.snapshot)
+    _enter(_inheritance.snapshot, modules)
 
 
-def _begin(inheritance: Inheritance) -> None:
+def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> None:
     inheritance.surroundings.before_imports()
-    _state.enter(inheritance.snapshot)
-    _state.proof.worker.import_all(inheritance.modules)
+    _enter(inheritance.snapshot, modules)
     initializer = None if inheritance.initializer is None else _load_initializer(*inheritance.initializer)
     of_subclasses, load_subclasses = inheritance.subclasses
     if of_subclasses is not None:
@@ -109,13 +108,21 @@ def _begin(inheritance: Inheritance) -> None:
     if inheritance.of_first_call is not None:
         with contextlib.suppress(Exception):  # If that call's state cannot be loaded, it alone fails.
             worker.current.update(inheritance.of_first_call)
-    _state.finish_loading_function()
     inheritance.surroundings.after_imports()
     _state.check()
+    if not is_fork:
+        imports.show_later_changes()
     if initializer is not None:
         _globals.of_the_running_task = worker.current.main_globals
         with _as_initializer():
             initializer.value()
+
+
+def _enter(snapshot: _state.Snapshot, modules: Iterable[str]) -> None:
+    """The modules come before the script's state, since a class that one of them holds must be whole."""
+    _state.enter(snapshot)
+    _state.proof.worker.import_all(snapshot.needs(*modules))
+    _state.finish_loading_function()
 
 
 def _load_initializer(state: State, number: int) -> worker.Piece:

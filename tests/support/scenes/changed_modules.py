@@ -4,6 +4,8 @@ import textwrap
 
 import pytest
 
+from support.remedies import edit
+
 PRELUDE = """
 import concurrent.futures, multiprocessing, os, sys
 sys.path.insert(0, os.environ["FOLDER"])
@@ -32,3 +34,10 @@ def run(script, tmp_path):
         return script(PRELUDE + textwrap.dedent(main), POOLS=pools, FOLDER=str(tmp_path)).succeed(within_s=90)
 
     return run
+
+
+def imported_first(module, names):
+    """The remedy for a module whose import matters, though no call imports it or none does so in time."""
+    return edit(
+        "print(in_a_pool(", f"__import__('tenure').setup(__import__, {module!r}); print(in_a_pool(", names
+    )

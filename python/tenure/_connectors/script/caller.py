@@ -3,6 +3,8 @@
 import enum
 import functools
 import itertools
+import sys
+from collections.abc import Iterable
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakValueDictionary
@@ -10,7 +12,7 @@ from weakref import WeakValueDictionary
 from tenure import _classes, _pickling, _process, _state, _wrappers
 from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
-from tenure._connectors.script.variables import ATOMS, may_read, variables_of
+from tenure._connectors.script.variables import ATOMS, may_read, names_in, variables_of
 from tenure._results import put
 from tenure._writable import SMALL_BYTES
 
@@ -24,13 +26,15 @@ class Piece:
         """By `id`, where modules have some of its objects, and their digests when it was made."""
         self.mentions: dict[int, object] = {}
         """The holders that it refers to."""
+        self.modules: set[str] = set()
+        """Those that loading it imports."""
         self.needs: dict[int, Piece] = {}
         self.objects: list[object] = []
         """Those that later pieces may refer to."""
         self.positions: dict[int, int] = {}
         self.origins: set[int] = set()
-        self.bases_left_out: list[object] = []
-        """The arrays of the slices that it has as copies."""
+        self.parted_slices: list[Any] = []
+        """Those that it has as copies, without their arrays."""
         self.slices: list[int] = []
         """The positions of those slices."""
         self.is_stale = False
@@ -60,7 +64,8 @@ def find_function(key: int) -> object:
 class Script:
     """What one pool has sent. Only one thread may use it at a time."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_fork: bool) -> None:
+        self._is_fork = is_fork
         self._numbers = itertools.count()
         self._holders: dict[int, tuple[object, Piece]] = {}
         self._variables: dict[tuple[int, str], tuple[Piece, int]] = {}
@@ -68,6 +73,8 @@ class Script:
         self._sliced: dict[tuple[int, str], list[object]] = {}
         """The arrays of which a variable's slices were sent as copies."""
         self._initializer: list[Piece] = []
+        self._arrays: list[Piece] = []
+        """Those that are sent only for the sake of their slices, until a piece refers to them."""
         self._checked: set[int] = set()
         """The pieces that have been compared with their values for this call."""
         self._inherited: _state.Snapshot | None = None
@@ -81,18 +88,34 @@ class Script:
         """The state now of what a call mentions, and of all that it leads to."""
         self._checked, self._snapshot, first = set(), None, next(self._numbers)
         walk = self._walk(mentions)
+        if any(it.parted_slices and it.number > first for it in walk.pieces):
+            self._keep_arrays_of_overlapping_slices(walk)
         # A slice that came before its array is pickled again, as a view.
-        if parted := [it for it in walk.pieces if any(map(self.owner_of, it.bases_left_out))]:
+        if parted := [it for it in walk.pieces if any(self.owner_of(each.base) for each in it.parted_slices)]:
             for piece in parted:
                 piece.is_stale = True
                 if piece.number > first:  # No worker has had it, so it is the origin of nothing.
                     piece.parcel = piece.parcel._replace(origins=frozenset(piece.origins))
             self._checked = set()
             walk = self._walk(mentions)
-        state = walk.state()
+        state, self._arrays = walk.state(), []
         absent = self._variables.keys() - {it[:2] for it in state.variables}
         deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
-        return state._replace(deleted=tuple(sorted(deleted)))
+        return state._replace(deleted=tuple(sorted(deleted)), modules=self._modules_for(mentions, walk))
+
+    def _modules_for(self, mentions: Mentions, walk: "_Walk") -> tuple[str, ...]:
+        assert self._inherited is not None
+        named = mentions.modules.union(*(it.modules for it in walk.pieces))
+        if self._initializer and self._is_fork:  # Code may import a module as it runs.
+            named.update(*(names_in(it.__code__) for it in walk.functions))
+        return tuple(named & self._inherited.facts.began.keys())
+
+    def _keep_arrays_of_overlapping_slices(self, walk: "_Walk") -> None:
+        """As copies, one would miss a write to the other. They become views once their array has a piece."""
+        pieces = {*walk.pieces, *(self._variables[it][0] for it in self._sliced)}
+        for base in _with_overlaps(view for piece in pieces for view in piece.parted_slices):
+            if self.owner_of(base) is None:
+                self._arrays.append(self.new_piece(base))
 
     def _is_deleted(self, key: int, name: str, functions: list[FunctionType]) -> bool:
         """A global only if the call's code may read it. A function that a worker has kept may need it."""
@@ -148,8 +171,8 @@ class Script:
         elif not self.is_current(piece):
             piece = self.new_piece(value, name)
         self._variables[id(holder), name] = piece, assignments
-        if piece.bases_left_out:
-            self._sliced[id(holder), name] = piece.bases_left_out
+        if piece.parted_slices:
+            self._sliced[id(holder), name] = [it.base for it in piece.parted_slices]
         return piece, assignments
 
     def owner_of(self, value: object) -> Piece | None:
@@ -252,3 +275,12 @@ def _is_local(holder: object, name: str) -> bool:
     if not any(it.partition(".")[0] == "__main__" for it in _state.declarations.in_force.local):
         return False
     return (dotted := name_of(holder, name)) is not None and _state.declarations.is_local(dotted)
+
+
+def _with_overlaps(slices: Iterable[Any]) -> list[Any]:
+    """The arrays of which two of these slices may share memory."""
+    numpy = sys.modules["numpy"]
+    bounds = getattr(numpy.lib, "array_utils", numpy).byte_bounds  # It has moved in NumPy 2.
+    ordered = sorted({id(it): it for it in slices}.values(), key=bounds)
+    pairs = itertools.pairwise(ordered)
+    return [one.base for one, other in pairs if one.base is other.base and bounds(one)[1] > bounds(other)[0]]

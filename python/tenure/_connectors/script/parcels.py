@@ -38,6 +38,9 @@ class State(NamedTuple):
     """The order that each class's attributes are to have once they are set."""
     deleted: tuple[tuple[int, str], ...] = ()
     """Those of its holders' variables that earlier calls had, and that the caller has no longer."""
+    modules: tuple[str, ...] = ()
+    """The job's modules that the call seems to use. A fork has them all, so a worker imports these before
+    the initializer can change what their imports read. If one is missed, the check says so."""
 
 
 class ModulesObject(NamedTuple):

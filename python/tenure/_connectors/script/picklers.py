@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _originals, _process, _wrappers
+from tenure import _classes, _originals, _process, _state, _wrappers
 from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject
 from tenure._connectors.script.variables import ATOMS, DEFINITIONS, globals_of, is_by_value
@@ -58,9 +58,10 @@ class Recipe:
             name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")
         }
         submodules = cloudpickle._function_getstate(holder)[1]["_cloudpickle_submodules"]
+        namespace = _state.references.module_of(holder) or _Reference(holder.__globals__)
         return worker.make_function, (
             holder.__code__,
-            _Reference(holder.__globals__),
+            namespace,
             cells,
             names,
             submodules,
@@ -71,8 +72,13 @@ class _HolderPickler(CallPickler):
     """Pickles holders as references, and notes them."""
 
     mentions: dict[int, object]
+    modules: set[str]
 
     def reducer_override(self, obj: Any) -> Any:
+        if issubclass(type(obj), type | FunctionType):
+            self.modules.add(str(obj.__module__))
+        elif issubclass(type(obj), ModuleType):
+            self.modules.add(str(_state.modules.namespace_of(obj).get("__name__")))
         if type(obj) is _Reference:
             return self._refer_to(obj.holder)
         if isinstance(obj, enum.Enum) and _goes_by_name(obj):
@@ -99,6 +105,7 @@ class Mentions(NamedTuple):
     holders: dict[int, object]
     functions: list[FunctionType]
     globals_: list[tuple[Any, str]]
+    modules: set[str]
 
 
 class ArgumentPickler(_HolderPickler):
@@ -107,11 +114,13 @@ class ArgumentPickler(_HolderPickler):
     def __init__(self, script: "Script", mentions: Mentions, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
-        self._functions = mentions.functions
+        self._functions, self.modules = mentions.functions, mentions.modules
 
     def reducer_override(self, obj: Any) -> Any:
         if not isinstance(obj, FunctionType) or not is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
+        if _state.references.module_of(obj) is not None:
+            return CallPickler.reducer_override(self, obj)
         make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
         self._functions.append(obj)
         self._globals += ((obj.__globals__, name) for name in globals_of(obj))
@@ -125,6 +134,7 @@ class PiecePickler(_HolderPickler):
     def __init__(self, script: "Script", piece: "Piece", *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._script, self._piece, self.mentions = script, piece, piece.mentions
+        self.modules = piece.modules
 
     def reducer_override(self, obj: Any) -> Any:
         if (of_the_process := _process.reduce(obj)) is not None:
@@ -132,11 +142,12 @@ class PiecePickler(_HolderPickler):
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
-            own = {name: it for name, it in vars(obj).items() if name[:1] != "_"}
             copy = obj.copy(deep=not has_shared_memory(obj))  # A deep copy would take a write to that.
             if type(copy) is not type(obj):  # Its class has no `_constructor` of its own.
                 object.__setattr__(copy, "__class__", type(obj))
                 copy.__finalize__(obj)
+            of_pandas = obj._internal_names_set | vars(copy).keys()
+            own = {name: it for name, it in vars(obj).items() if name[:1] != "_" or name not in of_pandas}
             return _with_attributes(copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
         if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
             if writes_to_shared_memory(obj):
@@ -163,7 +174,7 @@ class PiecePickler(_HolderPickler):
             owner = self._script.owner_of(base)
             is_named = view is self._piece.value or id(base) in self._ids_of_globals
             if owner is None and (not is_named or base.nbytes > _LARGEST_BASE_BYTES):
-                self._piece.bases_left_out.append(base)
+                self._piece.parted_slices.append(view)
                 if (position := self._piece.positions.get(id(view))) is not None:
                     self._piece.slices.append(position)
                 return None

@@ -68,6 +68,9 @@ def _can_be_pickled(value: object) -> bool:
 
 
 def globals_of(function: FunctionType) -> list[str]:
+    """Those to send with it. A closure of a job's module has the globals of the worker's own module."""
+    if _state.references.module_of(function) is not None:
+        return []
     _quoted.note(function)
     namespace, names = function.__globals__, list(cloudpickle._extract_code_globals(function.__code__))
     if namespace.get("__name__") == "__main__" and _looks_names_up(function.__code__):
@@ -77,12 +80,14 @@ def globals_of(function: FunctionType) -> list[str]:
 
 
 @functools.lru_cache(maxsize=4096)
+def names_in(code: CodeType) -> frozenset[str]:
+    """Of the globals, attributes and modules that it and its inner functions mention."""
+    return frozenset(code.co_names).union(*(names_in(it) for it in code.co_consts if type(it) is CodeType))
+
+
+@functools.lru_cache(maxsize=4096)
 def may_read(code: CodeType, name: str) -> bool:
-    return (
-        name in code.co_names
-        or _looks_names_up(code)
-        or any(may_read(it, name) for it in code.co_consts if type(it) is CodeType)
-    )
+    return name in names_in(code) or _looks_names_up(code)
 
 
 def _looks_names_up(code: CodeType) -> bool:
@@ -112,5 +117,6 @@ def is_by_value(obj: object) -> bool:
         reduced = _classes.reduce(obj, False)
         return isinstance(reduced, tuple) and len(reduced) > 2 and not _classes.is_of_a_module(obj)
     if isinstance(obj, FunctionType):
-        return not cloudpickle._should_pickle_by_reference(obj) and _state.references.module_of(obj) is None
+        is_by_name = cloudpickle._should_pickle_by_reference(obj) or _state.references.place_of_decorated(obj)
+        return not is_by_name
     return _wrappers.is_wrapper(obj)

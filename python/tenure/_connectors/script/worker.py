@@ -142,17 +142,21 @@ class Copy:
             last = _Variable(
                 number, assignments, None, _MISSING if key in self._filled else _read(holder, name)
             )
+        own = _read(holder, name)
         if (key, name) in self._of_initializer:
-            self._variables[key, name] = last._replace(number=number, assignments=assignments)
-        elif not _is_workers(holder, name, last, assignments):
+            # The caller may well have run the initializer too. But a new object has nothing of its work.
+            stands = own is not last.value or assignments == last.assignments or not _is_changed(last, False)
+        elif own is last.value and not _is_changed(last, assignments == last.assignments):
             piece = self._piece(number, name_of(holder, name))
             _write(holder, name, piece.value)
             self._variables[key, name] = _Variable(number, assignments, piece, _read(holder, name))
-        elif last.piece is None or self._has_value_of(_read(holder, name), number):
-            # A call has made this variable before the caller first sent it, or both have loaded the same.
-            self._variables[key, name] = last._replace(number=number, assignments=assignments)
+            return
         else:
+            # A call has made this variable before the caller first sent it, or both have loaded the same.
+            stands = last.piece is None or self._has_value_of(own, number)
+        if not stands:
             self._refuse(name_of(holder, name))
+        self._variables[key, name] = last._replace(number=number, assignments=assignments)
 
     def _has_value_of(self, value: object, number: int) -> bool:
         parcel = self._state.pieces[number]
@@ -184,13 +188,11 @@ class Copy:
         raise _state_error(text, variable)
 
 
-def _is_workers(holder: object, name: str, last: _Variable, assignments: int) -> bool:
-    """Whether this worker has changed what the caller's new value would replace."""
-    if _read(holder, name) is not last.value:
-        return True
-    if last.piece is None:
+def _is_changed(variable: _Variable, with_shared_parts: bool) -> bool:
+    """Whether this worker has changed the value in place. An assignment leaves shared parts alone."""
+    if variable.piece is None:
         return False
-    return last.piece.has_any_change() if assignments == last.assignments else last.piece.is_changed()
+    return variable.piece.has_any_change() if with_shared_parts else variable.piece.is_changed()
 
 
 def _state_error(text: str, variable: str | None) -> StateError:
@@ -295,9 +297,11 @@ def make_class(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
 
 
 def make_function(
-    code: CodeType, namespace: dict[str, Any], cells: tuple[CellType, ...], names: dict[str, Any], _: object
+    code: CodeType, home: dict[str, Any] | str, cells: tuple[CellType, ...], names: dict[str, Any], _: object
 ) -> FunctionType:
-    """The last argument has the submodules that it uses, which are imported by being loaded."""
+    """`home` is its globals, or the job's module that has those. The last argument has the submodules that it
+    uses, which are imported by being loaded."""
+    namespace = vars(importlib.import_module(home)) if isinstance(home, str) else home
     namespace.setdefault("__builtins__", vars(builtins))
     function = FunctionType(code, namespace, None, None, cells)
     for name, value in names.items():

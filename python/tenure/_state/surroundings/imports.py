@@ -58,6 +58,8 @@ class _UnderWay(threading.local):
         """Each with the imports inside it that have changed a setting."""
         self.repeats: list[str] = []
         self.lacks_directory = False
+        self.outside = Moment()
+        """The settings as the outermost repeated import began."""
 
 
 _thread = _UnderWay()
@@ -156,6 +158,14 @@ _repeated: set[str] = set()
 _learned: dict[bytes, Moment] = {}
 keeps_inherited_settings = False
 """True in the worker of a pool that stands for a fork."""
+_spawned_at: Moment | None = None
+
+
+def show_later_changes() -> None:
+    """For a pool that stands for spawned processes. There an import sees what the initializer and the calls
+    have set, so it must here too. If a module of the job then differs, the check says so."""
+    global _spawned_at
+    _spawned_at = _spawned_at or moment.now()
 
 
 def adopt(sent: History, now: Moment) -> None:
@@ -183,6 +193,9 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
     for inner in effects[name].inner if name in effects else ():
         if inner in sys.modules and inner in _callers:  # This import will not make its changes again.
             start = start.followed_by(_callers[inner], effects[inner].end)
+    if _spawned_at is not None:
+        _thread.outside = _thread.outside if _thread.repeats else moment.now()
+        start = start.followed_by(_spawned_at, _thread.outside)
     # The caller's outer import went on from this one's changes, so the repeat of that must too.
     lasts = any(outer in effects and name in effects[outer].inner for outer in _thread.repeats)
     with contextlib.ExitStack() as stack:
