@@ -1,6 +1,7 @@
 """What the digests of a job's modules count as a difference, without a cluster."""
 
 import gc
+import os
 import pickle
 import sys
 import textwrap
@@ -108,6 +109,16 @@ def test_what_leaves_a_value_as_it_was_is_no_difference(source, change):
 
 
 CHANGES = {
+    "a parted view of a subclass": (
+        "import numpy\nclass C(numpy.ndarray): pass\nX = numpy.zeros(4).view(C); Y = X[1:]",
+        "first.Y = first.Y.copy()",
+        "Y",
+    ),
+    "a mock's result": (
+        "from unittest import mock; X = mock.Mock(return_value=1)",
+        "first.X.return_value = 2",
+        "X",
+    ),
     "a calendar": (
         "import numpy as n; X = n.busdaycalendar()",
         "first.X = first.n.busdaycalendar('1111110')",
@@ -181,6 +192,17 @@ def test_compiling_a_function_with_numba_is_no_difference():
     source = "import numba\n@numba.njit\ndef f(it): return it\n@numba.vectorize\ndef g(it): return it"
     assert compare(source, change="first.f(1), first.g(1)") == {}
     assert compare(source, change="first.f = first.numba.njit(lambda: 1)").keys() == {"first.f"}
+
+
+def test_a_mapped_file_counts_by_its_contents_and_is_not_read_once_it_is_cut_short(tmp_path):
+    (file := tmp_path / "table").write_bytes(bytes(100_000))
+    source = f"import numpy; X = numpy.memmap({str(file)!r}, offset=8192)"
+    assert compare(source, change="first.X = first.X.copy()") == {}
+    caller = Process([source], "/home/job")
+    caller.read()
+    os.truncate(file, 95_000)
+    assert caller.reader.has_changed()
+    assert "cut short" in caller.read()["first"].variables["X"].unreadable
 
 
 def test_sharing_is_compared_in_both_directions():

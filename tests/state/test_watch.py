@@ -238,8 +238,8 @@ def test_a_task_sees_a_new_text_of_a_helper(site):
 
 REMEDIES = {
     "test_a_task_sees_a_change_to[the end of a module's large array]": send("large.X"),
-    "test_a_task_sees_a_change_to[a table that many globals of a module lead to]": send("many").naming(
-        "many.TRADE199"
+    "test_a_task_sees_a_change_to[a table that many globals of a module lead to]": edit(
+        "many.change(number)", "tenure.setup(many.change, number)", names="many.TRADE199"
     ),
     # It is too deep for a pickle.
     "test_a_change_beside_a_deep_value_of_a_module_is_seen": edit(

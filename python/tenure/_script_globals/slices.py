@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import Any
 
+from tenure._mapped_files import bounds_of
 from tenure._script_globals.data import objects_in
 
 _FEW = 32
@@ -40,22 +41,14 @@ def _is_plain(view: Any) -> bool:
     return bool(are_numbers and view.size and view.base.flags.forc)
 
 
-def _bounds_of(view: Any) -> tuple[int, int]:
-    reaches = [(length - 1) * stride for length, stride in zip(view.shape, view.strides, strict=True)]
-    start = view.ctypes.data
-    return start + sum(min(it, 0) for it in reaches), start + sum(
-        max(it, 0) for it in reaches
-    ) + view.itemsize
-
-
 def _overlap(views: list[Any]) -> bool:
-    ordered = sorted(views, key=_bounds_of)
+    ordered = sorted(views, key=bounds_of)
     pairs = itertools.combinations(ordered, 2) if len(views) <= _FEW else itertools.pairwise(ordered)
     return any(itertools.starmap(sys.modules["numpy"].shares_memory, pairs))
 
 
 def _span_of(views: list[Any]) -> Any:
     """The bytes of their array from the first that one of them has to the last."""
-    starts, ends = zip(*map(_bounds_of, views), strict=True)
+    starts, ends = zip(*map(bounds_of, views), strict=True)
     whole = views[0].base.ravel("K").view("u1")
     return whole[min(starts) - whole.ctypes.data : max(ends) - whole.ctypes.data]

@@ -250,7 +250,8 @@ class Contents:
         is_of_the_job = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
         attributes = [*chain(*self.attributes_of(obj, layout, with_private=is_of_the_job))]
         read = libraries.reader_for(kind)
-        return [kind, len(attributes), *attributes, *(self._reduction(obj) if read is None else read(obj))]
+        own = [*libraries.memory_under(obj), *self._reduction(obj)] if read is None else read(obj)
+        return [kind, len(attributes), *attributes, *own]
 
     def _attributes(self, obj: Any, layout: Layout, hold: Hold) -> list[object]:
         own = namespace_of(obj)  # This makes the `__dict__`, which is a change, so it comes first.
@@ -285,15 +286,26 @@ class Contents:
         own = namespace_of(definition)
         hold(definition)
         if issubclass(kind, type):
-            hold(*gc.get_referents(own))
-            members = definitions.members_of(definition, self.exemptions.names_in(definition.__mro__))
-            return ["class", definition.__qualname__, kind, definition.__bases__, *_sorted_items(members)]
+            return self._parts_of_class(definition, hold)
         hold(own)
         attributes = _sorted_items(self.attributes_of_definition(definition))
         if issubclass(kind, ModuleType):
             return ["module", *attributes]
-        parts = definitions.parts_of_function(definition, hold)
+        parts = definitions.parts_of_function(definition, self.scope.is_job, hold)
         return parts if definitions.is_dispatcher(definition) else [*parts, *attributes]
+
+    def _parts_of_class(self, cls: type, hold: Hold) -> list[object]:
+        layers = [cls]
+        # Each mock has a class of its own, and its copy has a subclass of that.
+        while module_of(cls) == "unittest.mock" and not definitions.name_of(
+            layers[-1].__bases__[-1], self.scope.is_job
+        ):
+            layers.append(layers[-1].__bases__[-1])
+        members: dict[str, object] = {}
+        for layer in reversed(layers):
+            hold(*gc.get_referents(namespace_of(layer)))
+            members |= definitions.members_of(layer, self.exemptions.names_in(cls.__mro__))
+        return ["class", cls.__qualname__, type(cls), layers[-1].__bases__, *_sorted_items(members)]
 
     def attributes_of_definition(self, definition: Any) -> dict[str, object]:
         skipped = self.exemptions.attributes.get(id(definition), _NO_NEEDS) | definitions.BOOKKEEPING
@@ -362,6 +374,9 @@ def _items(view: Iterable[tuple[object, object]]) -> list[object]:
 _IMMUTABLE: dict[type, Callable[[Any], list[object]]] = {
     tuple: lambda it: ["tuple", *it],
     frozenset: lambda it: ["frozenset", _Members([*it])],
+    classmethod: lambda it: ["classmethod", it.__func__],
+    staticmethod: lambda it: ["staticmethod", it.__func__],
+    property: lambda it: ["property", it.fget, it.fset, it.fdel],
     ObjectRef: lambda it: ["handle", it.hex()],
     datetime.date: lambda it: ["date", it.toordinal()],
     datetime.datetime: lambda it: ["datetime", it.replace(tzinfo=None).isoformat(), it.fold, it.tzinfo],

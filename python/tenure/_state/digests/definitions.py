@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import gc
 import sys
 from collections.abc import Callable
 from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
@@ -96,28 +97,23 @@ def parts_of_code(code: CodeType) -> list[object]:
     return parts
 
 
-def parts_of_function(function: FunctionType, hold: Callable[[object], None]) -> list[object]:
+def parts_of_function(
+    function: FunctionType, is_job: Callable[[str], bool], hold: Callable[[object], None]
+) -> list[object]:
     if is_dispatcher(function):  # Its closure has a cache by class.
         return ["singledispatch", vars(function).get("registry")]
+    # The methods of a class share one cell for `super()`, and their copies have one each.
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    closure = [(*gc.get_referents(it), None)[0] if name == "__class__" else it for name, it in cells]
+    parts = ["function", function.__code__, function.__defaults__, function.__kwdefaults__, *closure]
     namespace = function.__globals__
-    name = namespace.get("__name__")
-    parts = [
-        "function",
-        function.__code__,
-        function.__defaults__,
-        function.__kwdefaults__,
-        function.__closure__,
-    ]
-    if (
-        type(name) is str
-        and namespace_of(module := sys.modules.get(name)) is namespace
-        and name != "__main__"
-    ):
-        parts.append(module)
-    elif name != "__main__":  # The script's globals are copies, which the function's own pickle has.
-        hold(namespace)
-        parts.append(tuple((it, namespace[it]) for it in _names_in(function.__code__) if it in namespace))
-    return parts
+    name = str(namespace.get("__name__"))
+    if is_job(name) and namespace_of(sys.modules.get(name)) is namespace:
+        return [*parts, sys.modules[name]]
+    if name == "__main__" or ("__package__" in namespace and not is_job(name)):
+        return [*parts, name]  # A copy of the function has its own copy of these globals.
+    hold(namespace)
+    return [*parts, tuple((it, namespace[it]) for it in _names_in(function.__code__) if it in namespace)]
 
 
 def _names_in(code: CodeType) -> list[str]:

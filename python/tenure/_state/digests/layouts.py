@@ -93,6 +93,7 @@ _READ_BY_ATTRIBUTES = {
 
 _REDUCERS = ("__getstate__", "__reduce__", "__reduce_ex__")
 _CACHES_OF_AN_ENUM = frozenset({"_inverted_", "_value2member_map_"})
+_PLACE_OF_A_MAP = frozenset({"filename", "mode", "offset"})
 _HEAP_TYPE = 1 << 9
 
 
@@ -134,7 +135,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         if module_of(it) not in _READ_BY_ATTRIBUTES and not is_job(module_of(it))
     ]
     cached = frozenset(name for name, it in members if issubclass(type(it), functools.cached_property))
-    skipped = cached | exemptions.names_in(bases)
+    skipped = cached | exemptions.names_in(bases) | (_PLACE_OF_A_MAP if name == "numpy.memmap" else set())
     defining = (_DEFINING_ATTRIBUTES.get(name_of_class(it), "") for it in bases)
     return Layout(
         is_of_each_process,

@@ -8,9 +8,12 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
+from tenure._mapped_files import check_readable
 from tenure._native import hash_pieces
 from tenure._state.digests.layouts import name_of_class
 from tenure._state.digests.scope import module_of
+
+_LARGEST_MAP_BYTES = 256 << 20
 
 
 class Memory:
@@ -58,6 +61,11 @@ def memory_under_frame(frame: Any) -> list[Memory]:
     return [Memory(it.to_numpy()) for it in columns if isinstance(it.dtype, sys.modules["numpy"].dtype)]
 
 
+def memory_under(obj: object) -> list[Memory]:
+    """For an array of a subclass, whose reducer does not show what it shares."""
+    return [Memory(obj)] if issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())) else []
+
+
 def is_frame(kind: type) -> bool:
     return reader_for(kind) is _parts_of_frame
 
@@ -81,12 +89,18 @@ def _cells_of(array: Any) -> list[object]:
 
 
 def _parts_of_array(array: Any) -> list[object]:
+    check_readable(array)
     return [Memory(array), *_cells_of(array)]
 
 
+def _parts_of_masked_array(array: Any) -> list[object]:
+    mask = sys.modules["numpy.ma"].getmaskarray(array)
+    return [*_parts_of_array(array.data), *_cells_of(mask), repr(array.fill_value), array.hardmask]
+
+
 def _parts_of_mapped_array(array: Any) -> list[object]:
-    """Processes that map one file see the same bytes, unless the mapping is private."""
-    if array.filename is None or array.mode == "c":
+    """A very large one counts by its file, whose bytes all processes that map it see."""
+    if array.filename is None or array.mode == "c" or array.nbytes <= _LARGEST_MAP_BYTES:
         return _parts_of_array(array.view(sys.modules["numpy"].ndarray))
     start = array.offset + array.ctypes.data - Memory(array).owner.ctypes.data
     return [str(array.filename), start, array.dtype, array.shape, array.strides]
@@ -138,6 +152,8 @@ _READERS: dict[str, Callable[[Any], list[object]]] = {
     "builtins.bytearray": lambda it: [bytes(it)],
     "builtins.memoryview": lambda it: [it.format, it.shape, it.tobytes()],
     "itertools.count": lambda it: [repr(it)],
+    "numpy.ma.MaskedArray": _parts_of_masked_array,
+    "numpy.ma.core.MaskedArray": _parts_of_masked_array,
     "numpy.memmap": _parts_of_mapped_array,
     "numpy.ndarray": _parts_of_array,
 }
