@@ -64,7 +64,7 @@ class Script:
         codes = (each.__code__ for each in functions if each.__globals__ is namespace)
         mentioned = set[str]().union(*map(cloudpickle._extract_code_globals, codes))
         names = {name for name in mentioned if name in namespace or name not in vars(builtins)}
-        if all(_globals.is_code(namespace.get(name)) for name in names):
+        if _globals.GIVEN not in namespace and all(_globals.is_code(namespace.get(name)) for name in names):
             return None
         return cls(namespace, names, set[str]().union(*(uses_in(it.__code__).assigned for it in functions)))
 

@@ -16,6 +16,9 @@ from tenure._state import references, refusal
 
 Namespace = dict[str, Any]
 
+GIVEN = "__tenure_given__"
+"""In a task's copy, what has come with its function for the sake of `put` values."""
+
 
 def is_of_the_script(function: FunctionType) -> bool:
     return function.__globals__.get("__name__") == "__main__"

@@ -31,7 +31,6 @@ Given = frozenset[str | type]
 
 _Noted = list[tuple[CodeType | None, list[Version]]]
 
-_GIVEN = "__tenure_given__"
 _CONSTRUCTORS = {"__init__", "__init_subclass__", "__new__", "__post_init__"}
 _FLAT = frozenset({ObjectRef, type(None), bool, float, int, str})
 _NO_INSTANCE = None, ()
@@ -284,9 +283,9 @@ def function_that_mentions(given: Given) -> Any:
 
 def note_given(function: FunctionType) -> None:
     """A worker is loading what `function_that_mentions` has made."""
-    function.__globals__[_GIVEN] = Given(function.__defaults__ or ())
+    function.__globals__[_globals.GIVEN] = Given(function.__defaults__ or ())
 
 
 def given_to_the_running_task() -> Given:
     """It passes them all on to its children, since only the driver knows which handle needs which."""
-    return _globals.of_the_running_task.get(_GIVEN, _NOTHING)  # type: ignore[no-any-return]
+    return _globals.of_the_running_task.get(_globals.GIVEN, _NOTHING)  # type: ignore[no-any-return]

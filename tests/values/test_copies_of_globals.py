@@ -1,0 +1,146 @@
+"""A task's copy of the script's globals is like the original, or the call raises `StateError`."""
+
+import textwrap
+
+import pytest
+
+from support.remedies import edit, local
+
+pytestmark = pytest.mark.by_version
+
+PRELUDE = """
+import collections, dataclasses, functools, threading, types, tenure
+tenure.init(num_cpus=1, object_store_memory=64 << 20)
+
+def call(function, *args): return tenure.get(tenure.remote(function).remote(*args), timeout=60)
+def check(function): assert (found := call(function)) == function(), found
+"""
+
+PROGRAMS = {
+    "a helper is defined again after a put": """
+        def rate(): return 1
+        class Trade:
+            def price(self): return rate()
+        trade = tenure.put(Trade())
+        def rate(): return 5
+        assert call(lambda it: it.price(), trade) == 5
+        """,
+    "a class counts its instances between puts": """
+        class Trade:
+            count = 0
+            def __init__(self): Trade.count += 1
+        assert [call(lambda it: it.count, it) for it in [tenure.put(Trade()) for _ in range(3)]] == [3] * 3
+        """,
+    "a constructor lists its instances between puts": """
+        ALL = []
+        class Trade:
+            def __init__(self, size): self.size = size; ALL.append(self)
+        assert [call(lambda it: it.size, it) for it in [tenure.put(Trade(n)) for n in range(3)]] == [0, 1, 2]
+        """,
+    "a put has the handle of another": """
+        RATE = 1
+        class Trade:
+            def price(self): return RATE
+        book = tenure.put([tenure.put(Trade())])
+        for RATE in (2, 3):
+            assert call(lambda book: tenure.get(book[0]).price(), book) == RATE
+        """,
+    "a value is added to a list after its put": """
+        DESKS = []
+        class Desk:
+            def is_open(self): return self in DESKS
+        handle = tenure.put(desk := Desk())
+        DESKS.append(desk)
+        assert call(lambda it: it.is_open(), handle)
+        """,
+    "a value is put again after a change": """
+        MARKET = {"rate": 1}
+        class Bond:
+            def __init__(self, market): self.market = market
+            def is_live(self): return self.market is MARKET
+        is_live = tenure.remote(lambda it: it.is_live())
+        apart = tenure.put(Bond({}))
+        MARKET["rate"] = 2
+        assert tenure.get([is_live.remote(apart), is_live.remote(tenure.put(Bond(MARKET)))]) == [False, True]
+        """,
+    "a class has a new flag after a put": """
+        import mimetypes
+        class Model:
+            def kind(self):
+                if not getattr(Model, "is_ready", False):
+                    Model.is_ready = mimetypes.add_type("text/risk", ".risk") or True
+                return mimetypes.guess_type("a.risk")[0]
+        handle = tenure.put(model := Model())
+        assert model.kind() == call(lambda it: it.kind(), handle) == "text/risk"
+        """,
+    "a frame is given attributes": """
+        import pandas
+        FRAME = pandas.DataFrame({"a": [1]})
+        task = tenure.remote(lambda: (getattr(FRAME, "unit", None), getattr(FRAME, "_scale", None)))
+        assert tenure.get(task.remote()) == (None, None)
+        for FRAME.unit, FRAME._scale in ("bp", 1), ("%", 100):
+            assert tenure.get(task.remote()) == (FRAME.unit, FRAME._scale)
+        """,
+    "an attribute that a pickle drops is changed in place": """
+        class Rates(collections.defaultdict): pass
+        (RATES := Rates()).bumps = [0]
+        task = tenure.remote(lambda: RATES.bumps[0])
+        assert [tenure.get(task.remote()) for RATES.bumps[0] in (1, 2)] == [1, 2]
+        """,
+    "an attribute that a pickle drops is a lock": """
+        class Rates(collections.defaultdict): pass
+        (RATES := Rates(int, usd=1)).lock = threading.Lock()
+        check(lambda: RATES["usd"])
+        """,
+    "a class leaves out an attribute by choice": """
+        class Rates(collections.defaultdict):
+            def __reduce__(self): return Rates, (None, dict(self))
+        (RATES := Rates()).lock, RATES.note = threading.Lock(), "mine"
+        assert call(lambda: vars(RATES)) == {}
+        """,
+    "slices overlap inside a dict": """
+        import numpy
+        WINDOWS = (lambda it: {"front": it[2:7], "back": it[:4:-1]})(numpy.zeros(10))
+        check(lambda: WINDOWS["front"].fill(1) or WINDOWS["back"].tolist())
+        """,
+    "a cached result is left as it was": """
+        @dataclasses.dataclass
+        class Settings: paths: int = 1
+        @functools.cache
+        def settings(desk): return Settings(), threading.Lock()
+        @functools.cache
+        def connection(): return __import__("sqlite3").connect(":memory:")
+        settings("rates"), connection()
+        check(lambda: (settings("rates")[0].paths, connection().execute("select 1").fetchone()))
+        """,
+    "a cached result is changed between calls": """
+        @functools.lru_cache(typed=True)
+        def settings(*, desk): return {"paths": 1}
+        task = tenure.remote(lambda: settings(desk="rates")["paths"])
+        assert tenure.get(task.remote()) == 1
+        own = settings(desk="rates")
+        assert tenure.get(task.remote()) == 1
+        own.update(paths=2)
+        assert tenure.get(task.remote()) == 2
+        """,
+}
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_a_task_agrees_with_the_script_if(script, program):
+    script(PRELUDE + textwrap.dedent(PROGRAMS[program])).succeed()
+
+
+AGREES = "test_a_task_agrees_with_the_script_if"
+REMEDIES = {
+    f"{AGREES}[a value is added to a list after its put]": edit(
+        "(), handle)", "(), desk)", names="__main__.DESKS"
+    ),
+    f"{AGREES}[a class has a new flag after a put]": local("__main__.Model.is_ready"),
+    f"{AGREES}[an attribute that a pickle drops is a lock]": local("__main__.Rates.lock"),
+    f"{AGREES}[a cached result is changed between calls]": edit(
+        '@functools.lru_cache(typed=True)\ndef settings(*, desk): return {"paths": 1}',
+        'SETTINGS = {"paths": 1}\ndef settings(*, desk): return SETTINGS',
+        names="settings",
+    ),
+}
