@@ -15,7 +15,7 @@ use tenure_core::{NodeId, OwnerId, ProcessId, Refusal, Request, ResultId, Seq};
 
 use crate::channel::{Channel, Lease};
 use crate::client::Client;
-use crate::doubt;
+use crate::{doubt, gil};
 
 /// A handle on a result, which is kept for as long as any handle on it lives.
 #[pyclass(frozen, generic, module = "tenure")]
@@ -67,6 +67,7 @@ impl Drop for ObjectRef {
                 cache.remove(self.id);
             }
             lease.channel().post(Request::Release(vec![self.id]));
+            gil::share_in_destructor();
         }
     }
 }

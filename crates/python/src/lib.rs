@@ -15,6 +15,7 @@ mod driver;
 mod errors;
 mod files;
 mod fork;
+mod gil;
 mod handle;
 mod holds;
 mod insight;

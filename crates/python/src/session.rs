@@ -115,7 +115,7 @@ impl Session {
             View::Spilled(spilled) => loaded.as_ref().ok()?.get(&spilled.0).cloned().map(Source::loaded),
         };
         let mut sources = Vec::with_capacity(wanted);
-        sources.extend(views.into_iter().filter_map(source));
+        sources.extend(views.into_iter().inspect(|_| crate::gil::share(py)).filter_map(source));
         loaded?;
         Ok((sources.len() == wanted).then_some(sources))
     }
