@@ -1,18 +1,20 @@
 //! What each local process has borrowed, pinned and begun to write, so that its death leaks nothing.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
-use std::hash::Hash;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use crate::borrows::Borrows;
 use crate::context::Context;
 use crate::store::Store;
+use crate::work::count_visit;
 use crate::{Extent, Map, ProcessId, ResultId, Seq, Set, Sizes, Template, TemplateId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Processes {
     accounts: Map<ProcessId, Account>,
+    /// The accounts of processes that have exited, until their holds and pins have been taken back.
+    closed: Vec<Account>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,11 +53,24 @@ impl Processes {
         }
     }
 
-    /// The process has exited.
-    pub fn close(&mut self, process: ProcessId, borrows: &mut Borrows, store: &mut Store, cx: &mut Context) {
-        let Some(account) = self.accounts.remove(&process) else { return };
-        account.holds.into_each().for_each(|result| borrows.release(result, cx));
-        account.pins.into_each().chain(account.drafts).for_each(|extent| store.unpin(extent));
+    /// The process has exited. The next steps take back its holds and pins.
+    pub fn close(&mut self, process: ProcessId, store: &mut Store) {
+        let Some(mut account) = self.accounts.remove(&process) else { return };
+        account.drafts.drain().for_each(|extent| store.unpin(extent));
+        self.closed.push(account);
+    }
+
+    /// Takes back one hold or pin of a process that has exited. Returns whether there was anything to do.
+    pub fn step(&mut self, borrows: &mut Borrows, store: &mut Store, cx: &mut Context) -> bool {
+        let Some(account) = self.closed.last_mut() else { return false };
+        if let Some(extent) = account.pins.pop() {
+            store.unpin(extent);
+        } else if let Some(result) = account.holds.pop() {
+            borrows.release(result, cx);
+        } else {
+            self.closed.pop();
+        }
+        true
     }
 
     /// The processes that have borrowed a result, and how many handles each has.
@@ -70,7 +85,7 @@ impl Processes {
     }
 
     pub fn sizes(&self) -> Sizes {
-        let sum = |size: fn(&Account) -> usize| self.accounts.values().map(size).sum();
+        let sum = |size: fn(&Account) -> usize| self.accounts.values().chain(&self.closed).map(size).sum();
         vec![
             ("process holds", sum(|account| account.holds.0.len())),
             ("process pins", sum(|account| account.pins.0.len())),
@@ -124,34 +139,36 @@ impl Numbers {
 
 /// A set in which an item may be more than once.
 #[derive(Clone, Debug)]
-pub(crate) struct Counts<T>(Map<T, u32>);
+pub(crate) struct Counts<T>(BTreeMap<T, u32>);
 
 impl<T> Default for Counts<T> {
     fn default() -> Self {
-        Self(Map::default())
+        Self(BTreeMap::new())
     }
 }
 
-impl<T: Copy + Eq + Hash> Counts<T> {
-    pub fn reserve(&mut self, more: usize) {
-        self.0.reserve(more);
-    }
-
+impl<T: Copy + Ord> Counts<T> {
     pub fn add(&mut self, item: T) {
+        count_visit();
         *self.0.entry(item).or_default() += 1;
     }
 
     /// Returns whether it was there.
     pub fn remove(&mut self, item: T) -> bool {
-        if self.0.is_empty() {
-            return false;
-        }
         let Entry::Occupied(mut count) = self.0.entry(item) else { return false };
         *count.get_mut() -= 1;
         if *count.get() == 0 {
             count.remove();
         }
         true
+    }
+
+    /// Removes the least item once.
+    pub fn pop(&mut self) -> Option<T> {
+        count_visit();
+        let item = *self.0.first_key_value()?.0;
+        self.remove(item);
+        Some(item)
     }
 
     pub fn contains(&self, item: T) -> bool {

@@ -279,6 +279,7 @@ impl World {
             profile: scenario.profile(seat),
             recipe_budget_bytes: u64::MAX,
             neighbourhood: 16,
+            steps_per_poll: tenure_core::work::STEPS_PER_POLL,
         };
         let driver = OwnerId { node: node.node, process: ProcessId::DRIVER };
         let processes =

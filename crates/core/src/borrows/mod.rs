@@ -17,8 +17,8 @@ pub(crate) use gates::Promise;
 use gates::{Claim, Gates};
 use loaded_names::LoadedNames;
 
-/// So many releases go at once, since a whole tick's worth would hold up the owner's other work.
-const RELEASE_BATCH: usize = 512;
+/// So many holds or releases go in one message, since a whole tick's worth would hold up the owner's other work.
+const BATCH: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Borrows {
@@ -34,7 +34,7 @@ pub(crate) struct Borrows {
 /// The loans from the owners on one node.
 #[derive(Clone, Debug, Default)]
 struct Lender {
-    loans: Map<ResultId, Loan>,
+    loans: BTreeMap<ResultId, Loan>,
     /// Those that may need a `Hold`.
     taken: Vec<ResultId>,
     /// Those that may need a `Release`.
@@ -104,7 +104,7 @@ impl Borrows {
             (1.., _) | (0, State::Asked { .. }) => return,
             (0, State::Listed) => {
                 lender.dropped.push(result);
-                if lender.dropped.len() >= RELEASE_BATCH {
+                if lender.dropped.len() >= BATCH {
                     lender.send_releases(node, cx);
                 }
             }
@@ -379,7 +379,7 @@ impl Borrows {
 }
 
 impl Lender {
-    /// Sends one `Hold` for those of `results` that are unlisted.
+    /// Sends `Hold` for those of `results` that are unlisted.
     fn ask(&mut self, node: NodeId, mut results: Vec<ResultId>, cx: &mut Context) {
         results.retain(|result| match self.loans.get_mut(result) {
             Some(loan) if loan.state == State::Unlisted => {
@@ -388,9 +388,9 @@ impl Lender {
             }
             _ => false,
         });
-        if !results.is_empty() {
-            cx.send(node, Message::Hold(results.clone()));
-            self.asked.push_back(results);
+        for batch in results.chunks(BATCH) {
+            cx.send(node, Message::Hold(batch.to_vec()));
+            self.asked.push_back(batch.to_vec());
         }
     }
 

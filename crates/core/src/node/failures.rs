@@ -239,6 +239,9 @@ impl Node {
             }
             self.on_verdict(&dead);
         }
+        if change.joined {
+            self.owners.finish_losing(of.node, &mut self.services);
+        }
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
         if change.joined {
             borrows.on_joined(of.node, cx);
@@ -279,7 +282,7 @@ impl Node {
         self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);
         self.part_from(node, departure);
-        self.owners.on_copies_lost(node, &mut self.services);
+        self.owners.on_copies_lost(node);
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
         cx.effects.push(Effect::Forget(dead.peer.incarnation));
         store.on_verdict(node, departure != Departure::Final, cx);
@@ -334,7 +337,7 @@ impl Node {
         }
         let Services { cx, placement, .. } = &mut self.services;
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
-            driver.claim_copies(cx);
+            driver.claim_copies();
         }
         placement.policy.report_again();
         self.membership.on_reborn(cx);
@@ -416,8 +419,7 @@ impl Node {
         if is_known {
             self.settle_table(process, exit);
         }
-        let Services { cx, borrows, processes, store, .. } = &mut self.services;
-        processes.close(process, borrows, store, cx);
+        self.services.processes.close(process, &mut self.services.store);
         if is_known {
             self.end_attempts(process, exit, claimed);
         }

@@ -11,8 +11,8 @@ pub(super) enum Creator {
     /// Its table never outlives it, so its handles need no second count.
     Driver,
     Worker(Counts<Seq>),
-    /// A worker whose table the node has inherited.
-    Stopped,
+    /// A worker whose table the node has inherited, with the handles that have yet to be released for it.
+    Stopped(Counts<Seq>),
 }
 
 impl Creator {
@@ -31,11 +31,13 @@ impl Creator {
         if let Self::Worker(handles) = self { handles.remove(seq) } else { true }
     }
 
-    /// Returns the handles that the worker still had.
-    pub fn stop(&mut self) -> impl Iterator<Item = Seq> + use<> {
-        let Self::Worker(handles) = std::mem::replace(self, Self::Stopped) else {
-            unreachable!("only a running worker is stopped")
-        };
-        handles.into_each()
+    pub fn stop(&mut self) {
+        let Self::Worker(handles) = self else { unreachable!("only a running worker is stopped") };
+        *self = Self::Stopped(std::mem::take(handles));
+    }
+
+    /// Takes one of the handles that a stopped worker still had.
+    pub fn next_left_handle(&mut self) -> Option<Seq> {
+        if let Self::Stopped(handles) = self { handles.pop() } else { None }
     }
 }

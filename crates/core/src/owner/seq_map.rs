@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::{fmt, iter};
 
+use crate::work::count_visit;
 use crate::{Map, Seq};
 
 /// A bit for each key of a page.
@@ -28,6 +29,10 @@ struct Page<T> {
 
 #[derive(Clone, Default)]
 pub(super) struct SeqSet(Map<u64, Mask>);
+
+/// The keys that a set had at some moment, to be taken one at a time. The last page is taken first, and is the lowest.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SeqQueue(Vec<(u64, Mask)>);
 
 impl<T> Default for SeqMap<T> {
     fn default() -> Self {
@@ -74,17 +79,33 @@ impl<T> SeqMap<T> {
         value
     }
 
+    pub fn get_or_default(&mut self, seq: Seq) -> &mut T
+    where
+        T: Default,
+    {
+        if self.get(seq).is_none() {
+            self.insert(seq, T::default());
+        }
+        self.get_mut(seq).expect("it has just been inserted")
+    }
+
+    pub fn pop_first(&mut self) -> Option<(Seq, T)> {
+        let seq = self.next_from(Seq(0))?;
+        Some((seq, self.remove(seq)?))
+    }
+
     /// The first key from this one on.
     pub fn next_from(&self, from: Seq) -> Option<Seq> {
-        let pages = self.page_numbers.range(page_of(from)..);
-        pages.flat_map(|number| keys(*number, self.pages[number].present)).find(|&seq| seq >= from)
+        self.iter_from(from).next().map(|(seq, _)| seq)
     }
 
     /// The entries from this key on, in order.
     pub fn iter_from(&self, from: Seq) -> impl Iterator<Item = (Seq, &T)> {
         let pages = self.page_numbers.range(page_of(from)..).map(|number| (*number, &self.pages[number]));
-        let entries = pages.flat_map(|(number, page)| keys(number, page.present).zip(&page.values));
-        entries.skip_while(move |&(seq, _)| seq < from)
+        pages.flat_map(move |(number, page)| {
+            let earlier = if number == page_of(from) { page.present & (bit(from) - 1) } else { 0 };
+            keys(number, page.present & !earlier).zip(page.values.range(earlier.count_ones() as usize..))
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Seq, &T)> {
@@ -138,6 +159,25 @@ impl SeqSet {
     }
 }
 
+impl From<&SeqSet> for SeqQueue {
+    fn from(set: &SeqSet) -> Self {
+        let mut pages: Vec<_> = set.0.iter().map(|(&number, &present)| (number, present)).collect();
+        pages.sort_unstable_by(|a, b| b.cmp(a));
+        Self(pages)
+    }
+}
+
+impl SeqQueue {
+    /// Takes the least key.
+    pub fn pop(&mut self) -> Option<Seq> {
+        let (number, present) = self.0.last_mut()?;
+        let seq = keys(*number, *present).next().expect("no page is empty");
+        *present &= !bit(seq);
+        self.0.pop_if(|(_, present)| *present == 0);
+        Some(seq)
+    }
+}
+
 impl fmt::Debug for SeqSet {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_set().entries(self.iter()).finish()
@@ -156,6 +196,7 @@ fn bit(seq: Seq) -> Mask {
 fn keys(page: u64, mut present: Mask) -> impl Iterator<Item = Seq> {
     iter::from_fn(move || {
         let seq = (present != 0).then(|| Seq(page * PAGE + u64::from(present.trailing_zeros())))?;
+        count_visit();
         present &= !bit(seq);
         Some(seq)
     })

@@ -1,6 +1,6 @@
 //! The tables that starting a task and ending one both work on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::copies::mirrors::Mirrors;
 use super::copies::precautions::Precautions;
@@ -12,6 +12,7 @@ use super::results::Results;
 use super::results::unread::Unread;
 use super::results::waiters::Waiters;
 use super::retries::earlier_tries::EarlierTries;
+use super::seq_map::SeqQueue;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
 use super::tasks::{Phase, Tasks};
@@ -38,10 +39,18 @@ pub(super) struct OwnerState {
     pub mirrors: Mirrors,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub runnable: VecDeque<TaskSeq>,
+    /// Dead nodes, each with the results that still list a copy there.
+    pub losing: VecDeque<(NodeId, SeqQueue)>,
+    /// After the owner's own verdict: each node, with the results whose copies there have yet to be claimed.
+    pub claiming: VecDeque<(NodeId, SeqQueue)>,
     /// Results that were lost or stranded with a node while no task held them. Some may have been rebuilt or dropped since.
-    pub lost: Vec<Seq>,
+    pub lost: BTreeSet<Seq>,
+    /// Whether the last of those is due to be looked at again.
+    pub is_lost_stale: bool,
     /// The nodes with no verdict whose results have been added to those.
     pub presumed_lost: Vec<NodeId>,
+    /// The results on those nodes that have yet to be added.
+    pub presuming: Vec<SeqQueue>,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
@@ -92,7 +101,11 @@ impl OwnerState {
             waiters: Waiters::default(),
             chain_lengths: ChainLengths::default(),
             runnable: VecDeque::new(),
-            lost: Vec::new(),
+            losing: VecDeque::new(),
+            claiming: VecDeque::new(),
+            lost: BTreeSet::new(),
+            is_lost_stale: false,
+            presuming: Vec::new(),
             presumed_lost: Vec::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),

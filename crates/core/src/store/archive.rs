@@ -79,6 +79,6 @@ fn extent_of(id: CopyId, objects: &ObjectTable) -> Option<Extent> {
 }
 
 fn on_disk(objects: &ObjectTable) -> impl Iterator<Item = (CopyId, Extent)> {
-    let archived = objects.copies.of_owners(|_| true).filter_map(|id| Some((id, extent_of(id, objects)?)));
+    let archived = objects.copies.archived_on_disk().filter_map(|id| Some((id, extent_of(id, objects)?)));
     archived.filter(|(_, extent)| extent.is_on_disk())
 }

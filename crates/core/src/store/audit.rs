@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::copies::Copy;
+use super::copies::{Copies, Copy, Cursor};
 use super::object_table::ObjectTable;
 use crate::context::Context;
-use crate::{CopyId, Message, NodeId, Round, Time};
+use crate::{CopyId, Message, NodeId, OwnerId, Round, Time};
 
 const EVERY: Duration = Duration::from_secs(5);
 /// Few, since every node that has an owner's copies asks that one owner, even when nothing is going on.
@@ -19,8 +19,8 @@ const COPIES_AT_A_TIME: usize = 64;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Audit {
     due: Time,
-    /// How many copies this pass has been through. Those that come and go shift it, which only delays some.
-    done: usize,
+    /// The owner whose copies this pass has reached, and how far it has got with those.
+    position: Option<(OwnerId, Cursor)>,
     pub repairs: u64,
 }
 
@@ -33,8 +33,7 @@ impl Audit {
         let round = objects.next_round;
         objects.next_round.0 += 1;
         let copies: Vec<_> =
-            objects.copies.of_owners(|_| true).skip(self.done).take(COPIES_AT_A_TIME).collect();
-        self.done = if copies.len() < COPIES_AT_A_TIME { 0 } else { self.done + copies.len() };
+            std::iter::from_fn(|| self.next_copy(&objects.copies)).take(COPIES_AT_A_TIME).collect();
         let mut by_node = BTreeMap::<NodeId, Vec<CopyId>>::new();
         for copy in copies.into_iter().filter(|&id| !objects.copies.get(id).is_some_and(Copy::is_orphan)) {
             by_node.entry(copy.result.owner.node).or_default().push(copy);
@@ -45,6 +44,19 @@ impl Audit {
             } else if !cx.suspicion.is_suspect(node) {
                 cx.send(node, Message::Audit(round, copies));
             }
+        }
+    }
+
+    /// `None` at the end of a pass, after which the next begins.
+    fn next_copy(&mut self, copies: &Copies) -> Option<CopyId> {
+        loop {
+            if let Some((owner, cursor)) = &mut self.position
+                && let Some((id, _)) = copies.next_of(*owner, cursor)
+            {
+                return Some(id);
+            }
+            let done = self.position.take().map(|(owner, _)| owner);
+            self.position = Some((copies.owners().filter(|&it| Some(it) > done).min()?, Cursor::default()));
         }
     }
 

@@ -4,13 +4,22 @@
 //!
 //! A search for a victim takes each pinned copy out of its line, until its readers have finished. So no search
 //! repeats another's work, and none misses a victim, however many copies are in use.
+//!
+//! The tables are ordered. A hash table would stop the node each time it doubled, and would free an owner's extents in a
+//! random order, which splits the free space into millions of ranges before it joins them again.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
+use std::ops::Bound;
 
 use super::extents::Extents;
 use super::health::Health;
+use crate::work::count_visit;
 use crate::{Checksum, CopyId, Extent, JobId, Map, OwnerId, ResultId, Round, Seq, Set};
+
+/// One search for a victim passes over at most this many copies for having been read lately.
+const SECOND_CHANCES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -45,22 +54,37 @@ pub(super) struct Copy {
     /// The first round of the audit that can have asked about it, and not about an earlier copy of the same bytes.
     pub since: Round,
     pub health: Health,
+    /// Its key in its line, unless it is out of line. Only [`Copies`] sets it.
+    pub place: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Copies {
     by_owner: Map<OwnerId, Owned>,
+    /// The copies of owners that are gone. No lookup finds them, but they keep their extents until they are freed.
+    discarded: VecDeque<Owned>,
+    lines: Lines,
+}
+
+/// What each job has in shared memory, and the order in which copies leave either tier.
+#[derive(Clone, Debug, Default)]
+struct Lines {
     shares: BTreeMap<JobId, Share>,
     cached_on_disk: Line,
     spare_on_disk: Line,
+    archived_on_disk: Line,
 }
 
-/// Oldest first, each with its offset. An entry whose copy has gone or moved is skipped when it comes up.
-type Line = VecDeque<(CopyId, u64)>;
+/// Oldest first.
+type Line = BTreeMap<NonZeroU64, CopyId>;
+
+/// How far a pass over one owner's copies has got. Copies may come and go between its steps.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Cursor(Option<(Seq, Checksum)>);
 
 #[derive(Clone, Debug, Default)]
 struct Owned {
-    copies: Map<(Seq, Checksum), Copy>,
+    copies: BTreeMap<(Seq, Checksum), Copy>,
     bytes: u64,
 }
 
@@ -95,79 +119,66 @@ impl Copies {
         self.by_owner.get(&id.result.owner)?.copies.get(&(id.result.seq, id.checksum))
     }
 
-    /// To change a copy's extent, insert it again.
+    /// To change a copy's extent, insert it again. To change its kind, use [`Self::set_kind`].
     pub fn get_mut(&mut self, id: CopyId) -> Option<&mut Copy> {
-        self.by_owner.get_mut(&id.result.owner)?.copies.get_mut(&(id.result.seq, id.checksum))
+        find(&mut self.by_owner, id)
     }
 
     /// Returns the copy that it replaces.
-    pub fn insert(&mut self, id: CopyId, copy: Copy) -> Option<Copy> {
-        if !copy.extent.is_on_disk() {
-            let share = self.shares.entry(copy.job).or_default();
-            share.bytes += copy.extent.len;
-            share.primary_bytes += copy.primary_bytes();
-            share.count += 1;
-        }
+    pub fn insert(&mut self, id: CopyId, mut copy: Copy) -> Option<Copy> {
+        self.lines.add(id, &mut copy);
         let owned = self.by_owner.entry(id.result.owner).or_default();
         owned.bytes += copy.extent.len;
-        let replaced = owned.copies.insert((id.result.seq, id.checksum), copy);
-        if let Some(replaced) = &replaced {
-            owned.bytes -= replaced.extent.len;
-            uncharge(&mut self.shares, replaced);
-        }
-        self.enqueue(id);
-        replaced
+        let mut replaced = owned.copies.insert((id.result.seq, id.checksum), copy)?;
+        owned.bytes -= replaced.extent.len;
+        self.lines.remove(&mut replaced);
+        Some(replaced)
     }
 
     pub fn set_kind(&mut self, id: CopyId, kind: Kind) {
-        let copy = self.get_mut(id).expect("it is here");
+        let copy = find(&mut self.by_owner, id).expect("it is here");
+        self.lines.leave(copy);
         let before = copy.primary_bytes();
         copy.kind = kind;
-        let (job, after) = (copy.job, copy.primary_bytes());
-        if let Some(share) = self.shares.get_mut(&job) {
-            share.primary_bytes = share.primary_bytes - before + after;
+        if let Some(share) = self.lines.shares.get_mut(&copy.job) {
+            share.primary_bytes = share.primary_bytes - before + copy.primary_bytes();
         }
-        self.enqueue(id);
+        self.lines.join(id, copy);
     }
 
     pub fn remove(&mut self, id: CopyId) -> Option<Copy> {
         let owned = self.by_owner.get_mut(&id.result.owner)?;
-        let copy = owned.copies.remove(&(id.result.seq, id.checksum))?;
+        let mut copy = owned.copies.remove(&(id.result.seq, id.checksum))?;
         owned.bytes -= copy.extent.len;
         if owned.copies.is_empty() {
             self.by_owner.remove(&id.result.owner);
         }
-        uncharge(&mut self.shares, &copy);
+        self.lines.remove(&mut copy);
         Some(copy)
     }
 
-    pub fn remove_owners(&mut self, mut is_gone: impl FnMut(OwnerId) -> bool, extents: &mut Extents) {
-        let gone = self.by_owner.extract_if(|&owner, _| is_gone(owner));
-        for copy in gone.flat_map(|(_, owned)| owned.copies.into_values()) {
-            uncharge(&mut self.shares, &copy);
-            extents.unpin(copy.extent);
-        }
+    /// Their copies are gone at once, and [`Self::free_discarded`] gives back their room.
+    pub fn discard_owners(&mut self, mut is_gone: impl FnMut(OwnerId) -> bool) {
+        self.discarded.extend(self.by_owner.extract_if(|&owner, _| is_gone(owner)).map(|(_, owned)| owned));
     }
 
-    /// Puts a copy in line to leave shared memory, or the disk if it is cached or spare.
+    /// Frees one discarded copy. Returns whether there was any.
+    pub fn free_discarded(&mut self, extents: &mut Extents) -> bool {
+        let Some(owned) = self.discarded.front_mut() else { return false };
+        count_visit();
+        let (_, mut copy) = owned.copies.pop_first().expect("an owner with no copies is not listed");
+        if owned.copies.is_empty() {
+            self.discarded.pop_front();
+        }
+        self.lines.remove(&mut copy);
+        extents.unpin(copy.extent);
+        true
+    }
+
+    /// Puts a copy in line to leave shared memory or the disk, unless it is in line already.
     pub fn enqueue(&mut self, id: CopyId) {
-        let Some((extent, kind, job)) = self.get(id).map(|copy| (copy.extent, copy.kind, copy.job)) else {
-            return;
-        };
-        if !extent.is_on_disk() {
-            let mut line = std::mem::take(self.line(job, kind));
-            self.compact(&mut line, kind, self.shares[&job].count);
-            line.push_back((id, extent.offset));
-            *self.line(job, kind) = line;
-        } else if matches!(kind, Kind::Cached | Kind::Spare) {
-            let mut line = std::mem::take(self.line_on_disk(kind));
-            // Counting the copies means visiting every owner, so it is done only when the line would grow.
-            if line.len() == line.capacity() {
-                self.compact(&mut line, kind, self.len());
-                line.reserve(line.len());
-            }
-            line.push_back((id, extent.offset));
-            *self.line_on_disk(kind) = line;
+        if let Some(copy) = find(&mut self.by_owner, id) {
+            self.lines.join(id, copy);
         }
     }
 
@@ -185,25 +196,23 @@ impl Copies {
         extents: &mut Extents,
     ) -> Option<CopyId> {
         self.enqueue_released(extents);
-        let mut jobs: Vec<_> = self.shares.iter().map(|(&job, share)| (Reverse(share.bytes), job)).collect();
+        let mut jobs: Vec<_> =
+            self.lines.shares.iter().map(|(&job, share)| (Reverse(share.bytes), job)).collect();
         jobs.sort_unstable();
         let spared_below = if spares_small_jobs { jobs.first()?.0.0 / 2 } else { 0 };
         let mut liable = jobs.into_iter().take_while(|(bytes, _)| bytes.0 >= spared_below);
-        liable.find_map(|(_, job)| {
-            let mut line = std::mem::take(self.line(job, kind));
-            let victim = self.oldest_unused(&mut line, kind, extents);
-            *self.line(job, kind) = line;
-            victim
-        })
+        liable.find_map(|(_, job)| self.oldest_unused(Some(job), kind, extents))
     }
 
     /// Takes from its line the cached or spare copy that should leave the disk next.
     pub fn next_victim_on_disk(&mut self, kind: Kind, extents: &mut Extents) -> Option<CopyId> {
         self.enqueue_released(extents);
-        let mut line = std::mem::take(self.line_on_disk(kind));
-        let victim = self.oldest_unused(&mut line, kind, extents);
-        *self.line_on_disk(kind) = line;
-        victim
+        self.oldest_unused(None, kind, extents)
+    }
+
+    /// It may name some that have been discarded.
+    pub fn archived_on_disk(&self) -> impl Iterator<Item = CopyId> {
+        self.lines.archived_on_disk.values().copied()
     }
 
     /// The owners with the most bytes here, in either tier.
@@ -215,9 +224,10 @@ impl Copies {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ResultId, &Copy)> {
-        let owners = self.by_owner.iter();
-        owners
-            .flat_map(|(owner, owned)| owned.copies.iter().map(|((seq, _), copy)| (owner.result(*seq), copy)))
+        let copies = self.by_owner.iter().flat_map(|(owner, owned)| {
+            owned.copies.iter().map(|((seq, _), copy)| (owner.result(*seq), copy))
+        });
+        copies.inspect(|_| count_visit())
     }
 
     pub fn owners(&self) -> impl Iterator<Item = OwnerId> {
@@ -226,92 +236,136 @@ impl Copies {
 
     pub fn of_owner(&self, owner: OwnerId) -> impl Iterator<Item = CopyId> {
         let keys = self.by_owner.get(&owner).into_iter().flat_map(|owned| owned.copies.keys());
-        keys.map(move |&(seq, checksum)| CopyId { result: owner.result(seq), checksum })
+        keys.inspect(|_| count_visit())
+            .map(move |&(seq, checksum)| CopyId { result: owner.result(seq), checksum })
     }
 
     pub fn of_owners(&self, mut is_wanted: impl FnMut(OwnerId) -> bool) -> impl Iterator<Item = CopyId> {
-        self.by_owner.iter().filter(move |(owner, _)| is_wanted(**owner)).flat_map(|(owner, owned)| {
-            owned.copies.keys().map(|&(seq, checksum)| CopyId { result: owner.result(seq), checksum })
-        })
+        self.owners().filter(move |&owner| is_wanted(owner)).flat_map(|owner| self.of_owner(owner))
+    }
+
+    /// The owner's next copy, which the cursor moves past. `None` at the end of the pass.
+    pub fn next_of(&self, owner: OwnerId, cursor: &mut Cursor) -> Option<(CopyId, &Copy)> {
+        let after = (cursor.0.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let (&(seq, checksum), copy) = self.by_owner.get(&owner)?.copies.range(after).next()?;
+        cursor.0 = Some((seq, checksum));
+        Some((CopyId { result: owner.result(seq), checksum }, copy))
     }
 
     pub fn len(&self) -> usize {
         self.by_owner.values().map(|owned| owned.copies.len()).sum()
     }
 
+    /// It includes discarded copies.
     pub fn bytes_in_memory(&self) -> u64 {
-        self.shares.values().map(|share| share.bytes).sum()
+        self.lines.shares.values().map(|share| share.bytes).sum()
     }
 
     pub fn primary_bytes_in_memory(&self) -> u64 {
-        self.shares.values().map(|share| share.primary_bytes).sum()
+        self.lines.shares.values().map(|share| share.primary_bytes).sum()
     }
 
-    /// A cached copy that no search could find would keep its room from values that are held.
-    pub fn validate_lines(&self, extents: &Extents) {
-        let lines = self.shares.values().map(|share| &share.lines[Kind::Cached as usize]);
-        let entries = lines.chain([&self.cached_on_disk]).flatten();
-        let in_line =
-            entries.filter(|&&(id, offset)| self.is_current(id, offset, Kind::Cached)).map(|(id, _)| *id);
-        let spare =
-            self.spare_on_disk.iter().filter(|&&(id, offset)| self.is_current(id, offset, Kind::Spare));
-        let findable: Set<_> =
-            in_line.chain(spare.map(|(id, _)| *id)).chain(extents.copies_set_aside()).collect();
+    pub fn validate(&self, extents: &Extents) {
+        let discarded = self.discarded.iter().flat_map(|owned| owned.copies.values());
+        let all: Vec<_> = self.iter().map(|(_, copy)| copy).chain(discarded).collect();
+        let in_memory = all.iter().map(|copy| copy.extent).filter(|extent| !extent.is_on_disk());
+        assert_eq!(in_memory.map(|extent| extent.len).sum::<u64>(), self.bytes_in_memory());
+
+        let Lines { shares, cached_on_disk, spare_on_disk, archived_on_disk } = &self.lines;
+        let lines = shares.values().flat_map(|share| &share.lines);
+        let in_line: usize =
+            lines.chain([cached_on_disk, spare_on_disk, archived_on_disk]).map(Line::len).sum();
+        assert_eq!(in_line, all.iter().filter(|copy| copy.place.is_some()).count());
+
+        // A cached copy that no search could find would keep its room from values that are held.
+        let set_aside: Set<_> = extents.copies_set_aside().collect();
         for id in self.of_owners(|_| true) {
-            let is_cached = self.get(id).is_some_and(|copy| {
-                copy.kind == Kind::Cached || (copy.kind == Kind::Spare && copy.extent.is_on_disk())
-            });
-            assert!(!is_cached || findable.contains(&id), "{id:?} can never be evicted");
+            let copy = self.get(id).expect("it was just listed");
+            let is_cached =
+                copy.kind == Kind::Cached || (copy.kind == Kind::Spare && copy.extent.is_on_disk());
+            assert!(
+                !is_cached || copy.place.is_some() || set_aside.contains(&id),
+                "{id:?} can never be evicted"
+            );
         }
     }
 
-    /// A hot copy in shared memory gets a second chance.
-    fn oldest_unused(&mut self, line: &mut Line, kind: Kind, extents: &mut Extents) -> Option<CopyId> {
+    /// Searches a job's line in shared memory, or with `None` the disk's. A hot copy in shared memory gets a second chance.
+    fn oldest_unused(&mut self, job: Option<JobId>, kind: Kind, extents: &mut Extents) -> Option<CopyId> {
+        assert!(self.discarded.is_empty(), "discarded copies give way before any other");
+        let mut chances = SECOND_CHANCES;
         loop {
-            let (id, offset) = line.pop_front()?;
-            if !self.is_current(id, offset, kind) {
-                continue;
-            }
-            let copy = self.get_mut(id).expect("it is current");
+            let (_, &id) = self.lines.line(job, kind)?.first_key_value()?;
+            let copy = find(&mut self.by_owner, id).expect("a copy leaves its line when it goes");
+            self.lines.leave(copy);
             if extents.pins(copy.extent) > 1 {
                 extents.set_aside(id, copy.extent);
-            } else if copy.extent.is_on_disk() || !std::mem::take(&mut copy.is_hot) {
+            } else if copy.extent.is_on_disk() || !std::mem::take(&mut copy.is_hot) || chances == 0 {
                 return Some(id);
             } else {
-                line.push_back((id, offset));
+                chances -= 1;
+                self.lines.join(id, copy);
             }
         }
-    }
-
-    /// Clears a line of old entries, if they far outnumber the copies that could be in it.
-    fn compact(&self, line: &mut Line, kind: Kind, copies: usize) {
-        if line.len() > 2 * copies + 64 {
-            // An extent that is used again for the same copy makes an old entry current once more.
-            let mut seen = Set::default();
-            line.retain(|&(id, offset)| self.is_current(id, offset, kind) && seen.insert(offset));
-        }
-    }
-
-    fn is_current(&self, id: CopyId, offset: u64, kind: Kind) -> bool {
-        self.get(id).is_some_and(|copy| copy.extent.offset == offset && copy.kind == kind)
-    }
-
-    fn line_on_disk(&mut self, kind: Kind) -> &mut Line {
-        if kind == Kind::Spare { &mut self.spare_on_disk } else { &mut self.cached_on_disk }
-    }
-
-    fn line(&mut self, job: JobId, kind: Kind) -> &mut Line {
-        &mut self.shares.get_mut(&job).expect("it has a copy in shared memory").lines[kind as usize]
     }
 }
 
-fn uncharge(shares: &mut BTreeMap<JobId, Share>, copy: &Copy) {
-    if let Some(share) = shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {
-        share.bytes -= copy.extent.len;
-        share.primary_bytes -= copy.primary_bytes();
-        share.count -= 1;
-        if share.count == 0 {
-            shares.remove(&copy.job);
+fn find(by_owner: &mut Map<OwnerId, Owned>, id: CopyId) -> Option<&mut Copy> {
+    by_owner.get_mut(&id.result.owner)?.copies.get_mut(&(id.result.seq, id.checksum))
+}
+
+impl Lines {
+    fn add(&mut self, id: CopyId, copy: &mut Copy) {
+        if !copy.extent.is_on_disk() {
+            let share = self.shares.entry(copy.job).or_default();
+            share.bytes += copy.extent.len;
+            share.primary_bytes += copy.primary_bytes();
+            share.count += 1;
+        }
+        self.join(id, copy);
+    }
+
+    fn remove(&mut self, copy: &mut Copy) {
+        self.leave(copy);
+        if let Some(share) = self.shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {
+            share.bytes -= copy.extent.len;
+            share.primary_bytes -= copy.primary_bytes();
+            share.count -= 1;
+            if share.count == 0 {
+                self.shares.remove(&copy.job);
+            }
+        }
+    }
+
+    fn join(&mut self, id: CopyId, copy: &mut Copy) {
+        if copy.place.is_none()
+            && let Some(line) = self.line_of(copy)
+        {
+            let place = line.last_key_value().map_or(NonZeroU64::MIN, |(last, _)| last.saturating_add(1));
+            line.insert(place, id);
+            copy.place = Some(place);
+        }
+    }
+
+    fn leave(&mut self, copy: &mut Copy) {
+        if let Some(place) = copy.place.take() {
+            self.line_of(copy).expect("it is in line").remove(&place);
+        }
+    }
+
+    fn line_of(&mut self, copy: &Copy) -> Option<&mut Line> {
+        self.line((!copy.extent.is_on_disk()).then_some(copy.job), copy.kind)
+    }
+
+    /// A job's line in shared memory, or with `None` the disk's. A kind that never gives way in that tier has none.
+    fn line(&mut self, job: Option<JobId>, kind: Kind) -> Option<&mut Line> {
+        match (job, kind) {
+            (_, Kind::Orphan) => None,
+            (Some(job), _) => Some(&mut self.shares.get_mut(&job)?.lines[kind as usize]),
+            (None, Kind::Cached) => Some(&mut self.cached_on_disk),
+            (None, Kind::Spare) => Some(&mut self.spare_on_disk),
+            (None, Kind::Archived) => Some(&mut self.archived_on_disk),
+            (None, _) => None,
         }
     }
 }

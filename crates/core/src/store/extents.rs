@@ -1,6 +1,7 @@
 //! The allocated extents of both tiers. Each lasts until its last pin goes, whatever becomes of the copy
 //! that it held. So a view, a transfer or a disk write never sees its bytes change.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -16,7 +17,7 @@ const KEEP_DISK_WARM: Duration = Duration::from_millis(400);
 pub(super) struct Extents {
     memory: Space,
     disk: Space,
-    pins: Map<u64, u32>,
+    pins: BTreeMap<u64, u32>,
     in_memory: u64,
     /// By offset, the copies that could not be evicted because something else has a pin on their extent.
     set_aside: Map<u64, SmallVec<[CopyId; 1]>>,
@@ -29,7 +30,7 @@ impl Extents {
         Self {
             memory: Space::new(Extent { offset: 0, len: DISK_BASE }, KEEP_MEMORY_WARM),
             disk: Space::new(Extent { offset: DISK_BASE, len: DISK_BYTES }, KEEP_DISK_WARM),
-            pins: Map::default(),
+            pins: BTreeMap::new(),
             in_memory: 0,
             set_aside: Map::default(),
             released: Vec::new(),

@@ -157,6 +157,7 @@ impl ObjectTable {
             is_spilling: false,
             since,
             health,
+            place: None,
         };
         if let Some(replaced) = self.copies.insert(id, copy) {
             let copy = self.copies.get_mut(id).expect("it has just been inserted");
@@ -177,6 +178,11 @@ impl ObjectTable {
         if let Some(copy) = self.copies.remove(id) {
             self.extents.unpin(copy.extent);
         }
+    }
+
+    /// Frees one copy of an owner that is gone. Returns whether there was any.
+    pub fn free_discarded(&mut self) -> bool {
+        self.copies.free_discarded(&mut self.extents)
     }
 
     pub fn drop_and_report(&mut self, id: CopyId, cx: &mut Context) {
@@ -342,13 +348,12 @@ impl ObjectTable {
         }
         let (mut count, before) = (0, self.extents.disk_bytes());
         let kinds = [Some(Kind::Cached), (!self.may_fault_pass(cx.now)).then_some(Kind::Spare)];
-        while (count < EVICTED_AT_ONCE || before - self.extents.disk_bytes() < size)
-            && let Some(victim) = kinds
-                .iter()
-                .flatten()
-                .find_map(|&kind| self.copies.next_victim_on_disk(kind, &mut self.extents))
-        {
-            self.drop_and_report(victim, cx);
+        while count < EVICTED_AT_ONCE || before - self.extents.disk_bytes() < size {
+            if !self.free_discarded() {
+                let next = |&kind| self.copies.next_victim_on_disk(kind, &mut self.extents);
+                let Some(victim) = kinds.iter().flatten().find_map(next) else { break };
+                self.drop_and_report(victim, cx);
+            }
             count += 1;
         }
         let has_freed = self.extents.trim_disk(cx);

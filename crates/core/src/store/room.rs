@@ -233,10 +233,10 @@ impl Room {
         if self.crowding.has_hope { PATIENCE_WITH_OWNERS } else { PATIENCE }
     }
 
-    /// Drops restored, archived and cached copies until `size` fits, and returns whether it does.
+    /// Drops discarded, restored, archived and cached copies until `size` fits, and returns whether it does.
     fn evict_for(&self, size: u64, objects: &mut ObjectTable, cx: &mut Context) -> bool {
         while !self.is_free(size, objects, cx.now) {
-            if objects.restored.evict_one(&mut objects.extents, cx.now) {
+            if objects.free_discarded() || objects.restored.evict_one(&mut objects.extents, cx.now) {
                 continue;
             }
             // While there is room on the disk, the largest job can go there rather than take a small job's cache.

@@ -78,6 +78,8 @@ pub struct Pace {
     pub corrupt_spills: f32,
     /// The chance that a file of a task's job changes while it runs.
     pub changed_files: f32,
+    /// With few, a table of a few entries takes many polls to go through, as one of millions does on a real node.
+    pub steps_per_poll: usize,
 }
 
 impl Default for Pace {
@@ -89,6 +91,7 @@ impl Default for Pace {
             spawn: Duration::from_millis(10),
             disk: Duration::from_millis(1),
             transfer_per_mib: Duration::from_millis(1),
+            steps_per_poll: tenure_core::work::STEPS_PER_POLL,
             failed_spawns: 0.0,
             broken_transfers: 0.0,
             corrupt_transfers: 0.0,

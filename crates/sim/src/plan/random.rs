@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use tenure_core::work::STEPS_PER_POLL;
 use tenure_core::{Resources, UNIT};
 
 use super::nesting::Nesting;
@@ -302,6 +303,8 @@ fn pace(rng: &mut Rng) -> Pace {
         broken_transfers: rarely(rng),
         corrupt_transfers: rarely(rng),
         corrupt_spills: rarely(rng),
+        // It draws from a copy, so that the rest of each seed's plan stays as it was.
+        steps_per_poll: [1, 3, STEPS_PER_POLL][rng.clone().usize(..3)],
         ..Pace::default()
     }
 }

@@ -82,7 +82,14 @@ impl Machine {
             slot,
             address,
             core: Node::new(
-                NodeConfig { id, address, profile, recipe_budget_bytes, neighbourhood: NEIGHBOURHOOD },
+                NodeConfig {
+                    id,
+                    address,
+                    profile,
+                    recipe_budget_bytes,
+                    neighbourhood: NEIGHBOURHOOD,
+                    steps_per_poll: env.pace.steps_per_poll,
+                },
                 env.now() + clock_offset,
             ),
             store: Store::new(id),

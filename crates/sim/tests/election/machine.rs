@@ -47,6 +47,7 @@ impl Machine {
             profile,
             recipe_budget_bytes: 1,
             neighbourhood: 1,
+            steps_per_poll: tenure_core::work::STEPS_PER_POLL,
         };
         let (line, calls, buried, joined) = Default::default();
         Self { core: Node::new(config, now), is_paused: false, line, calls, buried, joined }

@@ -132,6 +132,7 @@ impl<P: Program> World<P> {
             profile,
             recipe_budget_bytes: 64 << 30,
             neighbourhood: 16,
+            steps_per_poll: tenure_core::work::STEPS_PER_POLL,
         };
         self.cores.push(Some((Node::new(config, self.now), self.now)));
         self.has_driver.push(has_driver);

@@ -93,6 +93,7 @@ impl Cluster {
             profile,
             recipe_budget_bytes: 1,
             neighbourhood: 1,
+            steps_per_poll: tenure_core::work::STEPS_PER_POLL,
         };
         let (core, buried) = (Node::new(config, self.now), Vec::new());
         self.machines

@@ -104,7 +104,10 @@ fn collect_panics_of_branches() {
 }
 
 fn attack_seed(seed: u64) {
-    let recordings = record(&Plan::from_seed(seed));
+    let mut plan = Plan::from_seed(seed);
+    // The limit on polls in a row is for a real node, which takes many steps in each.
+    plan.pace.steps_per_poll = tenure_core::work::STEPS_PER_POLL;
+    let recordings = record(&plan);
     for Recording { start, steps } in recordings.nodes.into_values() {
         attack(node::NodeTarget::new(start, seed), &steps, seed);
     }

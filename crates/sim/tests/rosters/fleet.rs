@@ -205,6 +205,7 @@ impl Machine {
             profile,
             recipe_budget_bytes: 1,
             neighbourhood: 1,
+            steps_per_poll: tenure_core::work::STEPS_PER_POLL,
         };
         Self { core: Node::new(config, now), is_paused: false, connection: None, joined: None }
     }

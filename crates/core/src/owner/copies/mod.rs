@@ -24,8 +24,8 @@ use crate::services::Services;
 use crate::signal::Keeping;
 use crate::{CopyId, Happening, Message, NodeId, Seq};
 
-/// The most copies that one message claims, so that it fits in a batch.
-const CLAIM_BATCH: usize = 4096;
+/// The most copies that one message claims. Each message is one step of a poll.
+const CLAIM_BATCH: usize = 8;
 
 pub(super) fn is_listed(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
     let stored = state.results.get(copy.result.seq).and_then(Entry::stored);
@@ -190,37 +190,63 @@ pub(super) fn set_stuck(
     }
 }
 
-pub(super) fn on_node_lost(state: &mut OwnerState, node: NodeId, services: &mut Services) {
-    state.presumed_lost.retain(|&it| it != node);
-    let firsts: Vec<_> = state.results.stored_on(node).filter(|&seq| is_first(state, seq, node)).collect();
-    for seq in state.results.remove_node(node).iter() {
-        services.cx.note(state.results.owner.result(seq), Happening::LostWith(node));
-        state.waiters.wake(seq);
-        precautions::on_copy_lost(state, seq, node, services);
-        mirrors::on_copy_lost(state, seq, node, services.cx.now);
-        // Left until the task's turn came, the rebuild would run alone at the end of the job.
-        if state.results.entry(seq).task_holds > 0 {
-            starting::demand_in_turn(state, seq, services);
-        } else if state.results.entry(seq).stored().is_none() {
-            state.lost.push(seq);
-        }
+/// The node is dead. [`lose_next`] goes through its copies.
+pub(super) fn on_node_lost(state: &mut OwnerState, node: NodeId) {
+    state.losing.push_back((node, state.results.queue_stored_on(node).unwrap_or_default()));
+}
+
+/// Forgets one copy on a dead node. Returns whether there was anything to do.
+pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool {
+    let Some((node, queue)) = state.losing.front_mut() else { return false };
+    let node = *node;
+    let Some(seq) = queue.pop() else {
+        state.losing.pop_front();
+        state.presumed_lost.retain(|&it| it != node);
+        mirrors::on_node_lost(state, node);
+        return true;
+    };
+    let Some(copy) = state.results.copy_on(seq, node) else { return true };
+    let was_first = is_first(state, seq, node);
+    state.results.remove_copy(copy, node);
+    services.cx.note(copy.result, Happening::LostWith(node));
+    state.waiters.wake(seq);
+    precautions::on_copy_lost(state, seq, node, services);
+    mirrors::on_copy_lost(state, seq, node, services.cx.now);
+    // Left until the task's turn came, the rebuild would run alone at the end of the job.
+    if state.results.entry(seq).task_holds > 0 {
+        starting::demand_in_turn(state, seq, services);
+    } else if state.results.entry(seq).stored().is_none() {
+        state.lost.insert(seq);
     }
-    mirrors::on_node_lost(state, node);
-    firsts.into_iter().for_each(|seq| promote_next(state, seq, &mut services.cx));
+    if was_first {
+        promote_next(state, seq, &mut services.cx);
+    }
+    true
 }
 
 /// The owner has outlived a verdict, and other nodes have kept what they could of its copies. It goes on listing them
-/// all, so that nothing is rebuilt until a node says that its copy is gone.
-pub(super) fn claim_all(OwnerState { results, .. }: &mut OwnerState, cx: &mut Context) {
-    for node in results.nodes_with_copies().filter(|&node| node != results.owner.node).collect::<Vec<_>>() {
-        let copy = |seq| Some(results.copy(seq, results.get(seq)?.stored()?.checksum));
-        let copies: Vec<_> = results.stored_on(node).filter_map(copy).collect();
-        // Word that a disk is back may have been lost. A node whose disk still hangs will say so again.
-        for &copy in &copies {
-            results.stored_as(copy).expect("it is listed").set_stuck(node, false);
-        }
-        copies.chunks(CLAIM_BATCH).for_each(|batch| cx.send(node, Message::Claim(batch.to_vec())));
+/// all, so that nothing is rebuilt until a node says that its copy is gone. [`claim_next`] tells those nodes.
+pub(super) fn claim_all(OwnerState { results, claiming, .. }: &mut OwnerState) {
+    let others = results.nodes_with_copies().filter(|&node| node != results.owner.node);
+    *claiming = others.filter_map(|node| Some((node, results.queue_stored_on(node)?))).collect();
+}
+
+/// Claims one batch of copies. Returns whether there was anything to do.
+pub(super) fn claim_next(OwnerState { results, claiming, .. }: &mut OwnerState, cx: &mut Context) -> bool {
+    let Some((node, mut queue)) = claiming.pop_front() else { return false };
+    let batch: Vec<_> = std::iter::from_fn(|| queue.pop()).take(CLAIM_BATCH).collect();
+    if batch.len() == CLAIM_BATCH {
+        claiming.push_back((node, queue));
     }
+    let copies: Vec<_> = batch.into_iter().filter_map(|seq| results.copy_on(seq, node)).collect();
+    // Word that a disk is back may have been lost. A node whose disk still hangs will say so again.
+    for &copy in &copies {
+        results.stored_as(copy).expect("it is listed").set_stuck(node, false);
+    }
+    if !copies.is_empty() {
+        cx.send(node, Message::Claim(copies));
+    }
+    true
 }
 
 /// A kept value whose copy here was damaged is fetched back, while some other node still has one.

@@ -56,7 +56,9 @@ pub(in crate::owner) fn park_for(
             copies.entry(node).or_default().push(results.copy(seq, stored.checksum));
         }
     }
-    copies.into_iter().for_each(|(node, copies)| services.cx.send(node, Message::Park(copies)));
+    for (node, copies) in copies {
+        copies.chunks(BATCH).for_each(|batch| services.cx.send(node, Message::Park(batch.to_vec())));
+    }
     borrowed
 }
 

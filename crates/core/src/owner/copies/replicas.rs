@@ -13,7 +13,11 @@ use crate::owner::results::entry::{Entry, Stored};
 use crate::owner::state::OwnerState;
 use crate::policy::{Outputs, Replay, replica_node};
 use crate::services::Services;
+use crate::work::take_steps;
 use crate::{Message, NodeId, Output, Seq, TaskSeq};
+
+/// The end of a rebuild looks at this many lost results at most. Later polls look at the rest.
+const LOST_REVIEWED_AT_ONCE: usize = 64;
 
 /// A task's outputs have been accepted. Notes their replay time, and has them replicated if that is due.
 pub(in crate::owner) fn on_made(
@@ -56,8 +60,9 @@ pub(in crate::owner) fn on_made(
 /// A rebuild's outputs have been accepted. While more lost results may yet be read, those that other recipes name too are
 /// archived like replicas. Otherwise results that share a history, and are read one by one, would each replay all of it.
 pub(in crate::owner) fn on_rebuilt(state: &mut OwnerState, seq: TaskSeq, cx: &Context) {
-    prune_lost(state, cx);
-    if state.lost.is_empty() {
+    state.is_lost_stale = true;
+    take_steps(LOST_REVIEWED_AT_ONCE, || review_lost(state, cx));
+    if state.lost.is_empty() && state.presuming.is_empty() {
         return;
     }
     let OwnerState { results, tasks, .. } = state;
@@ -73,30 +78,33 @@ pub(in crate::owner) fn on_rebuilt(state: &mut OwnerState, seq: TaskSeq, cx: &Co
 
 /// A result is rebuilt while its copies are out of reach. There may never be a verdict, so the other results on those
 /// nodes count as lost from now on.
-pub(in crate::owner) fn on_stranded(
-    OwnerState { results, lost, presumed_lost, .. }: &mut OwnerState,
-    seq: Seq,
-) {
+pub(in crate::owner) fn on_stranded(state: &mut OwnerState, seq: Seq) {
+    let OwnerState { results, presumed_lost, presuming, .. } = state;
     for &node in results.get(seq).and_then(Entry::stored).into_iter().flat_map(|stored| &stored.copies) {
         if !presumed_lost.contains(&node) {
             presumed_lost.push(node);
-            lost.extend(
-                results.stored_on(node).filter(|&it| results.get(it).is_some_and(|it| it.task_holds == 0)),
-            );
-            // A node that falls silent again and again must not make the list grow.
-            lost.sort();
-            lost.dedup();
+            presuming.extend(results.queue_stored_on(node));
         }
     }
 }
 
-/// Shortens [`OwnerState::lost`] until it ends with a result that is still held and lost, and that nobody has asked for.
-pub(in crate::owner) fn prune_lost(OwnerState { results, tasks, lost, .. }: &mut OwnerState, cx: &Context) {
+/// Takes one step towards bringing [`OwnerState::lost`] up to date. It then ends with a result that is still held and lost,
+/// and that nobody has asked for. Returns whether there was anything to do.
+pub(in crate::owner) fn review_lost(state: &mut OwnerState, cx: &Context) -> bool {
+    let OwnerState { results, tasks, lost, presuming, is_lost_stale, .. } = state;
+    if let Some(queue) = presuming.last_mut() {
+        match queue.pop() {
+            Some(seq) => lost.extend(results.get(seq).filter(|it| it.task_holds == 0).map(|_| seq)),
+            None => _ = presuming.pop(),
+        }
+        return true;
+    }
     let may_yet_be_read = |seq| {
         results.get(seq).is_some_and(|entry| entry.holds > 0 && !entry.is_available(cx))
             && results.task_of(seq).is_some_and(|task| tasks.phase(task).is_none())
     };
-    while lost.pop_if(|seq| !may_yet_be_read(*seq)).is_some() {}
+    *is_lost_stale = *is_lost_stale && lost.last().is_some_and(|&seq| !may_yet_be_read(seq));
+    *is_lost_stale && lost.pop_last().is_some()
 }
 
 /// The value, if it is wanted and its loss would run its task again.

@@ -122,8 +122,11 @@ impl Stored {
     }
 
     /// Whether a reader can be sent to the copy on this node.
+    /// A dead node stays listed for a moment, since its copies are forgotten one at a time.
     pub fn is_readable_on(&self, node: NodeId, cx: &Context) -> bool {
-        !cx.suspicion.is_suspect(node) && self.stuck.as_ref().is_none_or(|stuck| !stuck.contains(&node))
+        !cx.suspicion.is_suspect(node)
+            && !cx.roster.is_dead(node)
+            && self.stuck.as_ref().is_none_or(|stuck| !stuck.contains(&node))
     }
 
     pub fn set_stuck(&mut self, node: NodeId, is_stuck: bool) {

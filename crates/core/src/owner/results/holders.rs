@@ -3,11 +3,12 @@
 //! Each listing is one hold. A node is listed only for a result that is still held, so nothing that has
 //! been freed comes back. A dead node's holds outlast it by the slack, for the sake of those it covered.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Results;
 use crate::context::Context;
-use crate::owner::seq_map::SeqSet;
+use crate::owner::seq_map::{SeqQueue, SeqSet};
 use crate::owner::timers::Timers;
 use crate::timing::{DORMANCY, SLACK, SLACK_AFTER_GRACE_PERIOD};
 use crate::{Holding, Map, Member, Message, NodeId, Seq, Sizes, Time, Verdict};
@@ -20,6 +21,16 @@ pub(in crate::owner) struct Holders {
     /// What silent drivers had borrowed. It is retained, and may be held again if they come back.
     /// Under this node's own name is what had been lent when it was itself declared dead, and what suspended tables need.
     dormant: Map<NodeId, Dormant>,
+    /// Changes to a whole list, which [`Self::step`] makes a result at a time. The order matters: what a driver had
+    /// borrowed is retained before its holds end.
+    backlog: VecDeque<(Change, SeqQueue)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    RetainFor(NodeId),
+    Release,
+    Unretain,
 }
 
 /// Whether a dead node may yet want what it had borrowed.
@@ -85,12 +96,12 @@ impl Holders {
     }
 
     /// Strikes a dead node from every list that it is on.
-    pub fn strike(&mut self, node: NodeId, departure: Departure, results: &mut Results, now: Time) {
+    pub fn strike(&mut self, node: NodeId, departure: Departure, now: Time) {
         let Some(held) = self.listed.remove(&node) else { return };
         let slack = match departure {
             Departure::Final => SLACK,
             Departure::MayReturn { slack } => {
-                held.iter().for_each(|seq| self.retain_for(node, seq, results, now));
+                self.backlog.push_back((Change::RetainFor(node), (&held).into()));
                 slack
             }
         };
@@ -127,20 +138,32 @@ impl Holders {
         }
     }
 
-    pub fn tick(&mut self, results: &mut Results, now: Time) {
+    pub fn tick(&mut self, now: Time) {
         while let Some(held) = self.lingering.pop_due(now) {
-            for seq in held.iter() {
+            self.backlog.push_back((Change::Release, (&held).into()));
+        }
+        let over = self.dormant.extract_if(|_, dormant| dormant.until <= now || dormant.results.is_empty());
+        self.backlog.extend(over.map(|(_, dormant)| (Change::Unretain, (&dormant.results).into())));
+    }
+
+    /// Returns whether there was anything to do.
+    pub fn step(&mut self, results: &mut Results, now: Time) -> bool {
+        let Some((change, queue)) = self.backlog.front_mut() else { return false };
+        match (*change, queue.pop()) {
+            (_, None) => _ = self.backlog.pop_front(),
+            // The driver is back, and has been listed again.
+            (Change::RetainFor(node), Some(seq))
+                if self.listed.get(&node).is_some_and(|it| it.contains(seq)) => {}
+            (Change::RetainFor(node), Some(seq)) => self.retain_for(node, seq, results, now),
+            (Change::Release, Some(seq)) => {
                 results.release(seq);
                 if !results.is_held(seq) && self.is_dormant(seq) {
                     results.on_only_a_loan(seq);
                 }
             }
+            (Change::Unretain, Some(seq)) => results.unretain(seq),
         }
-        for (_, dormant) in
-            self.dormant.extract_if(|_, dormant| dormant.until <= now || dormant.results.is_empty())
-        {
-            dormant.results.iter().for_each(|seq| results.unretain(seq));
-        }
+        true
     }
 
     pub fn of(&self, seq: Seq) -> Holding {
@@ -155,6 +178,6 @@ impl Holders {
     }
 
     pub fn sizes(&self) -> Sizes {
-        vec![("holders", self.listed.len() + self.lingering.len() + self.dormant.len())]
+        vec![("holders", self.listed.len() + self.lingering.len() + self.dormant.len() + self.backlog.len())]
     }
 }

@@ -16,6 +16,9 @@ const WINDOW_RESULTS: usize = 32;
 const WINDOW_BYTES: u64 = 256 << 20;
 const WINDOWS_PER_STORE: u64 = 8;
 
+/// A longer read leads to no read-ahead, since it has downloads enough of its own.
+pub(crate) const LONGEST_LEADING_READ: usize = WINDOW_RESULTS;
+
 /// One search for the next results looks at no more of the table's entries than this.
 const SEARCH_LIMIT: usize = 2048;
 
@@ -42,12 +45,9 @@ struct Origin(SiteId, u32);
 impl ReadAhead {
     /// The owning process has asked for these values, and their own downloads have begun.
     pub fn on_get(&mut self, wanted: &[ResultId], results: &mut Results, services: &mut Services) {
-        // A list that is longer than any window has downloads enough of its own.
-        if wanted.len() <= WINDOW_RESULTS {
-            let owner = results.owner;
-            let own = wanted.iter().filter(|result| result.owner == owner);
-            own.for_each(|result| self.on_read(result.seq, results, services));
-        }
+        let owner = results.owner;
+        let own = wanted.iter().filter(|result| result.owner == owner);
+        own.for_each(|result| self.on_read(result.seq, results, services));
     }
 
     fn on_read(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {

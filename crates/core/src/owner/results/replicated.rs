@@ -58,8 +58,16 @@ impl Results {
 
     /// The owner has outlived a verdict, so what it told the stores may have been lost.
     pub fn archive_again(&mut self) {
-        let unheld = self.entries.iter().filter(|(_, entry)| entry.holds == 0 && entry.is_replicated());
-        self.loose.extend(unheld.map(|(seq, _)| seq));
+        self.archiving_from = Some(Seq(0));
+    }
+
+    /// Looks at one result for [`Self::archive_again`]. Returns whether there was any.
+    pub fn archive_next(&mut self) -> bool {
+        let next = self.archiving_from.take().and_then(|from| self.entries.iter_from(from).next());
+        let Some((seq, entry)) = next else { return false };
+        self.loose.extend((entry.holds == 0 && entry.is_replicated()).then_some(seq));
+        self.archiving_from = Some(seq.nth(1));
+        true
     }
 
     /// It is given the handles of all the tasks that are not shielded.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::Results;
 use super::entry::{Stored, Value};
 use crate::context::Context;
-use crate::owner::seq_map::SeqSet;
+use crate::owner::seq_map::{SeqQueue, SeqSet};
 use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, Seq};
 
 /// A reader is told of this many sources.
@@ -28,10 +28,6 @@ impl CopyIndex {
         if seqs.is_empty() {
             self.0.remove(&node);
         }
-    }
-
-    fn take(&mut self, node: NodeId) -> SeqSet {
-        self.0.remove(&node).unwrap_or_default()
     }
 
     fn nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -126,11 +122,15 @@ impl Results {
         is_listed
     }
 
-    /// Forgets the copies on a dead node, and returns the results that they were of.
-    pub fn remove_node(&mut self, node: NodeId) -> SeqSet {
-        let lost = self.copies.take(node);
-        lost.iter().for_each(|seq| self.forget_copy(seq, node));
-        lost
+    /// The results that have a copy on the node now.
+    pub fn queue_stored_on(&self, node: NodeId) -> Option<SeqQueue> {
+        self.copies.0.get(&node).map(SeqQueue::from)
+    }
+
+    /// The result's copy on that node, if one is listed.
+    pub fn copy_on(&self, seq: Seq, node: NodeId) -> Option<CopyId> {
+        let stored = self.get(seq)?.stored().filter(|stored| stored.copies.contains(&node))?;
+        Some(self.copy(seq, stored.checksum))
     }
 
     pub fn copy(&self, seq: Seq, checksum: Checksum) -> CopyId {

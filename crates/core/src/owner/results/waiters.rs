@@ -8,12 +8,13 @@ use smallvec::SmallVec;
 
 use super::Results;
 use crate::context::Context;
+use crate::owner::seq_map::SeqMap;
 use crate::services::Services;
-use crate::{Answer, Map, Message, Need, NodeId, Refusal, ResultId, Seq, Set, TaskSeq};
+use crate::{Answer, Message, Need, NodeId, Refusal, ResultId, Seq, Set, TaskSeq};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Waiters {
-    by_result: Map<Seq, Waiting>,
+    by_result: SeqMap<Waiting>,
     /// Awaited results whose only copies are on suspects, which may yet speak.
     stranded: Set<Seq>,
     /// The suspects that are waited for before their results are rebuilt.
@@ -39,14 +40,14 @@ pub(in crate::owner) struct Changed {
 
 impl Waiters {
     pub fn add_task(&mut self, seq: Seq, task: TaskSeq) {
-        let tasks = &mut self.by_result.entry(seq).or_default().tasks;
+        let tasks = &mut self.by_result.get_or_default(seq).tasks;
         if tasks.last() != Some(&task) {
             tasks.push(task);
         }
     }
 
     pub fn add_node(&mut self, seq: Seq, node: NodeId, need: Need) {
-        self.by_result.entry(seq).or_default().nodes.push((node, need));
+        self.by_result.get_or_default(seq).nodes.push((node, need));
     }
 
     pub fn strand(&mut self, seq: Seq) {
@@ -65,15 +66,15 @@ impl Waiters {
     }
 
     pub fn tasks(&self, seq: Seq) -> &[TaskSeq] {
-        self.by_result.get(&seq).map_or(&[], |waiting| &waiting.tasks)
+        self.by_result.get(seq).map_or(&[], |waiting| &waiting.tasks)
     }
 
     pub fn nodes(&self, seq: Seq) -> impl Iterator<Item = NodeId> {
-        self.by_result.get(&seq).into_iter().flat_map(|waiting| &waiting.nodes).map(|(node, _)| *node)
+        self.by_result.get(seq).into_iter().flat_map(|waiting| &waiting.nodes).map(|(node, _)| *node)
     }
 
     pub fn wake(&mut self, seq: Seq) {
-        if self.by_result.contains_key(&seq) {
+        if self.by_result.get(seq).is_some() {
             self.changed.push_back(seq);
         }
     }
@@ -86,7 +87,7 @@ impl Waiters {
     /// Answers the nodes that wait for the next changed result, if it can.
     pub fn next_changed(&mut self, results: &mut Results, services: &mut Services) -> Option<Changed> {
         let seq = self.changed.pop_front()?;
-        let Waiting { tasks, mut nodes } = self.by_result.remove(&seq).unwrap_or_default();
+        let Waiting { tasks, mut nodes } = self.by_result.remove(seq).unwrap_or_default();
         nodes.retain(|&mut (node, need)| {
             let Some(answer) = results.answer(seq, need, &mut services.cx) else { return true };
             let answer = services.route(answer, node);
@@ -102,25 +103,25 @@ impl Waiters {
 
     /// Nothing holds the result, so no task waits for it, and any node that does has lost interest.
     pub fn refuse(&mut self, seq: Seq, results: &Results, refusal: Refusal, cx: &mut Context) {
-        if self.by_result.is_empty() {
+        if self.by_result.len() == 0 {
             return;
         }
         self.stranded.remove(&seq);
-        for (node, need) in self.by_result.remove(&seq).into_iter().flat_map(|waiting| waiting.nodes) {
+        for (node, need) in self.by_result.remove(seq).into_iter().flat_map(|waiting| waiting.nodes) {
             let answer = Answer::Refused(refusal);
             cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
         }
     }
 
-    pub fn refuse_all(&mut self, results: &Results, refusal: Refusal, cx: &mut Context) {
-        for seq in self.by_result.keys().copied().collect::<Vec<_>>() {
-            self.refuse(seq, results, refusal, cx);
-        }
+    /// Refuses those who wait for one result. Returns whether anybody was waiting for any.
+    pub fn refuse_next(&mut self, results: &Results, refusal: Refusal, cx: &mut Context) -> bool {
+        self.by_result.next_from(Seq(0)).map(|seq| self.refuse(seq, results, refusal, cx)).is_some()
     }
 
     /// No task will run until the job's driver is back, so the nodes that wait are told so in place of an answer.
     pub fn report_suspension(&mut self, results: &Results, cx: &mut Context) {
-        for (&seq, waiting) in &mut self.by_result {
+        for seq in self.by_result.iter().map(|(seq, _)| seq).collect::<Vec<_>>() {
+            let waiting = self.by_result.get_mut(seq).expect("it was just listed");
             let (result, job) = (results.owner.result(seq), results.job);
             for (node, need) in waiting.nodes.drain(..) {
                 cx.send(node, Message::Suspended { result, need, job, missed: result });
@@ -130,7 +131,7 @@ impl Waiters {
 
     /// The result needs a value of the job's silent driver. The nodes that wait for it are told so in place of an answer.
     pub fn report_missed(&mut self, seq: Seq, missed: ResultId, results: &Results, cx: &mut Context) {
-        let Some(waiting) = self.by_result.get_mut(&seq) else { return };
+        let Some(waiting) = self.by_result.get_mut(seq) else { return };
         let (result, job) = (results.owner.result(seq), results.job);
         waiting.nodes.retain(|&mut (node, need)| {
             if node != job.driver() {
@@ -145,7 +146,7 @@ impl Waiters {
     }
 
     pub fn explain(&self, seq: Seq) -> Option<String> {
-        Some(format!("awaited by {:?}", self.by_result.get(&seq)?))
+        Some(format!("awaited by {:?}", self.by_result.get(seq)?))
     }
 
     pub fn len(&self) -> usize {

@@ -624,10 +624,9 @@ impl Tasks {
         }
     }
 
-    /// Every hold that tasks have on other owners' results.
-    pub fn borrowed<'a>(&'a self, results: &'a Results) -> impl Iterator<Item = ResultId> {
-        let holding = self.all.iter().filter(|(_, task)| task.is_covering());
-        holding.flat_map(|(_, task)| task.held()).copied().filter(|&handle| results.own(handle).is_none())
+    /// Takes out a task of an owner that has died. The table is of no other use afterwards.
+    pub fn dismantle_next(&mut self) -> Option<Task> {
+        self.all.pop_first().map(|(_, task)| task)
     }
 
     /// The lowest first output of any task, from this number on.
@@ -637,6 +636,12 @@ impl Tasks {
 
     pub fn iter(&self) -> impl Iterator<Item = (TaskSeq, &Task)> {
         self.all.iter().map(|(first, task)| (TaskSeq::of_first_output(first), task))
+    }
+
+    /// The tasks that have a run. A table of nothing but recipes is not searched.
+    pub fn with_runs(&self) -> impl Iterator<Item = TaskSeq> {
+        let covering = self.iter().filter(|(_, task)| task.is_covering()).take(self.covering);
+        covering.filter(|(_, task)| task.run.is_some()).map(|(seq, _)| seq)
     }
 
     pub fn len(&self) -> usize {

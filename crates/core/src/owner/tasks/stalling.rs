@@ -181,7 +181,7 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
 
 /// The job or the owner is ending, so the stalled tasks will never run. Their failures count as unread ones.
 pub(in crate::owner) fn on_ending(state: &mut OwnerState, services: &mut Services) {
-    let stalled = state.tasks.iter().filter_map(|(seq, _)| Some((seq, current(state, seq)?.failure.clone())));
+    let stalled = state.tasks.with_runs().filter_map(|seq| Some((seq, current(state, seq)?.failure.clone())));
     for (seq, failure) in stalled.collect::<Vec<_>>() {
         unread::on_failed(state, seq, &failure, services);
         state.tasks.run(seq).is_acknowledged = true;

@@ -7,15 +7,18 @@
 //! A driver that has been out of touch may have missed an owner's return. So it puts off a loss that it only remembers,
 //! and asks again when it has had time to catch up.
 //!
-//! A read may have millions of results. So it is worked through in bites, between which the node answers its peers,
+//! A read may have millions of results. So it is opened and answered in bites, between which the node answers its peers,
 //! and only so many of its results are fetched at once.
+
+mod closing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::closing::Closing;
 use crate::context::Context;
-use crate::owner::{may_return, send_acknowledgements};
+use crate::owner::may_return;
 use crate::services::Services;
 use crate::signal::{Asker, Item, ReadEnd, ReadId, Signal, Taker, Unavailable};
 use crate::store::Store;
@@ -32,20 +35,24 @@ const ROUND_TRIP: Duration = Duration::from_millis(20);
 /// This many of a long read's results are hurried at a time.
 const HURRIED: usize = 256;
 
-/// One poll takes this many steps of a read. Each looks at a result, asks its owner, or begins to fetch it.
-const BITE: usize = 8192;
+/// A read takes this many times as many steps in one poll as the node's other parts, since its steps are cheap and somebody
+/// waits for them. Each looks at a result, asks its owner, begins to fetch it, or adds it to the answer.
+const BITE_FACTOR: usize = 4;
 
-/// A read fetches this many results at once, so others do not queue for room behind all the rest of it.
-const FETCHED_AT_ONCE: usize = 32 << 10;
+/// A read fetches this many bites of results at once, so others do not queue for room behind all the rest of it.
+const BITES_FETCHED_AT_ONCE: usize = 4;
 
 /// Answers at once for a result whose owner is on this node and can.
 pub(crate) trait Known: FnMut(ResultId, ReadMode, &mut Services) -> Option<Answer> {}
 
 impl<F: FnMut(ResultId, ReadMode, &mut Services) -> Option<Answer>> Known for F {}
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct Reads {
+    /// How many steps each read takes in one poll.
+    bite: usize,
     open: Map<ReadId, Read>,
+    closing: Vec<Closing>,
     last_serial: u32,
     /// Those that may have a step to take.
     busy: BTreeSet<ReadId>,
@@ -73,6 +80,7 @@ struct Read {
     unfetched: VecDeque<(u32, Location)>,
     /// How many the store has been asked for, and has not answered.
     fetching: usize,
+    fetch_limit: usize,
     /// Its time ran out before it had looked at every result. It ends when it has, since they may all be ready.
     is_overdue: bool,
     /// How many more must be ready.
@@ -108,7 +116,13 @@ impl ReadMode {
 }
 
 impl Reads {
-    /// Returns how it has ended, if it has been answered at once.
+    pub fn new(steps_per_poll: usize) -> Self {
+        let (open, closing, last_serial, busy, expiring, confirming, postponing) = Default::default();
+        let bite = steps_per_poll * BITE_FACTOR;
+        Self { bite, open, closing, last_serial, busy, expiring, confirming, postponing }
+    }
+
+    /// Returns how it has ended, if it has ended at once.
     pub fn open(
         &mut self,
         id: ReadId,
@@ -133,6 +147,7 @@ impl Reads {
             postponed_borrowed: Vec::new(),
             unfetched: VecDeque::new(),
             fetching: 0,
+            fetch_limit: self.bite * BITES_FETCHED_AT_ONCE,
             is_overdue: false,
             is_timed: false,
             short: enough,
@@ -142,11 +157,11 @@ impl Reads {
             not_before: now,
             witnesses: may_outlast_owner.then(Map::default),
         };
-        let failure = read.take_bite(id, &mut known, services).err();
+        let failure = read.take_bite(id, self.bite, &mut known, services).err();
         if failure.is_some() || read.short == 0 {
             note_if_provisional(id, failure.as_ref(), false, &mut services.cx);
             let end = read.end_with(failure.as_deref().or(read.failure.as_deref()));
-            read.answer(id, failure, services);
+            self.close(read.answer(id, failure, &mut services.cx), services);
             return Some(end);
         }
         if may_outlast_owner {
@@ -268,15 +283,23 @@ impl Reads {
     pub fn answer(&mut self, id: ReadId, services: &mut Services) {
         if let Some(mut read) = self.open.remove(&id) {
             let failure = read.failure.take();
-            read.answer(id, failure, services);
+            self.close(read.answer(id, failure, &mut services.cx), services);
+        }
+    }
+
+    /// All but a long read are closed at once.
+    fn close(&mut self, mut closing: Closing, services: &mut Services) {
+        if closing.advance(self.bite, services) {
+            self.closing.push(closing);
         }
     }
 
     /// Says when to be called again.
     pub fn poll(&mut self, mut known: impl Known, services: &mut Services) -> Option<Time> {
+        self.closing.retain_mut(|closing| closing.advance(self.bite, services));
         for id in std::mem::take(&mut self.busy) {
             let Some(read) = self.open.get_mut(&id) else { continue };
-            let failure = read.take_bite(id, &mut known, services).err();
+            let failure = read.take_bite(id, self.bite, &mut known, services).err();
             let is_overdue = std::mem::take(&mut read.is_overdue);
             self.end_if_done(id, failure, services);
             if is_overdue {
@@ -308,7 +331,7 @@ impl Reads {
 
     /// Whether the next poll has no step of a read to take.
     pub fn is_idle(&self) -> bool {
-        self.busy.is_empty()
+        self.busy.is_empty() && self.closing.is_empty()
     }
 
     fn confirm_due(&mut self, Services { cx, locator, .. }: &mut Services) -> Option<Time> {
@@ -343,13 +366,14 @@ impl Reads {
 
     /// The process is dead or being killed, and gets no answers.
     pub fn forget(&mut self, process: ProcessId, services: &mut Services) {
-        for (id, read) in self.open.extract_if(|id, _| id.process == process) {
-            read.abandon(id, services);
+        self.closing.iter_mut().filter(|it| it.id.process == process).for_each(|it| it.reply = None);
+        for (id, read) in self.open.extract_if(|id, _| id.process == process).collect::<Vec<_>>() {
+            self.close(Closing::new(id, read, None), services);
         }
     }
 
     pub fn sizes(&self) -> Sizes {
-        vec![("reads", self.open.len())]
+        vec![("reads", self.open.len() + self.closing.len())]
     }
 
     fn end_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
@@ -415,22 +439,23 @@ impl Read {
     }
 
     fn has_steps(&self) -> bool {
-        self.is_opening() || (self.fetching < FETCHED_AT_ONCE && !self.unfetched.is_empty())
+        self.is_opening() || (self.fetching < self.fetch_limit && !self.unfetched.is_empty())
     }
 
     /// No owner is asked until every result has been looked at, since enough of them may be at hand.
     fn take_bite(
         &mut self,
         id: ReadId,
+        bite: usize,
         known: &mut impl Known,
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
-        for _ in 0..BITE {
+        for _ in 0..bite {
             if let Some(result) = self.unseen.pop_front() {
                 self.look_at(id, result, known, services)?;
             } else if let Some(index) = self.unasked.pop_front() {
                 self.ask(Item { read: id, index, serial: self.serial }, services);
-            } else if self.fetching < FETCHED_AT_ONCE
+            } else if self.fetching < self.fetch_limit
                 && let Some((index, location)) = self.unfetched.pop_front()
             {
                 self.fetch(Item { read: id, index, serial: self.serial }, &location, services)?;
@@ -488,7 +513,7 @@ impl Read {
     }
 
     fn taker(&self, item: Item) -> Taker {
-        let is_long = self.items.len() + self.unseen.len() > FETCHED_AT_ONCE;
+        let is_long = self.items.len() + self.unseen.len() > self.fetch_limit;
         if is_long && self.mode != ReadMode::Get { Taker::LongWait(item) } else { Taker::Read(item) }
     }
 
@@ -528,7 +553,7 @@ impl Read {
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
                 *progress = Progress::Fetching(location.copy.checksum);
-                let has_turn = self.fetching < FETCHED_AT_ONCE && self.unfetched.is_empty();
+                let has_turn = self.fetching < self.fetch_limit && self.unfetched.is_empty();
                 return if has_turn {
                     self.fetch(item, &location, services)
                 } else {
@@ -596,68 +621,22 @@ impl Read {
         }
     }
 
-    fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
-        let ReadId { process, request } = id;
+    fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, cx: &mut Context) -> Closing {
+        let request = id.request;
         let reply = match (self.mode, failure) {
             (ReadMode::Get, None) if self.short == 0 => {
-                Reply::Got { request, got: Got::Values(self.hand_over(process, services)) }
+                Reply::Got { request, got: Got::Values(Vec::with_capacity(self.items.len())) }
             }
             (ReadMode::Get, failure) => {
-                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, &services.cx)) {
-                    let is_judged =
-                        failure.cause == Cause::OwnerLost && services.cx.roster.is_dead(failure.node);
-                    services.cx.signal(Signal::PassingFailure(id, is_judged.then_some(failure.node)));
+                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
+                    let is_judged = failure.cause == Cause::OwnerLost && cx.roster.is_dead(failure.node);
+                    cx.signal(Signal::PassingFailure(id, is_judged.then_some(failure.node)));
                 }
-                if failure.is_some() {
-                    let results = self.items.iter().map(|(result, _)| result).chain(&self.unseen);
-                    send_acknowledgements(results.copied(), &mut services.cx);
-                }
-                self.abandon(id, services);
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }
-            (ReadMode::Wait { .. }, _) => {
-                let ready = (0..)
-                    .zip(&self.items)
-                    .filter(|(_, (_, progress))| matches!(progress, Progress::Ready(_)));
-                let ready = ready.map(|(index, _)| index).collect();
-                self.abandon(id, services);
-                Reply::Waited { request, ready }
-            }
+            (ReadMode::Wait { .. }, _) => Reply::Waited { request, ready: Vec::new() },
         };
-        services.cx.reply(process, reply);
-    }
-
-    fn hand_over(self, process: ProcessId, services: &mut Services) -> Vec<View> {
-        let pins = &mut services.processes.account(process).pins;
-        // Growing the table step by step would double the longest turn that a long read gives its node.
-        pins.reserve(
-            self.items.iter().filter(|(_, it)| !matches!(it, Progress::Ready(Some(View::Inline(_))))).count(),
-        );
-        let views = self.items.into_iter().map(|(result, progress)| {
-            let Progress::Ready(Some(view)) = progress else { unreachable!("{result:?} is not ready") };
-            if let Some(extent) = view.extent() {
-                pins.add(extent);
-            }
-            view
-        });
-        views.collect()
-    }
-
-    /// The downloads that have begun carry on, so that a read that is tried again gets further.
-    fn abandon(self, id: ReadId, services: &mut Services) {
-        for (index, (result, progress)) in (0..).zip(self.items) {
-            match progress {
-                Progress::Locating { .. } => {
-                    let item = Item { read: id, index, serial: self.serial };
-                    services.locator.withdraw(result, self.mode.need(), Asker::Read(item));
-                    if self.is_timed {
-                        services.locator.withdraw(result, Need::Finished, Asker::TimeLimit(item));
-                    }
-                }
-                Progress::Ready(Some(view)) => services.store.unpin_view(&view),
-                Progress::Fetching(_) | Progress::Ready(None) => {}
-            }
-        }
+        Closing::new(id, self, Some(reply))
     }
 }
 
