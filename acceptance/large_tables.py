@@ -1,0 +1,222 @@
+"""What millions of results cost other calls. It exits with 1 if any case misses its goal.
+
+    python large_tables.py [NAME ...] [--scale X] [--control]
+
+It needs root, iproute2, nftables, 4 CPUs and 20 GB of memory. Each case runs in private namespaces, with its
+files under TMPDIR. Set ACCEPTANCE_KEEP to keep the logs.
+
+`--control` takes the cause out of each case and leaves the rest, so it shows that the check can pass.
+`--scale` multiplies a case's size. A case that is made small enough passes, so judge a fix at scale 1.
+"""
+
+import argparse
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from scale.sandbox import GIB, Probe, Site, report, run_sandboxed
+
+import tenure
+
+SLOWEST_CALL_S = 1.0
+RESULTS_A_TASK = 50
+BATCH = 10_000
+MB = 1_000_000
+
+
+@dataclass(frozen=True)
+class Options:
+    scale: float
+    control: bool
+
+    def scaled(self, size: int, unit: int = 1) -> int:
+        return max(1, round(size * self.scale / unit)) * unit
+
+
+Outcome = tuple[bool, str]
+"""Whether the goal is met, and the figure."""
+
+Case = Callable[[Options], Outcome]
+
+CASES: dict[str, tuple[Case, str]] = {}
+
+
+def case(goal: str) -> Callable[[Case], Case]:
+    def register(function: Case) -> Case:
+        CASES[function.__name__] = function, goal
+        return function
+
+    return register
+
+
+def encode(number: int, size: int = 8) -> bytes:
+    return number.to_bytes(8, "little") * (size // 8)
+
+
+@tenure.remote
+def echo(number: int) -> int:
+    return number
+
+
+@tenure.remote(num_returns=RESULTS_A_TASK)
+def numbered(first: int, size: int) -> list[bytes]:
+    return [encode(first + offset, size) for offset in range(RESULTS_A_TASK)]
+
+
+def make_results(count: int, size: int) -> list:
+    refs = []
+    for start in range(0, count, BATCH):
+        for first in range(start, start + BATCH, RESULTS_A_TASK):
+            refs += numbered.remote(first, size)
+        tenure.wait(refs[-BATCH:], num_returns=BATCH, fetch_local=False)
+    return refs
+
+
+def drop_by_parts(refs: list) -> None:
+    while refs:
+        del refs[-BATCH:]
+        time.sleep(0.05)
+
+
+def hoard(address: str, count: int) -> None:
+    """A second job. It holds results of 1 KiB until a line on its input tells it how to end."""
+    tenure.init(address, object_store_memory=GIB // 4)
+    refs = make_results(count, 1024)
+    sample = range(0, count, 9973)  # Reading them all would copy them here.
+    assert tenure.get([refs[number] for number in sample]) == [encode(number, 1024) for number in sample]
+    print("ready", flush=True)
+    if input() == "by parts":
+        drop_by_parts(refs)
+    tenure.shutdown()
+    os._exit(0)
+
+
+def start_hoarder(site: Site, count: int) -> subprocess.Popen:
+    command = [sys.executable, __file__, "--hoard", site.cluster.address, str(count)]
+    job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert job.stdout.readline() == "ready\n", "the second job did not make its results"
+    time.sleep(2)  # The nodes report their stores now and then.
+    assert site.stored_bytes() >= count * 1024, "the second job's results are not in the store"
+    return job
+
+
+@tenure.remote
+def put_in_worker(count: int) -> list[tenure.ObjectRef]:
+    return [tenure.put(encode(number, MB)) for number in range(count)]
+
+
+@case(f"another job's slowest call under {SLOWEST_CALL_S} s, no node declared dead, its handles readable")
+def job_end_stall(options: Options) -> Outcome:
+    """A job that holds 8 million results on one node ends normally. Control: it first drops them by parts."""
+    count = options.scaled(8_000_000, BATCH)
+    site = Site(nodes=1, cpus=3, store_bytes=12 * GIB)
+    # A worker owns these. Each is read once, since a second read would be served by this process's copy.
+    handles = list(enumerate(tenure.get(put_in_worker.remote(50))))
+    errors = []
+
+    def read_next_handle() -> None:
+        number, handle = handles.pop()
+        try:
+            assert tenure.get(handle, timeout=60) == encode(number, MB)
+        except tenure.exceptions.TenureError as error:
+            errors.append(type(error).__name__)
+
+    job = start_hoarder(site, count)
+    with Probe(echo.remote) as probe:
+        print("by parts" if options.control else "at once", file=job.stdin, flush=True)
+        while len(handles) > 1 and (job.poll() is None or site.stored_bytes() > 60 * MB):
+            time.sleep(3)
+            read_next_handle()
+        assert len(handles) > 1, "the job's results were never freed"
+        time.sleep(8)  # A verdict may follow.
+        read_next_handle()
+    assert job.wait() == 0
+    dead = site.nodes_declared_dead()
+    return probe.slowest_s < SLOWEST_CALL_S and not dead and not errors, (
+        f"{count:,} results: slowest call {probe.slowest_s:.2f} s, {dead} nodes declared dead, "
+        f"{len(errors)} of {50 - len(handles)} reads failed {' '.join(sorted(set(errors)))}".rstrip()
+    )
+
+
+@case(f"memory back within 30 s, another job's slowest call under {SLOWEST_CALL_S} s")
+def paused_driver_reclaim(options: Options) -> Outcome:
+    """A driver that holds 8 million results on one node is frozen. Control: it holds a hundredth of them."""
+    count = options.scaled(80_000 if options.control else 8_000_000, BATCH)
+    site = Site(nodes=1, cpus=3, store_bytes=12 * GIB)
+    job = start_hoarder(site, count)
+    with Probe(echo.remote) as probe:
+        job.send_signal(signal.SIGSTOP)
+        start = time.monotonic()
+        while (is_held := site.stored_bytes() > MB) and time.monotonic() - start < 120:
+            time.sleep(0.5)
+        seconds = time.monotonic() - start
+        time.sleep(5)
+    return seconds <= 30 and probe.slowest_s < SLOWEST_CALL_S, (
+        f"{count:,} results: memory {'still held' if is_held else 'back'} after {seconds:.0f} s, "
+        f"slowest call {probe.slowest_s:.2f} s"
+    )
+
+
+@case(f"no other call waits over {SLOWEST_CALL_S} s")
+def many_results(options: Options) -> Outcome:
+    """A driver gets 20 million tiny results at once, and drops them at once. Control: it does both by parts.
+
+    The other calls are those of another thread of the same driver.
+    """
+    count = options.scaled(20_000_000, BATCH)
+    Site(nodes=6, cpus=1, store_bytes=GIB)
+    refs = make_results(count, 8)
+    part = BATCH if options.control else count
+    with Probe(echo.remote) as getting:
+        parts = [tenure.get(refs if part == count else refs[at : at + part]) for at in range(0, count, part)]
+        time.sleep(1)
+    values = (value for values in parts for value in values)
+    assert all(value == encode(number) for number, value in zip(range(count), values, strict=True))
+    del parts, values
+    with Probe(echo.remote) as dropping:
+        if options.control:
+            drop_by_parts(refs)
+        refs.clear()
+        time.sleep(5)
+    return max(getting.slowest_s, dropping.slowest_s) <= SLOWEST_CALL_S, (
+        f"{count:,} results: slowest call {getting.slowest_s:.2f} s during the get, "
+        f"{dropping.slowest_s:.2f} s during the drop"
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="default: all of\n" + "\n".join(CASES))
+    parser.add_argument("--scale", type=float, default=1.0, help="multiplies each case's size")
+    parser.add_argument("--control", action="store_true", help="runs the variants that should pass")
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    parser.add_argument("--hoard", nargs=2, help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if unknown := [name for name in arguments.names if name not in CASES]:
+        parser.error(f"no such case: {', '.join(unknown)}")
+    if arguments.scale <= 0:
+        parser.error("the scale must be above 0")
+    options = Options(arguments.scale, arguments.control)
+    if arguments.hoard:
+        hoard(arguments.hoard[0], int(arguments.hoard[1]))
+    if arguments.inside:
+        report(*CASES[arguments.inside][0](options))
+
+    command = [str(Path(__file__).resolve()), f"--scale={options.scale}"]
+    command += ["--control"] if options.control else []
+    are_all_met = True
+    for name in arguments.names or CASES:
+        is_met, figure = run_sandboxed([*command, f"--inside={name}"], 600 * max(1, options.scale))
+        label = f"{name} (control)" if options.control else name
+        print(f"{'ok  ' if is_met else 'MISS'} {label}: {figure}. Goal: {CASES[name][1]}.", flush=True)
+        are_all_met &= is_met
+    return 0 if are_all_met else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
