@@ -1,6 +1,8 @@
-# L25: a task that caught a passing error has its fallback accepted (open)
+# L25: a task that caught a passing error has its fallback accepted
 
-**Open.** A fix was built, and undone.
+[A later rule](../disrupted-attempts.md) has replaced the fixes on this page, and says what is left.
+
+A first fix was built, and undone.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # R18: an interrupted worker served on with a half-filled table (open)
 
+[A later rule](../disrupted-attempts.md) has replaced the fixes on this page, and says what is left.
+
 It is fixed, but for [a few cases and a leak](#what-is-left).
 
 Found by a tester, in the review of e9aff426.

@@ -1,4 +1,6 @@
-# R85: a shutdown's SIGTERM cut short what native code read (open)
+# R85: a shutdown's SIGTERM cut short what native code read
+
+[A later rule](../disrupted-attempts.md) has replaced the fixes on this page, and says what is left.
 
 Found by a tester of the operator's tools, at e9aff426.
 

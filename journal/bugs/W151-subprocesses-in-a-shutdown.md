@@ -1,4 +1,6 @@
-# W151: a shutdown cut a task's subprocess short, and the task's result stood (open)
+# W151: a shutdown cut a task's subprocess short, and the task's result stood
+
+[A later rule](../disrupted-attempts.md) has replaced the fixes on this page, and says what is left.
 
 ## How it showed
 

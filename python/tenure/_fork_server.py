@@ -16,8 +16,8 @@ from tenure._code import parcels
 
 def main() -> None:
     for number in _worker.SURVIVED_SIGNALS:
-        _signals.handle_quietly(number, lambda number, frame: None)
-    _signals.take_hangup_for_sigterm()
+        _signals.survive(number)
+    _signals.survive_shutdown()
     _signals.reset_inherited()
     _none_hash.fix()
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.

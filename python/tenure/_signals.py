@@ -1,8 +1,6 @@
 """How nodes and workers take signals. Nothing here is for a driver, whose signals belong to its user."""
 
 import signal
-from collections.abc import Callable
-from types import FrameType
 
 # Python itself ignores the first two, and `nohup` is meant to cover all that a command starts.
 _MAY_STAY_IGNORED = {signal.SIGPIPE, signal.SIGXFSZ, signal.SIGHUP}
@@ -19,16 +17,31 @@ def reset_inherited() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
 
 
-def take_hangup_for_sigterm() -> None:
-    """The end of a login session sends both to every process, and the node drains on either."""
-    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
-        handle_quietly(signal.SIGHUP, lambda number, frame: signal.raise_signal(signal.SIGTERM))
+def survive_shutdown() -> None:
+    """For the fork server, whose death would kill the workers. The node drains, and then ends it."""
+    for number in _shutdown_signals():
+        survive(number)
 
 
-def handle_quietly(number: int, handler: Callable[[int, FrameType | None], None]) -> None:
+def die_of_shutdown() -> None:
+    """For a worker. A handler would make a native `poll` or `sleep` fail, and the task would go on with that.
+
+    Its node runs the task again, and keeps the results that the worker owns.
+    """
+    for number in _shutdown_signals():
+        signal.signal(number, signal.SIG_DFL)
+
+
+def _shutdown_signals() -> list[int]:
+    """The end of a login session sends both to every process."""
+    is_under_nohup = signal.getsignal(signal.SIGHUP) is signal.SIG_IGN
+    return [signal.SIGTERM] if is_under_nohup else [signal.SIGTERM, signal.SIGHUP]
+
+
+def survive(number: int) -> None:
     """The kernel restarts a read or a write that the signal meets. Native code may take EINTR for the end.
 
     Ignoring or blocking the signal would spare `poll` too, but a task's subprocesses would inherit that.
     """
-    signal.signal(number, handler)
+    signal.signal(number, lambda number, frame: None)
     signal.siginterrupt(number, False)

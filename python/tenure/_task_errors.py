@@ -26,7 +26,7 @@ from tenure._code import cache
 from tenure._exception_values import ARGS, blank, fields_of, members_of
 from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickle
 from tenure._pickling import ValuePickler
-from tenure.exceptions import GetTimeoutError, TaskError
+from tenure.exceptions import TaskError
 
 ATTACHED = "_tenure_report"
 """The attribute in which an Executor's call sends its report."""
@@ -71,8 +71,6 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
 
     The summary's first line is plain text, for `tenure explain`.
     """
-    if isinstance(error, GetTimeoutError):  # A paused node may have caused it, half-way through a set-up.
-        note_disrupted_task()
     text, trace = _format(error), _TRACEBACK.__get__(error)
     if isinstance(error, ModuleNotFoundError) and not isinstance(error, TaskError):
         text += f"\n{_missing_module(error)}"

@@ -72,12 +72,13 @@ def test_a_running_task_is_interrupted_and_its_worker_is_retired_but_not_killed(
     trace.wait_for("tidied")
     assert_every_cpu_is_free(pair)
     assert worker not in get([tenure.remote(**node.pin)(os.getpid).remote() for _ in range(20)])
+    assert digest(get(lent)) == digest(get(echo.remote(lent))) == digest(noise(1))
+    del lent  # That would keep the worker too.
     time.sleep(3)  # Its node asks it to retire at least once a second.
     assert is_running(worker)
     trace.open("thread")
     trace.wait_for("thread ended")
     eventually(lambda: not is_running(worker), "the worker to retire")
-    assert digest(get(lent)) == digest(get(echo.remote(lent))) == digest(noise(1))
     assert trace.count("gate") == 1
 
 

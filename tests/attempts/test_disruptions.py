@@ -95,11 +95,6 @@ def test_an_error_of_the_runtimes_leaves_no_half_filled_table(fault):
     assert get(later) == [100] * 20
 
 
-class HalfFilled(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="R18, unless the second task gets another worker", raises=HalfFilled, strict=False)
 def test_a_final_error_leaves_no_half_filled_table_beside_a_thread():
     def half_way():
         threading.Thread(target=time.sleep, args=[60]).start()
@@ -108,8 +103,61 @@ def test_a_final_error_leaves_no_half_filled_table_beside_a_thread():
     total = filling(half_way)
     with pytest.raises(TaskCancelledError):
         get(total.remote(True))
-    if get(total.remote()) != 100:
-        raise HalfFilled
+    assert get(total.remote()) == 100
+
+
+def time_out_and_raise(read):
+    never = tenure.remote(resources={"absent": 1})(int).remote()
+    with contextlib.suppress(TimeoutError):
+        read(never)
+    raise TenureError("The rates did not come.")
+
+
+ENDINGS = {
+    "crashed_child": FAULTS["crashed_child"],
+    "get": lambda: time_out_and_raise(lambda it: tenure.get(it, timeout=0.05)),
+    "wait": lambda: time_out_and_raise(lambda it: tenure.wait([it], timeout=0.05)),
+    "as_completed": lambda: time_out_and_raise(lambda it: list(tenure.as_completed([it], timeout=0.05))),
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_worker_that_has_met_a_fault_goes_whatever_threads_it_has(trace, ending):
+    end = ENDINGS[ending]
+
+    def half_way():
+        threading.Thread(target=time.sleep, args=[600]).start()
+        trace.note("half way")
+        end()
+
+    total = filling(half_way)
+    with pytest.raises(TenureError):
+        get(total.remote(True))
+    assert get(total.remote()) == 100
+    eventually(lambda: not is_running(trace.notes("half way")[0].pid), "the worker to exit")
+
+
+@tenure.remote
+def lend_after_a_fault(number):
+    with contextlib.suppress(TenureError):
+        tenure.get(crash.remote())
+    return os.getpid(), tenure.put(number)
+
+
+def test_a_disrupted_worker_lives_while_its_result_is_held_but_takes_no_task():
+    worker, lent = get(lend_after_a_fault.remote(7))
+    assert worker not in get([process_id.remote() for _ in range(5)])
+    time.sleep(3)
+    assert (is_running(worker), get(lent)) == (True, 7)
+    del lent
+    eventually(lambda: not is_running(worker), "the worker to exit")
+
+
+def test_only_the_latest_disrupted_workers_stay_for_their_results_and_none_is_lost():
+    workers, lent = zip(*(get(lend_after_a_fault.remote(number)) for number in range(20)), strict=True)
+    eventually(lambda: not any(map(is_running, workers[:7])), "the oldest to exit")
+    assert all(map(is_running, workers[7:]))
+    assert get(list(lent)) == list(range(20))
 
 
 @pytest.mark.parametrize("error", ["raised_by_a_child", "timeout_of_a_read"])

@@ -1,6 +1,7 @@
 """Programs that were broken by the fixes for K40, R35, R112 and R132."""
 
 import signal
+import threading
 
 import pytest
 from cluster import MIB
@@ -76,7 +77,8 @@ def test_a_task_returns_many_small_outputs_that_exceed_its_nodes_store(site, sto
         pytest.param("child.send_signal(signal.SIGHUP)", id="hangup"),
     ],
 )
-def test_a_drain_does_not_repeat_a_task_that_ends_its_own_subprocess(site, end):
+@pytest.mark.parametrize("how", ["command", "signal"])
+def test_only_a_shutdown_repeats_a_task_that_ends_its_own_subprocess(site, end, how):
     (node,) = site.add_nodes(1)
     runs = site.root / "runs"
     driver = site.start(f"""
@@ -91,15 +93,19 @@ def test_a_drain_does_not_repeat_a_task_that_ends_its_own_subprocess(site, end):
             {end}
             return child.wait() < 0
 
-        report(run(session, timeout=60))
+        report(run(session, timeout=60, max_retries=0))
         """)
     eventually(runs.exists, "the task")
     site.add_nodes(1)
-    node.process.terminate()
+    if how == "signal":
+        node.process.terminate()
+    else:
+        [name] = (member["id"] for member in members(site) if member["pid"] == node.process.pid)
+        threading.Thread(target=site.tenure, args=["drain", name], daemon=True).start()
     eventually(lambda: any(member.get("draining") for member in members(site)), "the drain")
     (site.root / "go").touch()
     assert driver.read() is True, driver.output()[-400:]
-    assert runs.read_text().split() == ["run"]
+    assert runs.read_text().split() == ["run"] * (2 if how == "signal" else 1)
 
 
 @pytest.mark.parametrize("name", [pytest.param("SIGTERM", id="control"), "SIGHUP"])

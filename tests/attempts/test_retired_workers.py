@@ -423,7 +423,5 @@ def test_a_wrongly_started_head_costs_no_value_although_new_nodes_join_it(cluste
 
 
 OPEN_CASES = {
-    "test_cancels_do_not_each_leave_a_process_with_all_that_it_holds[daemon_thread]": "R18",
     "test_cancels_do_not_each_leave_a_process_with_all_that_it_holds[name]": "R18",
-    "test_puts_with_no_room_do_not_each_leave_a_process[daemon_thread]": "R18",
 }

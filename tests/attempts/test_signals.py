@@ -51,11 +51,13 @@ def test_a_task_sees_its_subprocess_fail_though_the_driver_of_a_local_cluster_ig
 
 @pytest.mark.parametrize(
     ("call", "number"),
-    [("read", signal.SIGINT), ("read", signal.SIGTERM), ("poll", signal.SIGTERM)],
-    ids=["read-SIGINT", "read-SIGTERM", "poll-SIGTERM"],
+    [("read", signal.SIGINT), ("read", signal.SIGTERM), ("poll", signal.SIGTERM), ("poll", signal.SIGHUP)],
+    ids=["read-SIGINT", "read-SIGTERM", "poll-SIGTERM", "poll-SIGHUP"],
 )
-def test_a_signal_that_a_worker_survives_does_not_fail_a_native_call(cluster, trace, tmp_path, call, number):
-    @tenure.remote
+def test_a_signal_to_a_worker_does_not_fail_a_native_call(cluster, trace, tmp_path, call, number):
+    """The worker survives Ctrl-C. It dies of the others, and the task runs again with no retry used."""
+
+    @tenure.remote(max_retries=0)
     def wait_for_byte(path):
         libc, descriptor = ctypes.CDLL(None), os.open(path, os.O_RDONLY)
         trace.note("waiting")
@@ -63,7 +65,7 @@ def test_a_signal_that_a_worker_survives_does_not_fail_a_native_call(cluster, tr
             return libc.poll((ctypes.c_int * 2)(descriptor, select.POLLIN), 1, -1)
         return libc.read(descriptor, ctypes.create_string_buffer(1), 1)
 
-    cluster.start(1)
+    cluster.start(1, prefix=["env", "--default-signal=HUP"])
     os.mkfifo(path := tmp_path / "feed")
     with open(path, "r+b", buffering=0) as feed:
         waited = wait_for_byte.remote(path)
@@ -73,7 +75,7 @@ def test_a_signal_that_a_worker_survives_does_not_fail_a_native_call(cluster, tr
         time.sleep(GLANCE_S)
         feed.write(b"1")
         result = get(waited)
-    assert result == 1
+    assert (result, trace.count("waiting")) == (1, 1 if number == signal.SIGINT else 2)
 
 
 def test_a_shutdown_hands_back_a_task_that_waits_for_a_childs_answer(cluster, trace):
@@ -112,8 +114,3 @@ def test_a_cancel_does_not_fail_a_native_call_of_the_workers_next_task(cluster):
         del naps[turn % 4 :: 4]
         codes.update(get(naps))
     assert codes == {0}
-
-
-OPEN_CASES = {
-    "test_a_signal_that_a_worker_survives_does_not_fail_a_native_call[poll-SIGTERM]": "R85",
-}

@@ -124,8 +124,11 @@ def test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm(site
 
         @tenure.remote(max_retries=0)
         def stall_the_driver_and_import(driver):
+            if os.path.exists(mark := sys.argv[1] + "/stalled"):
+                return "again"
+            open(mark, "w").close()
             os.kill(driver, signal.SIGSTOP)
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)  # Its node then inherits what it owns.
+            # After this signal its node inherits what it owns.
             threading.Timer(1, os.kill, [os.getpid(), signal.SIGTERM]).start()
             __import__("imported_late")
 
@@ -134,5 +137,5 @@ def test_a_module_that_arrives_after_its_worker_has_been_ended_does_no_harm(site
         late = stall_the_driver_and_import.remote(os.getpid())
         report([outcome(lambda: tenure.get(late)), run(abs, -1), outcome(lambda: tenure.get(lent))])
     """)
-    assert driver.read() == ["error", 1, 7], driver.output()
+    assert driver.read() == ["again", 1, 7], driver.output()
     assert "broke the protocol" not in node.log.read_text()

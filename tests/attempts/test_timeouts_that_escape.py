@@ -1,4 +1,4 @@
-"""A read's time limit may expire for a fault, half-way through filling a table that later tasks use (R18)."""
+"""A read's time limit may expire for a fault, half-way through filling a table that later tasks use."""
 
 import pytest
 
@@ -35,8 +35,3 @@ def test_a_task_that_a_reads_timeout_ends_leaves_no_half_table(project, cluster,
     with pytest.raises(TimeoutError):
         get(total.remote(True))
     assert get(total.remote(False)) == 100
-
-
-OPEN_CASES = {
-    "test_a_task_that_a_reads_timeout_ends_leaves_no_half_table[wrapped]": "R18",
-}

@@ -121,10 +121,22 @@ def test_a_node_that_has_gone_idle_gives_up_what_it_imported_for_its_workers(clu
     assert get(echo.options(max_retries=0).remote(1)) == 1
 
 
-def test_a_worker_survives_sigterm_but_what_its_task_starts_does_not(local):
+def test_a_task_that_signals_its_own_worker_fails_in_the_end(local, trace):
+    """Its first three deaths might be a shutdown's doing, and use no retry."""
+
+    @tenure.remote(max_retries=1)
+    def terminate_itself():
+        trace.note("run")
+        signal.raise_signal(signal.SIGTERM)
+
+    with pytest.raises(tenure.exceptions.WorkerCrashedError, match="signal 15"):
+        get(terminate_itself.remote())
+    assert trace.count("run") == 5
+
+
+def test_a_task_can_terminate_what_it_starts(local):
     @tenure.remote(max_retries=0)
     def terminate_all():
-        signal.raise_signal(signal.SIGTERM)
         (forked := multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])).start()
         forked.terminate()
         forked.join()

@@ -96,8 +96,3 @@ def test_numbas_results_are_copied_only_if_it_is_parallel(site, is_parallel):
     node.kill()
     driver.go_on()
     assert driver.read() == (3 if is_parallel else "timeout")
-
-
-OPEN_CASES = {
-    "test_tasks_that_a_timeout_ends_do_not_each_leave_a_process[name]": "R18",
-}

@@ -121,8 +121,10 @@ def test_a_worker_that_restarted_for_its_variables_is_like_any_other(trace):
         get(waiting)
     assert trace.wait_for("interrupted").pid == worker
     assert get(double.remote(large))[1] == bytes(2 << 20)
-    eventually(lambda: not is_running(worker), "the worker to retire")
     assert digest(get(lent)) == digest(noise(1))  # It would be lost if the worker had died of its interrupt.
+    assert is_running(worker)
+    del lent
+    eventually(lambda: not is_running(worker), "the worker to retire")
 
 
 @pytest.mark.parametrize(

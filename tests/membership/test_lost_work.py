@@ -387,9 +387,8 @@ def task_catches_the_loss_after_the_verdict():
     expect(length, MIB)
 
 
-@pytest.mark.xfail(reason="L25")
 def test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_verdict(sandboxed):
-    """The error is then confirmed, as it must be for a driver that is dead. So the task's fallback stands."""
+    """The error is then confirmed, as it must be for a driver that is dead, but the driver may yet return."""
     sandboxed(task_catches_the_loss_after_the_verdict)
 
 
@@ -401,11 +400,26 @@ def task_catches_the_loss_of_a_dead_lender():
     lender.machine.pause()  # It never wakes, and so closes no connection.
     length = submit(length_or_zero, [borrowed])
     time.sleep(22)
-    expect(length, 0)
+    with pytest.raises(tenure.exceptions.OwnerLostError, match="The task caught this error"):
+        tenure.get(length, timeout=10)
 
 
-def test_a_tasks_fallback_counts_if_the_lender_has_lost_power(sandboxed):
+def test_a_task_ends_with_the_error_that_it_caught_if_the_lender_has_lost_power(sandboxed):
+    """That driver looks like a paused one. The task's reader is told in time, and can make the fallback."""
     sandboxed(task_catches_the_loss_of_a_dead_lender)
+
+
+def task_catches_the_loss_of_a_killed_lender():
+    stage = Stage(0)
+    stage.add_node(1)
+    lender = stage.add_driver()
+    borrowed = pickle.loads(lender.call(lend))
+    lender.kill()
+    expect(submit(length_or_zero, [borrowed]), 0)
+
+
+def test_a_tasks_fallback_counts_if_the_lender_is_plainly_gone(sandboxed):
+    sandboxed(task_catches_the_loss_of_a_killed_lender)
 
 
 def needs_the_share():
@@ -444,9 +458,30 @@ def task_catches_the_error_of_a_rebuild():
     expect(length, MIB)
 
 
-@pytest.mark.xfail(reason="L25")
 def test_what_a_task_makes_of_a_rebuilds_passing_error_does_not_count(sandboxed):
     sandboxed(task_catches_the_error_of_a_rebuild)
+
+
+def length_once_mounted(handles):
+    if (length := length_unless_unmounted(handles)) is not None:
+        return length, "at once"
+    flag("unmounted").unlink(missing_ok=True)
+    while (length := length_unless_unmounted(handles)) is None:
+        time.sleep(0.5)
+    return length, "after an error"
+
+
+def task_waits_out_the_error_of_a_rebuild():
+    node = Stage(0).add_node(1)
+    finish(block := submit(needs_the_share))
+    flag("unmounted").touch()
+    node.kill()
+    node.start()
+    expect(submit(length_once_mounted, [block], max_retries=0), (MIB, "at once"))
+
+
+def test_a_task_that_waits_out_a_passing_error_runs_again_and_shows_no_error(sandboxed):
+    sandboxed(task_waits_out_the_error_of_a_rebuild)
 
 
 def test_a_task_runs_once_the_rebuild_of_its_input_stops_raising(sandboxed):
@@ -715,5 +750,4 @@ def test_a_task_outlasts_three_seconds_in_which_no_worker_can_start(sandboxed):
 
 EXPECTED_ERRORS = {
     "test_what_a_task_makes_of_a_paused_drivers_loss_does_not_count_after_its_verdict": "expected 1048576, got 0",
-    "test_what_a_task_makes_of_a_rebuilds_passing_error_does_not_count": "the fallback None stands",
 }

@@ -130,9 +130,25 @@ def test_a_shutdown_leaves_a_task_alone_if_only_an_earlier_one_had_a_subprocess(
     assert trace.wait_for("gate").pid == pid
     cluster.start(1)
     node.process.terminate()
-    os.kill(pid, signal.SIGTERM)
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
     trace.open("gate")
     assert (get(running), trace.count("gate")) == (7, 1)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP], ids=["SIGTERM", "SIGHUP"])
+def test_a_shutdown_of_every_process_uses_no_retry_and_loses_no_handle(cluster, trace, number):
+    [node] = cluster.start(1, prefix=["env", "--default-signal=HUP"])
+    _, lent = get(lend.remote())
+    running = [gated.options(max_retries=0).remote(trace, "gate", it) for it in range(2)]
+    trace.wait_for("gate", times=2)
+    cluster.start(1)
+    for process in reversed(node.processes()):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    trace.wait_for("gate", times=4)
+    trace.open("gate")
+    assert (get(running), digest(get(lent))) == ([0, 1], digest(noise(0)))
 
 
 def run_with_asyncio(command):
@@ -142,14 +158,11 @@ def run_with_asyncio(command):
     return asyncio.run(run())
 
 
-UNSEEN = pytest.mark.xfail(reason="W151", raises=AssertionError, strict=True)
-
-
 @pytest.mark.parametrize(
     ("start", "ending"),
     [
         (subprocess.getoutput, ""),
-        pytest.param(subprocess.getoutput, "; true", marks=UNSEEN),
+        (subprocess.getoutput, "; true"),
         (os.system, ""),
         (run_with_asyncio, ""),
     ],
@@ -170,9 +183,22 @@ def test_a_result_does_not_count_if_a_shutdown_reached_the_subprocess_first(clus
     assert get(solved) == start("echo 1; echo 2")
 
 
-@pytest.mark.parametrize("way", ["terminate", pytest.param("command", marks=UNSEEN)])
-def test_a_task_that_terminates_its_own_subprocess_runs_once_in_a_drain(cluster, trace, way):
-    @tenure.remote
+def begin_to_drain(cluster, node, how, tmp_path) -> None:
+    if how == "signal":
+        node.process.terminate()
+    else:
+        start_drain(cluster, member_of(cluster, node)["id"], tmp_path)
+    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+
+
+@pytest.mark.parametrize(("how", "runs"), [("command", 1), ("signal", 2)])
+@pytest.mark.parametrize("way", ["terminate", "command"])
+def test_a_task_that_terminates_its_own_subprocess_runs_again_only_in_a_shutdown(
+    cluster, trace, tmp_path, way, how, runs
+):
+    """A shutdown's SIGTERM and the task's own look alike, and a repeat is the safe mistake."""
+
+    @tenure.remote(max_retries=0)
     def solve():
         with subprocess.Popen(["sleep", "600"]) as server:
             trace.note("solve")
@@ -187,13 +213,12 @@ def test_a_task_that_terminates_its_own_subprocess_runs_once_in_a_drain(cluster,
     solved = solve.remote()
     trace.wait_for("solve")
     cluster.start(1)
-    node.process.terminate()
-    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    begin_to_drain(cluster, node, how, tmp_path)
     trace.open("gate")
-    assert (get(solved), trace.count("solve")) == (-signal.SIGTERM, 1)
+    assert (get(solved), trace.count("solve")) == (-signal.SIGTERM, runs)
 
 
-def test_a_task_that_reaps_what_an_earlier_one_terminated_runs_once_in_a_drain(cluster, trace):
+def test_a_task_that_reaps_what_an_earlier_one_terminated_runs_once_in_a_drain(cluster, trace, tmp_path):
     @tenure.remote
     def solve(is_first):
         if is_first:
@@ -208,8 +233,7 @@ def test_a_task_that_reaps_what_an_earlier_one_terminated_runs_once_in_a_drain(c
     solved = solve.remote(False)
     trace.wait_for("solve")
     cluster.start(1)
-    node.process.terminate()
-    eventually(lambda: member_of(cluster, node)["draining"], "the drain to begin")
+    begin_to_drain(cluster, node, "command", tmp_path)
     trace.open("gate")
     assert (get(solved), trace.count("solve")) == (-signal.SIGTERM, 1)
 

@@ -245,7 +245,9 @@ def test_a_node_in_a_container_drains_when_a_shutdown_signals_every_process(clus
     trace.wait_for("gate")
     cluster.start(1)
     [first] = container.process.children()
-    for process in first.children(recursive=True) if is_to_all else []:
+    [node] = first.children()
+    # The worker is left out. It would die, and its task's second run would hide whether the node had drained.
+    for process in [node, *node.children()] if is_to_all else []:
         process.terminate()
     time.sleep(0.05)
     first.terminate()
@@ -256,10 +258,12 @@ def test_a_node_in_a_container_drains_when_a_shutdown_signals_every_process(clus
 
 @pytest.mark.parametrize("is_to_all", [True, False], ids=["every_process", "control"])
 def test_a_shutdown_does_not_cut_short_what_native_code_reads(cluster, trace, tmp_path, is_to_all):
-    """The worker handles the signal, so the read fails with EINTR, and the sum of half the input stands."""
+    """If the worker handled the signal, the read could fail with EINTR, and half the sum would stand."""
 
     @tenure.remote
     def total(path):
+        if trace.note("total") > 1:  # The first run has taken part of the pipe's input.
+            path = os.fsencode(tmp_path / "whole")
         libc = ctypes.CDLL(None)
         libc.fopen.restype = ctypes.c_void_p
         file, number, numbers = ctypes.c_void_p(libc.fopen(path, b"r")), ctypes.c_int(), []
@@ -269,17 +273,19 @@ def test_a_shutdown_does_not_cut_short_what_native_code_reads(cluster, trace, tm
         return sum(numbers)
 
     [node] = cluster.start(1)
+    (tmp_path / "whole").write_text("1\n2\n")
     os.mkfifo(path := tmp_path / "feed")
     with open(path, "r+b", buffering=0) as feed:
-        summed = total.remote(os.fsencode(path))
+        summed = total.options(max_retries=0).remote(os.fsencode(path))
         feed.write(b"1\n")
         trace.wait_for("number")
+        cluster.start(1)
         time.sleep(GLANCE_S)
         for process in node.processes() if is_to_all else [node.process]:
             process.terminate()
         time.sleep(GLANCE_S)
         feed.write(b"2\n")
-    assert get(summed) == 3
+    assert (get(summed), trace.count("total")) == (3, 1 + is_to_all)
 
 
 # How a node is started

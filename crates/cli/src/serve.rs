@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const AMPLE_DESCRIPTORS: u64 = 4096;
 const ROUTE_RETRY: Duration = Duration::from_millis(500);
 /// How a container's first process passes its SIGTERM on. A shutdown may send the node its own too, which is no second one.
 const FORWARDED_SIGTERM: i32 = SIGUSR1;
+
+static HAS_HANDLED_SHUTDOWN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
     let arguments::Head { host, port, dir, etcd } = arguments;
@@ -56,8 +59,10 @@ pub(crate) fn node(
     check_modules(&interpreter, &arguments.preload.modules)?;
     let mut signals = prepare(&credentials)?;
     // The end of a login session sends this along with SIGTERM, so it too starts a drain and is no second signal.
-    if !is_ignored(SIGHUP) {
-        signals.add_signal(SIGHUP)?;
+    let hangup = (!is_in_mask("SigIgn:", &[SIGHUP])).then_some(SIGHUP); // `nohup` leaves it ignored.
+    for signal in [SIGTERM, FORWARDED_SIGTERM].into_iter().chain(hangup) {
+        signals.add_signal(signal)?;
+        signal_hook::flag::register(signal, HAS_HANDLED_SHUTDOWN.clone())?;
     }
     let options = || NodeOptions {
         host: arguments.host,
@@ -68,6 +73,7 @@ pub(crate) fn node(
         store_bytes: arguments.store_memory,
         preload: arguments.preload.modules.clone(),
         platform: platform.clone(),
+        is_signalled,
         ..NodeOptions::new(arguments.address.clone(), credentials.clone(), interpreter.clone())
     };
     let Some(node) = start_once_routed(options, &mut signals)? else { return Ok(()) };
@@ -150,12 +156,17 @@ fn drain(node: &RunningNode, timeout: Duration, is_cut_short: &AtomicBool) {
     }
 }
 
-/// As `nohup` leaves it.
-fn is_ignored(signal: i32) -> bool {
+/// A signal is pending until some thread has had a CPU to handle it, which on a busy machine can take long.
+fn is_signalled() -> bool {
+    is_in_mask("ShdPnd:", &[SIGTERM, SIGHUP, FORWARDED_SIGTERM])
+        || HAS_HANDLED_SHUTDOWN.load(Ordering::SeqCst)
+}
+
+/// Whether any of these signals is in a set that the kernel keeps for this process.
+fn is_in_mask(name: &str, signals: &[i32]) -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask =
-        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), 16).ok());
+    mask.is_some_and(|mask| signals.iter().any(|signal| mask >> (signal - 1) & 1 == 1))
 }
 
 /// Signals are caught from before anything is made, so that whatever is made is cleared away.

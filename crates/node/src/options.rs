@@ -45,6 +45,8 @@ pub struct NodeOptions {
     pub driver: Option<Box<dyn Driver>>,
     /// What to call that driver's job.
     pub program: String,
+    /// Whether this process has been sent a signal that ends it, even if no handler has run yet.
+    pub is_signalled: fn() -> bool,
 }
 
 impl NodeOptions {
@@ -66,6 +68,7 @@ impl NodeOptions {
             checks_reachability: false,
             driver: None,
             program: String::new(),
+            is_signalled: || false,
         }
     }
 

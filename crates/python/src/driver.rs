@@ -171,7 +171,7 @@ fn parse_heads(address: &str) -> PyResult<Heads> {
 }
 
 pub fn could_not_connect(error: impl Error) -> PyErr {
-    disruption::note(Disruption::Final);
+    disruption::note(Disruption::Fault);
     ClusterConnectionError::new_err(format!("Could not connect to the cluster: {error}"))
 }
 

@@ -34,16 +34,17 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
 /// A task's own exception and a time limit that the program has set are the program's doing. Any other error is a
 /// [`disruption`], also when it has escaped from a child.
 fn note_if_disruptive(py: Python<'_>, failure: &Failure, error: PyErr) -> PyErr {
-    let is_disruptive = error.is_instance_of::<ObjectLostError>(py)
+    let is_fault = error.is_instance_of::<ObjectLostError>(py)
         || error.is_instance_of::<WorkerCrashedError>(py)
         || error.is_instance_of::<OutOfMemoryError>(py)
         || error.is_instance_of::<ObjectStoreFullError>(py)
-        || error.is_instance_of::<TaskCancelledError>(py)
         || error.is_instance_of::<ClusterConnectionError>(py);
     if failure.is_provisional {
         disruption::note(Disruption::Passing);
-    } else if is_disruptive {
-        disruption::note(Disruption::Final);
+    } else if is_fault {
+        disruption::note(Disruption::Fault);
+    } else if error.is_instance_of::<TaskCancelledError>(py) {
+        disruption::note(Disruption::Cancel);
     }
     error
 }

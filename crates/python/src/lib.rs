@@ -21,6 +21,7 @@ mod holds;
 mod insight;
 mod listing;
 mod loading;
+mod misses;
 mod notices;
 mod offers;
 mod output;

@@ -19,6 +19,7 @@ use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
 use crate::loading::Loader;
+use crate::misses::Misses;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
@@ -33,6 +34,7 @@ pub struct Session {
     pub job: Arc<Job>,
     pub templates: Arc<Registry>,
     pub sites: Sites,
+    pub misses: Misses,
     arena: Arena,
     loader: Loader,
     next_seq: AtomicU64,
@@ -64,6 +66,7 @@ impl Session {
             templates,
             sites: Sites::default(),
             loader: Loader::new(arena.clone()),
+            misses: Misses::default(),
             arena,
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),

@@ -124,11 +124,17 @@ pub enum Request {
     SideRead(RequestId),
     /// What the running task is doing while there are side reads.
     Meanwhile(Meanwhile),
-    /// A subprocess of the running task has died of a SIGTERM that the task did not send.
-    SubprocessTerminated,
-    /// Answers a `Run`, which the worker leaves unclaimed. It runs no more tasks, because an interrupt or a fault has cut
-    /// its user's code short, and what that code keeps for later tasks may be half made.
-    Decline,
+    /// Comes just before `Done`, if the worker has a child process or has reaped one since its last task.
+    HadSubprocess,
+    /// Comes just before `Done`, if a read showed the task an error that might pass, and it returned all the same. This is
+    /// the summary of that error. Only the node knows whether it may pass, and then the attempt ends with it.
+    Caught(Blob),
+    /// The worker runs no more tasks, because an interrupt or a fault has cut its user's code short, and what that code
+    /// keeps for later tasks may be half made. It answers each `Run`, which the worker leaves unclaimed.
+    Decline {
+        /// It will exit when it is asked to, whatever its tasks have left running. It says so unasked, after its task.
+        is_after_fault: bool,
+    },
     /// The state that makes this worker one of its group has these handles, and only its exit ends those holds.
     GroupHandles(Vec<ResultId>),
 }

@@ -210,7 +210,7 @@ impl Pool {
 
     pub fn rest(&mut self, id: ProcessId, now: Time) {
         let worker = self.worker(id);
-        let state = if worker.doubts.is_empty() && !worker.is_unresponsive() && !worker.has_declined {
+        let state = if worker.doubts.is_empty() && !worker.is_unresponsive() && worker.declined.is_none() {
             State::Idle
         } else {
             State::Suspended
@@ -271,7 +271,8 @@ impl Pool {
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
         let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);
         // Workers that have declined may stay for as long as their job, and must not cost every pool its state meanwhile.
-        let is_full = self.is_crowded() && self.iter().filter(|it| !it.has_declined).count() >= self.crowd();
+        let is_full =
+            self.is_crowded() && self.iter().filter(|it| it.declined.is_none()).count() >= self.crowd();
         let may_go = |it: &&Worker| !is_kept(it) && (!it.is_stateful() || is_full);
         let mut stale: Vec<_> = long(State::Idle).filter(may_go).map(|it| (it.since, it.id)).collect();
         stale.sort_unstable();

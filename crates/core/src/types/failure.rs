@@ -75,9 +75,13 @@ pub enum Exit {
 
 impl Exit {
     pub(crate) const SIGKILL: Self = Self::Signal(9);
-    pub(crate) const SIGTERM: Self = Self::Signal(15);
     /// No process dies of this signal. It stands for a worker that its node has killed for being stopped.
     pub(crate) const SIGSTOP: Self = Self::Signal(19);
+
+    /// SIGHUP or SIGTERM, which a shutdown sends to every process.
+    pub(crate) fn is_shutdown(self) -> bool {
+        matches!(self, Self::Signal(1 | 15))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -41,8 +41,8 @@ pub struct Client {
     pub is_timed: bool,
     /// An interrupt or an error that may pass has cut one of its threads short, so it runs no more tasks.
     pub is_disrupted: bool,
-    /// A final error has, so it runs none once its threads have ended.
-    pub has_met_final_error: bool,
+    /// A fault's final error has, so it exits when it is asked to, whatever threads it has.
+    pub has_met_fault: bool,
     defined: FxHashSet<TemplateId>,
     locked: Vec<Extent>,
     next_seq: Seq,
@@ -62,7 +62,7 @@ impl Client {
             is_in_task: false,
             is_timed: false,
             is_disrupted: false,
-            has_met_final_error: false,
+            has_met_fault: false,
             defined: FxHashSet::default(),
             locked: Vec::new(),
             next_seq: Seq(0),

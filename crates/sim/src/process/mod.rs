@@ -203,7 +203,8 @@ impl Process {
                 self.exit_if_finished(scene)
             }
             Reply::Retire => {
-                if !self.client.has_named_more() && self.threads.is_empty() {
+                let must_go = self.worker.has_declined && self.client.has_met_fault;
+                if !self.client.has_named_more() && self.threads.is_empty() || must_go {
                     if self.worker.has_declined {
                         scene.oracle.inherited(self.client.id, scene.env);
                     }
@@ -294,7 +295,6 @@ impl Process {
     fn work(&mut self, scene: &mut Scene) -> Checked {
         while self.is_alive() {
             let next = ThreadId(self.threads_started);
-            self.client.is_disrupted |= self.client.has_met_final_error && self.threads.is_empty();
             let Some(thread) = self.worker.claim(next, &mut self.client, scene)? else { break };
             self.start(thread, scene)?;
         }
@@ -323,6 +323,9 @@ impl Process {
                 Progress::Done(outputs) => {
                     self.threads.remove(&id);
                     self.worker.done(&outputs);
+                    if self.client.has_met_fault {
+                        self.worker.decline(&mut self.client, scene);
+                    }
                     self.work(scene)?;
                 }
             }

@@ -50,6 +50,12 @@ impl Worker {
         (self.running, self.is_awaiting_kill) = (None, true);
     }
 
+    pub fn decline(&mut self, client: &mut Client, scene: &mut Scene) {
+        scene.env.coverage.count("worker: declined a task");
+        self.has_declined = true;
+        client.send(Request::Decline { is_after_fault: client.has_met_fault }, scene.env);
+    }
+
     /// The thread for the next assignment, if the worker is idle and can claim one.
     pub fn claim(
         &mut self,
@@ -63,11 +69,7 @@ impl Worker {
         {
             match reply {
                 Reply::Define(template) => drop(self.templates.insert(template.id)),
-                Reply::Run(_) if client.is_disrupted => {
-                    scene.env.coverage.count("worker: declined a task");
-                    self.has_declined = true;
-                    client.send(Request::Decline, scene.env);
-                }
+                Reply::Run(_) if client.is_disrupted => self.decline(client, scene),
                 Reply::Run(assignment) if assignment.turn == self.turnstile => {
                     self.turnstile += 1;
                     if let Some(views) = self.views(&assignment, client, scene)? {

@@ -39,6 +39,10 @@ const REST_DOUBLINGS: u32 = 2;
 const SUSPECT_FILE_RETRIES: u32 = 5;
 const BYSTANDER_FILE_RETRIES: u32 = 100;
 
+/// A shutdown may signal a worker before its node, which then cannot tell why it died. That uses no retry either,
+/// but a task that signals itself must fail in the end.
+const SHUTDOWN_RETRIES: u8 = 3;
+
 /// A handle that is refused this often was not lost in a gap: it is gone.
 const TOO_LATE_LIMIT: u8 = 3;
 
@@ -73,6 +77,13 @@ fn count(
     outcome: Outcome,
     services: &mut Services,
 ) -> Option<Arc<Failure>> {
+    let times_shut_down = &mut state.tasks.run(seq).times_shut_down;
+    if matches!(outcome, Outcome::WorkerDied(exit) if exit.is_shutdown())
+        && *times_shut_down < SHUTDOWN_RETRIES
+    {
+        *times_shut_down += 1;
+        return None;
+    }
     let symptom = match outcome {
         Outcome::Raised { retry, .. } => {
             (retry || state.tasks.run(seq).is_rebuild).then_some(Symptom::Raised)

@@ -123,6 +123,7 @@ pub(super) struct Run {
     pub passing_shortage_since: Option<Time>,
     pub times_files_changed: u32,
     pub times_too_late: u8,
+    pub times_shut_down: u8,
     pub times_input_missing: u8,
     /// How often outputs were given up because another attempt's node was silent.
     pub times_doubted: u8,
@@ -486,6 +487,7 @@ impl Tasks {
             passing_shortage_since: None,
             times_files_changed: 0,
             times_too_late: 0,
+            times_shut_down: 0,
             times_input_missing: 0,
             times_doubted: 0,
             is_acknowledged: false,

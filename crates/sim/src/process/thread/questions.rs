@@ -149,8 +149,10 @@ impl Thread {
                     }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
-                        client.is_disrupted |= failure.is_provisional;
-                        client.has_met_final_error |= !matches!(failure.cause, Cause::Raised { .. });
+                        let is_raised = matches!(failure.cause, Cause::Raised { .. });
+                        client.is_disrupted |= failure.is_provisional || !is_raised;
+                        client.has_met_fault |=
+                            !failure.is_provisional && !is_raised && failure.cause != Cause::Cancelled;
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
                         let task = self.attempt().map(|attempt| attempt.id);
                         task.zip(given)

@@ -1,0 +1,74 @@
+//! Attempts and workers that a fault, a shutdown or a cancel has disrupted.
+//!
+//! What such an attempt returns might differ from what an undisturbed one would, so it does not count. What it keeps for
+//! later tasks may be half made, so its worker declines them all, and is retired. That worker is still the owner of its
+//! results, so it stays for as long as another process holds one of them.
+
+use super::Runner;
+use super::slot::Slot;
+use super::worker::{Declined, State, Worker};
+use crate::context::Context;
+use crate::{Blob, Ending, ProcessId, UNIT};
+
+/// Besides one for each CPU, this many stay for their results. A job whose every task is disrupted would otherwise keep
+/// a process for each handle that it holds.
+const SPARE_OWNERS: usize = 12;
+
+impl Runner {
+    /// A signal has reached the node, and perhaps every process on its machine.
+    pub fn note_shutdown(&mut self) {
+        self.is_shutting_down = true;
+    }
+
+    /// In a shutdown, that subprocess may have been ended half-way, and neither its output nor its status need show it.
+    pub fn on_had_subprocess(&mut self, process: ProcessId) {
+        self.pool.worker(process).has_met_shutdown |= self.is_shutting_down;
+    }
+
+    pub fn on_caught(&mut self, process: ProcessId, summary: Blob) {
+        if let Some(id) = self.pool.worker(process).running() {
+            self.slots.slot(id).caught = Some(summary);
+        }
+    }
+
+    /// The worker will claim nothing more, so its line goes to others.
+    pub fn on_declined(&mut self, process: ProcessId, is_after_fault: bool, cx: &mut Context) {
+        let worker = self.pool.worker(process);
+        let why = if is_after_fault { Declined::AfterFault } else { Declined::AfterInterrupt };
+        worker.declined = worker.declined.max(Some(why));
+        worker.revoke(cx);
+        if worker.state == State::Idle {
+            self.pool.rest(process, cx.now);
+        }
+    }
+
+    /// Retires those whose results are not `in_use` elsewhere. If too many are left, the oldest go too, and the node
+    /// inherits their tables.
+    pub fn retire_declined(&mut self, in_use: impl Fn(ProcessId) -> bool, cx: &mut Context) {
+        // It may have the only handle behind a name, which no fault has given it cause to drop.
+        let keeps_name = |it: &Worker| it.has_named && it.declined == Some(Declined::AfterInterrupt);
+        let idle = self.pool.iter().filter(|it| it.state == State::Suspended && it.declined.is_some());
+        let (mut owners, unneeded): (Vec<_>, Vec<_>) =
+            idle.filter(|it| !keeps_name(it)).map(|it| it.id).partition(|&process| in_use(process));
+        let most = SPARE_OWNERS + self.pool.offer.cpu.div_ceil(UNIT) as usize;
+        owners.truncate(owners.len().saturating_sub(most));
+        for process in unneeded.into_iter().chain(owners) {
+            self.retire(process, cx);
+        }
+    }
+}
+
+/// The ending that counts in place of a value which was returned after an error that may yet pass. The value may be a
+/// fallback, and a pause would then have decided it.
+pub(super) fn instead_of_fallback(slot: &mut Slot, ending: &Ending, has_stray_reads: bool) -> Option<Ending> {
+    let summary = slot.caught.take()?;
+    if !slot.met_passing_failure || !matches!(ending, Ending::Returned { .. }) {
+        return None;
+    }
+    // The error may be that of an earlier task's thread, and must not be shown as this task's. A new worker has none.
+    Some(if has_stray_reads {
+        Ending::Abandoned
+    } else {
+        Ending::Raised { summary, exception: None, retry: false }
+    })
+}

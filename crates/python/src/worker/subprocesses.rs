@@ -1,0 +1,26 @@
+//! Whether a task may have had a subprocess, which a shutdown's signal could have ended without a trace.
+//!
+//! The kernel is asked, so it makes no difference whether Python or native code started that process.
+
+use rustix::process::{WaitId, WaitIdOptions, waitid};
+
+use super::process::faults_of_reaped_children;
+
+pub struct Subprocesses {
+    faults_so_far: libc::c_long,
+}
+
+impl Subprocesses {
+    pub fn new() -> Self {
+        Self { faults_so_far: faults_of_reaped_children() }
+    }
+
+    /// Whether the worker has a child, or has reaped one since this was last asked.
+    pub fn has_had_any(&mut self) -> bool {
+        // In this order, or another thread could reap the only child between the two.
+        let without_reaping = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let has_child = waitid(WaitId::All, without_reaping).is_ok();
+        let faults = faults_of_reaped_children();
+        std::mem::replace(&mut self.faults_so_far, faults) != faults || has_child
+    }
+}
