@@ -1,4 +1,4 @@
-# R151: A command that a call has started is killed when its pool ends (open)
+# R151: A command that a call has started is killed when its pool ends
 
 Found by a tester, in the review of 2abdb65e.
 
@@ -23,6 +23,15 @@ The node closes that, which kills the group, when the job's driver is dead or th
 
 Fixed for commands. A group is still killed if it has a fork with a view of the store, which would read other values once its worker's pins had gone (`view` in `test_left_commands.py`).
 What a command prints after its worker has gone is dropped, and its memory is not counted. A drain does not wait for it, as it does not for a plain task's.
+
+## Forks with views
+
+The node now keeps such a worker's pins until its process group is empty, as it does for a worker that cannot be killed (`Event::Lingering`). Its holds end at once. So no group is killed for its views,
+and the scan of `/proc/PID/maps` is gone.
+
+We first kept the pins only if the worker knew of a living fork with a view, which took a second exit code. But a fork that has closed its descriptors, or that native code has made, would have read other values
+with no error. The cost of keeping them always is that a view which a pool's worker still has in a variable stays in memory for as long as that worker's commands run.
+`test_a_left_forks_view_keeps_its_bytes_until_that_fork_ends` checks the bytes, and that they are freed afterwards.
 
 ## Tests
 

@@ -9,7 +9,7 @@ from support.marks import REPRODUCTION
 pytestmark = REPRODUCTION
 
 PRELUDE = """
-import os, subprocess, time
+import json, os, subprocess, sys, time
 import psutil, tenure
 
 CASE = os.environ["CASE"]
@@ -34,7 +34,8 @@ os.chdir(os.path.dirname(__file__))
 def printed(script, cluster):
     def run(source: str, case: str = "") -> str:
         cluster.add_node(cpus=2)
-        program = script(PRELUDE + f"tenure.init({cluster.address!r})\n" + textwrap.dedent(source), CASE=case)
+        start = f"tenure.init({cluster.address!r})\nADDRESS = '--address={cluster.address}'\n"
+        program = script(PRELUDE + start + textwrap.dedent(source), CASE=case)
         program.succeed()
         return program.stdout.splitlines()[-1]
 
@@ -95,6 +96,33 @@ def test_a_left_fork_finishes_its_work(printed, case):
     assert printed(source, case) == "True"
 
 
-OPEN_CASES = {
-    "test_a_left_fork_finishes_its_work[view]": "R151",
-}
+def test_a_left_forks_view_keeps_its_bytes_until_that_fork_ends(printed):
+    source = """
+        import numpy
+
+        def stored():
+            status = subprocess.check_output([sys.executable, "-m", "tenure", "status", "--json", ADDRESS])
+            return sum(node["store_bytes"] for node in json.loads(status)["nodes"])
+
+        def save(handles):
+            values = tenure.get(handles[0])
+            if pid := os.fork():
+                return os.getpid(), pid
+            while not os.path.exists("go"):
+                time.sleep(0.05)
+            numpy.save("saved", values)
+            os._exit(0)
+
+        fill = tenure.remote(lambda number: numpy.full(1 << 20, number))
+        worker, pid = call(save, [fill.remote(-1)])
+        await_end(worker)
+        for number in range(40):  # These would be given the memory of that value, if it had been freed.
+            tenure.wait([fill.remote(number)], fetch_local=False)
+            time.sleep(0.05)
+        open("go", "w").close()
+        await_end(pid)
+        while stored() >= 8 << 20:
+            time.sleep(0.2)
+        print(numpy.unique(numpy.load("saved.npy")))
+    """
+    assert printed(source) == "[-1]"

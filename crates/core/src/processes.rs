@@ -53,6 +53,12 @@ impl Processes {
         }
     }
 
+    /// The process can use no handle again. The next steps take back its holds.
+    pub fn end_holds(&mut self, process: ProcessId) {
+        let Some(account) = self.accounts.get_mut(&process) else { return };
+        self.closed.push(Account { holds: std::mem::take(&mut account.holds), ..Account::default() });
+    }
+
     /// The process has exited. The next steps take back its holds and pins.
     pub fn close(&mut self, process: ProcessId, store: &mut Store) {
         let Some(mut account) = self.accounts.remove(&process) else { return };

@@ -38,9 +38,11 @@ pub enum Event {
         exit: Exit,
         claimed: u64,
     },
-    /// It was killed a while ago, and still waits in the kernel. It will say nothing more, and `Exited` follows if it ends.
-    Unkillable {
+    /// It will say nothing more, but its views may still be in use: it was killed and still waits in the kernel, or it has
+    /// ended and left processes running. `Exited` follows when that is over.
+    Lingering {
         process: ProcessId,
+        exit: Exit,
         claimed: u64,
     },
     /// Answers `Revoke`. `claimed` is where the turnstile stood, so earlier turns were not revoked.

@@ -414,7 +414,7 @@ impl Node {
     }
 
     pub(super) fn on_exited(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
-        // Otherwise it was unkillable, and only its account is left.
+        // Otherwise it was lingering, and only its account is left.
         let is_known = self.runner.job_of(process).is_some();
         if is_known {
             self.settle_table(process, exit);
@@ -425,10 +425,11 @@ impl Node {
         }
     }
 
-    /// Its pins last until it exits, since the system call in which it waits may yet use that memory.
-    pub(super) fn on_unkillable(&mut self, process: ProcessId, claimed: u64) {
-        self.settle_table(process, Exit::SIGKILL);
-        self.end_attempts(process, Exit::SIGKILL, claimed);
+    /// Its pins last until `Exited`, since a fork of it, or the system call in which it waits, may yet use that memory.
+    pub(super) fn on_lingering(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
+        self.settle_table(process, exit);
+        self.services.processes.end_holds(process);
+        self.end_attempts(process, exit, claimed);
     }
 
     fn settle_table(&mut self, process: ProcessId, exit: Exit) {

@@ -101,7 +101,7 @@ impl Worker {
     }
 
     pub fn job_if_leaving(&self) -> Option<JobId> {
-        self.job.filter(|_| self.is_leaving)
+        self.job.filter(|_| self.is_leaving && !self.is_written_off)
     }
 
     pub fn is_orphan(&self) -> bool {
@@ -201,12 +201,16 @@ impl Worker {
             tracing::warn!(pid = self.pid, "a killed worker has not exited; it may be waiting for a disk");
             self.is_written_off = true;
             self.channel.drain(|request| events.push(Event::Request(process, request)));
-            events.push(Event::Unkillable { process, claimed: self.claimed() });
+            events.push(Event::Lingering {
+                process,
+                exit: Exit::Signal(Signal::KILL.as_raw()),
+                claimed: self.claimed(),
+            });
         }
     }
 
-    /// Only for a process that is dead.
-    pub fn bury(mut self, exit: Exit, events: &mut Vec<Event>) {
+    /// Only for a process that is dead. If it `has_left_processes`, the caller is to report their end.
+    pub fn bury(mut self, exit: Exit, has_left_processes: bool, events: &mut Vec<Event>) {
         let (process, pid) = (self.process, self.pid);
         if self.is_written_off {
             return events.push(Event::Exited { process, exit, claimed: 0 });
@@ -219,7 +223,12 @@ impl Worker {
                 Printed { pid, task: "worker".into(), id: None, to_stderr: true, to_driver: true, text };
             events.push(Event::Request(process, Request::Print(printed)));
         }
-        events.push(Event::Exited { process, exit, claimed: self.claimed() });
+        let claimed = self.claimed();
+        events.push(if has_left_processes {
+            Event::Lingering { process, exit, claimed }
+        } else {
+            Event::Exited { process, exit, claimed }
+        });
     }
 
     fn claimed(&self) -> u64 {
