@@ -19,6 +19,7 @@ use crate::channel::Channel;
 use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
 use crate::loading::Loader;
+use crate::misses::Misses;
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
@@ -33,6 +34,7 @@ pub struct Session {
     pub job: Arc<Job>,
     pub templates: Arc<Registry>,
     pub sites: Sites,
+    pub misses: Misses,
     arena: Arena,
     loader: Loader,
     next_seq: AtomicU64,
@@ -64,6 +66,7 @@ impl Session {
             templates,
             sites: Sites::default(),
             loader: Loader::new(arena.clone()),
+            misses: Misses::default(),
             arena,
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),
@@ -115,7 +118,7 @@ impl Session {
             View::Spilled(spilled) => loaded.as_ref().ok()?.get(&spilled.0).cloned().map(Source::loaded),
         };
         let mut sources = Vec::with_capacity(wanted);
-        sources.extend(views.into_iter().filter_map(source));
+        sources.extend(views.into_iter().inspect(|_| crate::gil::share(py)).filter_map(source));
         loaded?;
         Ok((sources.len() == wanted).then_some(sources))
     }
