@@ -6,7 +6,7 @@ An object that the script has taken from one of the job's modules is not copied.
 import contextlib
 from collections.abc import Callable
 from types import BuiltinFunctionType, FunctionType, ModuleType, NoneType
-from typing import Any
+from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
@@ -62,11 +62,18 @@ class Loads:
         return self.function, self.args
 
 
-def to_send(values: Namespace) -> Namespace:
+class Later(NamedTuple):
+    """Stands for a module's object until a function reads it. The module may not have its values yet."""
+
+    module: str
+    path: str
+
+
+def to_send(values: Namespace, find: Callable[[str, str], object] | None = None) -> Namespace:
     """A pickler is not asked about lists and dicts, so those that the reader has are replaced beforehand."""
     places = {name: references.place_of(it, name) for name, it in values.items()}
     return {
-        name: _process.to_send(values[name]) if place is None else Loads(references.value_at, *place)
+        name: _process.to_send(values[name]) if place is None else Loads(find or references.value_at, *place)
         for name, place in places.items()
     }
 
@@ -106,7 +113,8 @@ class _Borrowing(dict[str, Any]):
         self._before.update(sent)
 
     def __getitem__(self, name: str) -> Any:
-        own = super().__getitem__(name)
+        if type(own := super().__getitem__(name)) is Later:
+            self.update({name: (own := references.value_at(*own))})
         is_data = own is self._before.get(name) and not is_code(own)
         return of_the_running_task.get(name, own) if is_data else own
 
@@ -119,7 +127,7 @@ class _Borrowing(dict[str, Any]):
     def confirm(self) -> None:
         assigned = (name for name, it in self.items() if it is not self._before.get(name))
         for name in assigned:
-            if name in of_the_running_task:
+            if name in of_the_running_task and name != "__builtins__":
                 refusal.refuse(
                     f"A function of the script, which a module holds, has assigned the script's global {name}. "
                     "The task has its own copy of that, and would not see the change. Move the variable and "

@@ -42,7 +42,7 @@ def setup(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) ->
     if history.is_repeated():
         return function(*args, **kwargs)
     set_up, script_globals = set_ups.describe(function, args, kwargs, current().values)
-    with history.repeated():
+    with history.setting_up():
         result = function(*args, **kwargs)
     with _lock:
         _set_ups.append(set_up)

@@ -5,14 +5,15 @@ A part that is itself a variable of a job's module travels as that variable's na
 
 import io
 import pickle
+import sys
 import threading
 from collections.abc import Callable, Mapping
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _globals, _pickling, _process, _wrappers
+from tenure import _globals, _pickling, _process, _quoted, _wrappers
 from tenure._native import ObjectRef, checksum, unpickle
-from tenure._state import references
+from tenure._state import history, references
 from tenure._state.modules import Place
 
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
@@ -61,7 +62,7 @@ def dump_with_globals(value: object, places: Mapping[int, Place | None]) -> tupl
 
 
 class _Pickler(_pickling.FunctionPickler):
-    skips_new = keeps_views = True
+    skips_new = keeps_views = guards_maps = True
 
     def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
         super().__init__(file, protocol=5)
@@ -77,14 +78,42 @@ class _Pickler(_pickling.FunctionPickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) in _LOCKS:
             return _LOCKS[type(obj)], ()
-        reduced = _process.reduce(obj) or super().reducer_override(obj)
-        if type(obj) is not FunctionType or not _globals.is_of_the_script(obj) or _wrappers.is_wrapper(obj):
+        if (reduced := _process.reduce(obj) or _reduce_mock(obj)) is not None:
             return reduced
+        if type(obj) is not FunctionType or _wrappers.is_wrapper(obj):
+            return super().reducer_override(obj)
+        if _globals.is_of_the_script(obj):
+            return self._reduce_scripts(obj)
+        # After `rates.rate = wraps(rates.rate)(other)`, the name leads to another function in a worker.
+        if (obj.__module__, obj.__qualname__) not in history.assigned:
+            return super().reducer_override(obj)
+        if (home := references.module_of(obj)) is not None:
+            return references.reduce_with_module(obj, home)
+        return self._dynamic_function_reduce(obj)
+
+    def _reduce_scripts(self, obj: FunctionType) -> Any:
+        _quoted.note(obj)
+        reduced = self._dynamic_function_reduce(obj)
         self.has_script_code = True
         make, (code, _, *others), (attributes, slots), *rest = reduced
         self.script_globals.update(dict.fromkeys(slots["__globals__"], obj.__globals__))
-        slots["__globals__"] = _globals.to_send(slots["__globals__"])
+        slots["__globals__"] = _globals.to_send(slots["__globals__"], _globals.Later)
         return make, (code, _globals.of_held_functions, *others), (attributes, slots), *rest
+
+
+def _reduce_mock(obj: Any) -> Any:
+    """A mock claims the class of its spec and makes one for each copy. A call answers to `__setstate__`."""
+    if (mock := sys.modules.get("unittest.mock")) is None:
+        return None
+    if issubclass(type(obj), mock.NonCallableMock):
+        return object.__new__, (type(obj),), vars(obj), None, None, _fill_mock
+    if type(obj) is type(mock.call):
+        return tuple.__new__, (type(obj), obj[:]), vars(obj), None, None, _fill_mock
+    return None
+
+
+def _fill_mock(mock: object, state: dict[str, object]) -> None:
+    object.__getattribute__(mock, "__dict__").update(state)
 
 
 def _load_nested(data: bytes) -> object:

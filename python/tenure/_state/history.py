@@ -58,8 +58,8 @@ version = 0
 began: dict[str, int] = {}
 assigned: dict[Place, Assigned] = {}
 
-_as_imported: dict[str, dict[str, int]] = {}
-"""By module and path, the `id` that each variable had when the import ended."""
+_as_imported: dict[str, dict[str, tuple[int, int]]] = {}
+"""By module and path, the `id` of the object that an import or a set-up gave each variable, and the time."""
 
 
 class _Thread(threading.local):
@@ -97,7 +97,7 @@ def note_start(name: str) -> None:
 
 def note_end(name: str) -> None:
     module = sys.modules[name]
-    _as_imported[name] = {path: id(it) for path, it in modules.variables_of(module)}
+    _as_imported[name] = {path: (id(it), time) for path, it in modules.variables_of(module)}
     if type(module) is ModuleType:
         module.__class__ = Watched
 
@@ -121,8 +121,31 @@ def note_task(function: object) -> None:
 
 
 def is_as_imported(place: Place, value: object) -> bool:
-    """Whether the variable seems to have the object that the import gave it. An `id` can be used again."""
-    return _as_imported.get(place[0], {}).get(place[1]) == id(value)
+    """Whether the variable seems to have what an import or a set-up gave it. An `id` can be used again."""
+    return _as_imported.get(place[0], {}).get(place[1], (0, 0))[0] == id(value)
+
+
+def since(place: Place, value: object) -> tuple[int, bool] | None:
+    """When the variable got this object, or `None` if a module's code has put it there after its import."""
+    if (known := assigned.get(place)) is not None and known.steps[-1].value is value:
+        return known.steps[-1].time, True
+    return (_as_imported[place[0]][place[1]][1], False) if is_as_imported(place, value) else None
+
+
+@contextlib.contextmanager
+def setting_up() -> Iterator[None]:
+    """Workers repeat a set-up, so they will have their own of the objects that it makes."""
+
+    def ids() -> dict[Place, int]:
+        job = modules.job_modules().items()
+        return {(name, path): id(it) for name, module in job for path, it in modules.variables_of(module)}
+
+    before = ids()
+    with repeated():
+        yield
+    for (name, path), key in ids().items() - before.items():
+        if name in _as_imported and _as_imported[name].get(path, (0, 0))[0] != key:
+            _as_imported[name][path] = key, time
 
 
 class Watched(ModuleType):

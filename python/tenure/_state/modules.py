@@ -146,8 +146,8 @@ def read(place: Place) -> Any:
     owner, name = owner_of(place)
     if issubclass(type(owner), ModuleType):
         return namespace_of(owner).get(name, ABSENT)
-    if isinstance(owner, type):
-        return vars(owner).get(name, ABSENT)
+    if issubclass(type(owner), type):
+        return _attributes_of(owner).get(name, ABSENT)
     if name in (own := getattr(owner, "__dict__", {})) or not hasattr(
         getattr(type(owner), name, 0), "__set__"
     ):
@@ -172,9 +172,21 @@ def variables_of(module: ModuleType) -> list[tuple[str, Any]]:
     for path, value in found:
         if not issubclass(type(value), type) or issubclass(type(value), EnumType):
             continue
-        if vars(value).get("__module__") == name and value.__qualname__ == path:
-            found += ((f"{path}.{key}", it) for key, it in vars(value).copy().items() if not _is_pythons(key))
+        attributes = _attributes_of(value).copy()
+        if attributes.get("__module__") == name and vars(type)["__qualname__"].__get__(value) == path:
+            found += ((f"{path}.{key}", it) for key, it in attributes.items() if not _is_pythons(key))
     return found
+
+
+def _attributes_of(cls: type) -> Any:
+    """Unlike `vars`, it does not run a metaclass's `__getattribute__`."""
+    return vars(type)["__dict__"].__get__(cls)
+
+
+def special_method(cls: type, name: str) -> object:
+    """It runs no descriptor. Those of a `MagicMock` would make more mocks."""
+    namespaces = map(_attributes_of, vars(type)["__mro__"].__get__(cls))
+    return next((it[name] for it in namespaces if name in it), None)
 
 
 def _is_pythons(name: object) -> bool:

@@ -178,7 +178,7 @@ class Worker:
                 return
             self._complete()
             function, args, kwargs = set_up.call.load()
-            with history.repeated():
+            with history.setting_up():
                 function(*args, **kwargs)
         except Exception as error:
             error.add_note(f"A worker was repeating tenure.setup({set_up.name}, ...), before this task.")

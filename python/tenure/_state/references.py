@@ -29,8 +29,12 @@ def reduce(obj: Any) -> Any:
         return None
     if (place := place_of_decorated(obj)) is not None:
         return _decorated, (*place, _spare_copy(obj))
+    return reduce_with_module(obj, home)
+
+
+def reduce_with_module(obj: FunctionType, home: str) -> Any:
+    """The function is copied, and its globals are those of the reader's `home`."""
     state, slots = cloudpickle._function_getstate(obj)
-    # Its code may use a submodule through the package, without importing it.
     slots["__globals__"] = {}
     cells = obj.__closure__ and tuple(cloudpickle._make_empty_cell() for _ in obj.__closure__)
     arguments = obj.__code__, home, obj.__name__, cells
@@ -99,7 +103,8 @@ def is_definition(value: object) -> bool:
 
 def has_identity(value: object) -> bool:
     """False if any equal object would do as well, or if a pickle of it gives the reader's own anyway."""
-    if value is None or type(value).__hash__ not in (None, object.__hash__) or is_definition(value):
+    hash_ = modules.special_method(type(value), "__hash__")
+    if value is None or (hash_ is not None and hash_ is not vars(object)["__hash__"]) or is_definition(value):
         return False
     return type(value).__module__ not in ("__future__", "logging", "typing") and not _process.reduce(value)
 
@@ -110,23 +115,30 @@ def forget_places() -> None:
 
 
 def homes() -> dict[int, Place]:
-    """Of the variables that have an object, the one that has had it since its import is preferred."""
+    """Of the variables that have an object, the one that has had it the longest.
+
+    One that a module's code has bound since its import counts only if it is sent. Any other is either refused
+    or local, and the copy of its object is right without that module.
+    """
     global _homes
     if (found := _homes) is None:
         ranked = [
-            ((declarations.is_local(f"{name}.{path}"), *_doubts((name, path), it)), id(it), (name, path))
+            ((declarations.is_local(f"{name}.{path}"), time), id(it), (name, path))
             for name, module in modules.job_modules().items()
-            if not declarations.is_local(name)
             for path, it in modules.variables_of(module)
-            if has_identity(it)
+            if has_identity(it) and (time := _since((name, path), it)) is not None
         ]
         ranked.sort(key=lambda it: it[0])
         found = _homes = {key: place for _, key, place in reversed(ranked)}
     return found
 
 
-def _doubts(place: Place, value: object) -> tuple[bool, bool]:
-    return place in history.assigned, not history.is_as_imported(place, value)
+def _since(place: Place, value: object) -> tuple[int, bool] | None:
+    name = ".".join(place)
+    if declarations.is_local(place[0]) and declarations.is_local(name):  # As in Ray, its objects are copied.
+        return None
+    is_sent = not declarations.in_force.send.isdisjoint(modules.prefixes(name))
+    return history.since(place, value) or ((history.LAST, True) if is_sent else None)
 
 
 def place_of(obj: object, name: str | None = None) -> Place | None:
