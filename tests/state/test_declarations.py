@@ -5,6 +5,7 @@ import importlib
 import os
 import pickle
 import textwrap
+import threading
 import warnings
 from unittest import mock
 
@@ -52,7 +53,9 @@ def output_of(script, tmp_path, source: str, **modules: str) -> str:
         (tmp_path / f"{name}.py").write_text(text)
     start = "import tenure\ntenure.init(num_cpus=1)\n"
     start += "def call(f, *args): return tenure.get(tenure.remote(f).remote(*args), timeout=60)\n"
-    start += "def names(f):\n try: return call(f)\n except tenure.exceptions.StateError as e: return e.variables\n"
+    start += (
+        "def names(f):\n try: return call(f)\n except tenure.exceptions.StateError as e: return e.variables\n"
+    )
     return script(start + textwrap.dedent(source)).succeed().strip()
 
 
@@ -66,7 +69,9 @@ def test_one_error_names_every_variable_says_how_it_differs_and_gives_lines_that
     error = refused(read)
     assert error.variables == ["config.SETTINGS", "config._memo", "rates.SEEN"]
     assert "config.SETTINGS has ['paths'] = 500 in the caller and 100 in the worker." in str(error)
-    assert "tenure.setup(" in str(error) and "tenure.local(" in str(error) and "site-packages" not in str(error)
+    assert (
+        "tenure.setup(" in str(error) and "tenure.local(" in str(error) and "site-packages" not in str(error)
+    )
     exec(next(it.strip() for it in str(error).splitlines() if "tenure.send(" in it))
     assert call(read) == (500, [1])
 
@@ -135,7 +140,9 @@ def test_a_change_that_is_undone_before_get_is_still_refused(config):
 
 
 def test_a_plugin_that_a_worker_cannot_import_is_not_left_out(project, one_worker):
-    base = project.load("base", {"base.py": "class Model: pass\ndef count(): return len(Model.__subclasses__())"})
+    base = project.load(
+        "base", {"base.py": "class Model: pass\ndef count(): return len(Model.__subclasses__())"}
+    )
     plugin = f"import base, os\nassert os.getpid() == {os.getpid()}, 'no screen'\nclass Cap(base.Model): pass"
     project.load("cap", {"cap.py": plugin})
     error = refused(base.count)
@@ -228,16 +235,17 @@ def test_a_function_that_a_set_up_has_registered_has_the_scripts_globals_of_the_
 
 
 def test_a_sent_value_is_changed_in_place_and_imports_do_not_see_the_change(config, project):
-    source = "from config import SETTINGS\nFIRST = SETTINGS['paths']\ndef read(): return FIRST, SETTINGS['paths']"
+    source = (
+        "from config import SETTINGS\nFIRST = SETTINGS['paths']\ndef read(): return FIRST, SETTINGS['paths']"
+    )
     pricer = project.load("pricer", {"pricer.py": source})
     tenure.send("config.SETTINGS")
     config.load(500)
 
     def late():
-        config.SETTINGS["paths"] += 1
-        return importlib.import_module("pricer").read()
+        return config.paths(), importlib.import_module("pricer").read()
 
-    assert call(late) == (100, 501)
+    assert call(late) == (500, (100, 500))
     config.load(7)
     assert call(pricer.read) == (100, 7)
 
@@ -272,7 +280,10 @@ def test_a_sent_frame_is_not_parted_from_the_array_under_it(project, one_worker)
 def test_an_assignment_keeps_what_it_shares_with_a_module(config, project):
     curves = project.load("curves", {"curves.py": "USD, EUR = [1], [2]"})
     with mock.patch.multiple(config, RATE=curves.USD, SETTINGS={"curve": curves.EUR}):
-        assert call(lambda: (config.RATE is curves.USD, config.SETTINGS["curve"] is curves.EUR)) == (True, True)
+        assert call(lambda: (config.RATE is curves.USD, config.SETTINGS["curve"] is curves.EUR)) == (
+            True,
+            True,
+        )
 
 
 def test_an_assignment_by_a_module_that_the_task_loads_may_be_a_flag(config, project):
@@ -281,6 +292,28 @@ def test_an_assignment_by_a_module_that_the_task_loads_may_be_a_flag(config, pro
     assert call(config.read, "RATE") == 5
     for task in lambda: boot and config.RATE, lambda: config.RATE and importlib.import_module("boot") and 1:
         assert "boot assigned it" in str(refused(task))
+
+
+@pytest.mark.parametrize("options", [{}, {"autospec": True}], ids=["plain", "autospec"])
+def test_a_mock_travels(config, options):
+    with mock.patch.object(config, "paths", return_value=7, **options):
+        assert call(lambda: config.paths()) == config.paths() == call(lambda: config.paths()) == 7
+
+
+def test_calls_go_on_while_another_thread_keeps_changing_a_module(config, project):
+    ticker = project.load("ticker", {"ticker.py": "TICKS = [0]"})
+    is_done = threading.Event()
+
+    def tick():
+        while not is_done.is_set():
+            ticker.TICKS[0] += 1
+
+    ticker.TICKS.extend([it] for it in range(20_000))
+    (thread := threading.Thread(target=tick)).start()
+    try:
+        assert call(config.paths) == 100
+    finally:
+        is_done.set(), thread.join()
 
 
 def test_a_patch_that_has_ended_needs_no_new_worker(config):
@@ -410,7 +443,10 @@ def test_a_change_to_a_constant_is_not_noticed(config):
     [
         {"config.py": CONFIG + "    __tenure_send__, __tenure_local__ = ['SETTINGS'], ('_memo',)"},
         {"config.py": CONFIG, "tenure.toml": 'send = ["config.SETTINGS"]\nlocal = ["config._memo"]'},
-        {"config.py": CONFIG, "tenure.toml": '\ufeffsend = ["config.SETTINGS"]\r\nlocal = ["config._memo"]\r\n'},
+        {
+            "config.py": CONFIG,
+            "tenure.toml": '\ufeffsend = ["config.SETTINGS"]\r\nlocal = ["config._memo"]\r\n',
+        },
     ],
     ids=["in the module", "in a file", "in a file from Windows"],
 )

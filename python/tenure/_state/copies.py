@@ -3,13 +3,16 @@
 A part that is itself a variable of a job's module travels as that variable's name, so it stays shared.
 """
 
+import gc
 import io
 import pickle
 import sys
 import threading
 from collections.abc import Callable, Mapping
-from types import FunctionType
+from types import CellType, FunctionType
 from typing import Any, NamedTuple
+
+from cloudpickle import cloudpickle
 
 from tenure import _globals, _pickling, _process, _quoted, _wrappers
 from tenure._native import ObjectRef, checksum, unpickle
@@ -80,8 +83,18 @@ class _Pickler(_pickling.FunctionPickler):
             return _LOCKS[type(obj)], ()
         if (reduced := _process.reduce(obj) or _reduce_mock(obj)) is not None:
             return reduced
+        if type(obj) is CellType:
+            return cloudpickle._make_empty_cell, (), gc.get_referents(obj) or None, None, None, _fill_cell
         if type(obj) is not FunctionType or _wrappers.is_wrapper(obj):
             return super().reducer_override(obj)
+        reduced = self._reduce_function(obj)
+        if reduced is NotImplemented or reduced[-1] is not cloudpickle._function_setstate:
+            return reduced
+        # Cloudpickle gives each function cells of its own, so two would no longer share a `nonlocal`.
+        make, arguments, (attributes, slots), *rest = reduced
+        return make, (*arguments[:-1], obj.__closure__), (attributes, slots | {"__closure__": None}), *rest
+
+    def _reduce_function(self, obj: FunctionType) -> Any:
         if _globals.is_of_the_script(obj):
             return self._reduce_scripts(obj)
         # After `rates.rate = wraps(rates.rate)(other)`, the name leads to another function in a worker.
@@ -99,6 +112,10 @@ class _Pickler(_pickling.FunctionPickler):
         self.script_globals.update(dict.fromkeys(slots["__globals__"], obj.__globals__))
         slots["__globals__"] = _globals.to_send(slots["__globals__"], _globals.Later)
         return make, (code, _globals.of_held_functions, *others), (attributes, slots), *rest
+
+
+def _fill_cell(cell: CellType, contents: list[object]) -> None:
+    cell.cell_contents = contents[0]
 
 
 def _reduce_mock(obj: Any) -> Any:
