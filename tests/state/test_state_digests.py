@@ -64,6 +64,15 @@ def compare(*sources, change="", task="", **declared):
 
 
 EQUAL = {
+    "bins": "import pandas; X = pandas.cut(pandas.Series([1, 5]), [0, 2, 9])",
+    "SQL": """
+        import sqlalchemy as s, sqlalchemy.orm as o
+        class Base(o.DeclarativeBase): pass
+        class Trade(Base):
+            __tablename__ = "trades"
+            id: o.Mapped[int] = o.mapped_column(primary_key=True, server_default=s.text("1"))
+        X = s.text("select :a"), o.sessionmaker(s.create_engine("sqlite://"))
+        """,
     "star imports": "from QuantLib import *\nfrom numpy import *\nfrom typing import *",
     "a class with no module": """X = eval("type('Link', (), {})()", {})""",
     "decorators with ids": "import dask, joblib\n@dask.delayed\ndef f(): pass\n@joblib.Memory(None).cache\ndef g(): pass",
@@ -109,6 +118,11 @@ def test_what_leaves_a_value_as_it_was_is_no_difference(source, change):
 
 
 CHANGES = {
+    "a statement": (
+        "import sqlalchemy as s; X = s.text('select 1')",
+        "first.X = first.s.text('select 2')",
+        "X",
+    ),
     "a parted view of a subclass": (
         "import numpy\nclass C(numpy.ndarray): pass\nX = numpy.zeros(4).view(C); Y = X[1:]",
         "first.Y = first.Y.copy()",
@@ -184,6 +198,7 @@ CHANGES = {
 
 @pytest.mark.parametrize(("source", "change", "path"), CHANGES.values(), ids=CHANGES)
 def test_a_change_is_a_difference(source, change, path):
+    assert compare(source) == {}
     assert f"first.{path}" in compare(source, change=change)
 
 
@@ -312,6 +327,16 @@ def test_a_constant_is_compared_but_not_read_at_each_call():
     assert caller.reader.has_changed()
     worker = Process(["X = [[1]]; ALIAS = X; Y = [1]"], "/cache", constant={"first.X"})
     assert {it.name for it in digests.differences(sent, worker.read())} == {"first.X", "first.ALIAS"}
+
+
+def test_a_part_that_has_left_a_constant_is_watched_again():
+    caller = Process(["X = [[1]]"], "/home/job", constant={"first.X"})
+    caller.read()
+    caller.run("first.Y, first.X = first.X[0], None")
+    caller.read()
+    assert not caller.reader.has_changed()
+    caller.run("first.Y[0] = 2")
+    assert caller.reader.has_changed()
 
 
 def test_a_table_is_read_once_however_many_variables_lead_to_it(monkeypatch):

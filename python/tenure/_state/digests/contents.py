@@ -4,26 +4,22 @@ An immutable value that leads to nothing mutable is folded into the hash of what
 object is a node of the graph, so it matters whether two of them are one object.
 """
 
-import collections
-import datetime
-import decimal
-import functools
 import gc
 import logging
 import marshal
 import pathlib
 import re
 import sys
-import types
 import weakref
 from collections.abc import Callable, Iterable
 from itertools import chain
 from types import ModuleType
-from typing import Any, NamedTuple
+from typing import Any
 
 from tenure._code.stand_ins import StandIn
 from tenure._native import Buffer, ObjectRef, hash_label
 from tenure._state.digests import caches, definitions, libraries
+from tenure._state.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
 from tenure._state.digests.definitions import Cached
 from tenure._state.digests.layouts import Layout, layout_of, name_of_class, package_of
 from tenure._state.digests.scope import Exemptions, Scope, module_of, namespace_of
@@ -54,12 +50,6 @@ class Content:
         """Whether only reading it again can show a change."""
         self.height = 0
         """How many levels of immutable values are folded into it."""
-
-
-class _Members(NamedTuple):
-    """The part of a set that has no order."""
-
-    items: list[object]
 
 
 class _TooDeepError(Exception):
@@ -131,7 +121,7 @@ class Contents:
         return data
 
     def _token(self, part: Any, position: int, content: Content, depth: int) -> tuple[object, ...]:
-        if type(part) is _Members:
+        if type(part) is Members:
             tokens = (
                 it if type(it) in ATOMS else self._token(it, position, content, depth) for it in part.items
             )
@@ -174,7 +164,7 @@ class Contents:
         return None if content.children else content
 
     def _parts_of_immutable(self, value: Any, kind: type, content: Content) -> list[object] | None:
-        if (read := _IMMUTABLE.get(kind)) is not None:
+        if (read := IMMUTABLE.get(kind)) is not None:
             self.has_met_results |= kind is ObjectRef
             return read(value)
         if issubclass(kind, StandIn):
@@ -182,11 +172,8 @@ class Contents:
         if definitions.is_definition(kind):
             return self._parts_of_name(value, content)
         if kind is dict or kind is list:
-            return (
-                ["of the interpreter", self._name_of_namespace(value)]
-                if _is_of_the_interpreter(value)
-                else None
-            )
+            module = sys.modules.get(value.get("__name__", "")) if kind is dict else None
+            return ["of the interpreter", module] if _is_of_the_interpreter(value) else None
         if (layout := self.layout(kind)).defining_attributes:
             values = (getattr(value, it, None) for it in layout.defining_attributes)
             return [kind.__name__, *(str(it) if type(it).__name__ == "URL" else it for it in values)]
@@ -203,9 +190,6 @@ class Contents:
         if kind.__name__ in ("Random", "RandomState") and libraries.is_global_generator(value):
             return ["global generator", kind]
         return None
-
-    def _name_of_namespace(self, value: Any) -> object:
-        return sys.modules.get(value.get("__name__", "")) if type(value) is dict else None
 
     def _parts_of_name(self, definition: Any, content: Content) -> list[object] | None:
         home, name = definitions.home_of(definition), definitions.name_of(definition, self.scope.is_job)
@@ -239,7 +223,7 @@ class Contents:
             content.is_volatile = True
             return ["weak reference", weakref.ref.__call__(obj)]
         layout = self.layout(kind)
-        if not layout.has_a_library_reducer and (read := _NATIVE_BASES.get(layout.native_base)) is not None:
+        if not layout.has_a_library_reducer and (read := NATIVE_BASES.get(layout.native_base)) is not None:
             attributes = self._attributes(obj, layout, hold)
             return [kind, len(attributes), *attributes, *read(obj)]
         hold(namespace_of(obj))
@@ -278,10 +262,9 @@ class Contents:
     def _parts_of_definition(self, definition: Any, hold: Hold) -> list[object]:
         if (kind := type(definition)) is Cached:
             caches.watch_clearings(definition)
+            # Its table is watched even while it is empty, since a result may be changed later.
             for part in definition, *(it for it in gc.get_referents(definition) if type(it) is dict):
-                hold(
-                    part
-                )  # Its table is watched even while it is empty, since a result may be changed later.
+                hold(part)
             return ["cached", *chain(*caches.attributes_of(definition).items())]
         own = namespace_of(definition)
         hold(definition)
@@ -296,11 +279,10 @@ class Contents:
 
     def _parts_of_class(self, cls: type, hold: Hold) -> list[object]:
         layers = [cls]
-        # Each mock has a class of its own, and its copy has a subclass of that.
-        while module_of(cls) == "unittest.mock" and not definitions.name_of(
-            layers[-1].__bases__[-1], self.scope.is_job
-        ):
-            layers.append(layers[-1].__bases__[-1])
+        if module_of(cls) == "unittest.mock":  # Each mock has its own class, and its copy a subclass of that.
+            layers = [
+                it for it in cls.__mro__ if definitions.name_of(it, self.scope.is_job) is None
+            ] or layers
         members: dict[str, object] = {}
         for layer in reversed(layers):
             hold(*gc.get_referents(namespace_of(layer)))
@@ -325,7 +307,7 @@ class Contents:
             for first, second in pairs:
                 parts.append(len(first))
                 for one, other in zip(first, second, strict=True):
-                    if one is other or type(one) in ATOMS or type(one) is _Members:
+                    if one is other or type(one) in ATOMS or type(one) is Members:
                         parts.append(one)
                     elif id(one) in seen:
                         parts.append(("again", seen[id(one)][0]))
@@ -338,11 +320,11 @@ class Contents:
         raise RecursionError("its reducer makes new objects without end")
 
     def _parts_of_temporary(self, obj: Any) -> list[object]:
-        if (kind := type(obj)) in _IMMUTABLE or kind in _NATIVE_BASES or definitions.is_definition(kind):
+        if (kind := type(obj)) in IMMUTABLE or kind in NATIVE_BASES or definitions.is_definition(kind):
             return self._parts(obj, hold_nothing, Content())
         if (layout := self.layout(kind)).is_of_each_process:
             return ["of each process"]
-        if layout.native_base in _NATIVE_BASES and not layout.has_a_library_reducer:
+        if layout.native_base in NATIVE_BASES and not layout.has_a_library_reducer:
             return self._parts(obj, hold_nothing, Content())
         return [kind, *(libraries.reader_for(kind) or libraries.reduced)(obj)]
 
@@ -365,51 +347,3 @@ def _sorted_items(attributes: dict[str, Any]) -> Iterable[object]:
 
 def _first_line(error: Exception) -> str:
     return (str(error) or type(error).__name__).partition("\n")[0][:100].rstrip(".")
-
-
-def _items(view: Iterable[tuple[object, object]]) -> list[object]:
-    return [*chain.from_iterable(list(view))]
-
-
-_IMMUTABLE: dict[type, Callable[[Any], list[object]]] = {
-    tuple: lambda it: ["tuple", *it],
-    frozenset: lambda it: ["frozenset", _Members([*it])],
-    classmethod: lambda it: ["classmethod", it.__func__],
-    staticmethod: lambda it: ["staticmethod", it.__func__],
-    property: lambda it: ["property", it.fget, it.fset, it.fdel],
-    ObjectRef: lambda it: ["handle", it.hex()],
-    datetime.date: lambda it: ["date", it.toordinal()],
-    datetime.datetime: lambda it: ["datetime", it.replace(tzinfo=None).isoformat(), it.fold, it.tzinfo],
-    decimal.Decimal: lambda it: ["decimal", *it.as_tuple()],
-    types.BuiltinFunctionType: lambda it: ["built-in", it.__qualname__, it.__self__],
-    types.CodeType: definitions.parts_of_code,
-    types.MappingProxyType: lambda it: ["mapping proxy", *gc.get_referents(it)],
-    types.MethodType: lambda it: ["method", it.__func__, it.__self__],
-    types.MethodWrapperType: lambda it: ["built-in", it.__qualname__, it.__self__],
-    **dict.fromkeys(
-        map(type, ({}.keys(), {}.values(), {}.items())), lambda it: [type(it), *gc.get_referents(it)]
-    ),
-}
-
-_NATIVE_BASES: dict[type, Callable[[Any], list[object]]] = {
-    object: lambda it: [],
-    bytes: lambda it: [bytes.__getitem__(it, slice(None))],
-    dict: lambda it: _items(dict.items(it)),
-    float: lambda it: [float.__float__(it)],
-    frozenset: lambda it: [_Members([*frozenset.__iter__(it)])],
-    int: lambda it: [int.__int__(it)],
-    list: lambda it: [*list.__iter__(it)],
-    set: lambda it: [_Members([*set.__iter__(it)])],
-    str: lambda it: [str.__str__(it)],
-    tuple: lambda it: [*tuple.__iter__(it)],
-    classmethod: lambda it: [it.__func__],
-    property: lambda it: [it.fget, it.fset, it.fdel],
-    staticmethod: lambda it: [it.__func__],
-    collections.OrderedDict: lambda it: _items(collections.OrderedDict.items(it)),
-    collections.defaultdict: lambda it: [it.default_factory, *_items(dict.items(it))],
-    collections.deque: lambda it: [it.maxlen, *collections.deque.__iter__(it)],
-    functools.partial: lambda it: [it.func, it.args, it.keywords],
-    types.CellType: gc.get_referents,
-    types.SimpleNamespace: lambda it: [],
-}
-"""The built-in classes whose whole state the collector sees, so that `Parts` can watch it."""

@@ -41,6 +41,9 @@ _OF_EACH_PROCESS = {
 _PACKAGES_OF_EACH_PROCESS = {"_pytest", "sqlalchemy"}
 """Their objects are full of addresses and caches. pytest's marks also have the arguments of earlier tests."""
 
+_STATEMENTS = {"sqlalchemy.sql.dml", "sqlalchemy.sql.elements", "sqlalchemy.sql.selectable"}
+"""These modules' objects are compared all the same, since they decide what a query returns."""
+
 _IMMUTABLE = {
     *("__future__", "_operator", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
     *(
@@ -57,7 +60,13 @@ _IMMUTABLE = {
     *("collections._tuplegetter", "_collections._tuplegetter", "decimal.Decimal", "re.Pattern"),
     *("types.GenericAlias", "types.UnionType", "dataclasses._MISSING_TYPE", "dataclasses._FIELD_BASE"),
     *("numpy.ufunc", "numpy._ArrayFunctionDispatcher"),
-    *("pandas.Period", "pandas.Timedelta", "pandas.Timestamp"),
+    *(
+        "pandas.Interval",
+        "pandas._libs.interval.Interval",
+        "pandas.Period",
+        "pandas.Timedelta",
+        "pandas.Timestamp",
+    ),
     *("pandas.api.typing.NAType", "pandas.api.typing.NaTType"),
     *("pandas._libs.missing.NAType", "pandas._libs.tslibs.nattype.NaTType"),
 }
@@ -77,6 +86,7 @@ _DEFINING_ATTRIBUTES = {
     "numba.np.ufunc.ufuncbuilder.UFuncDispatcher": "py_func",
     "numpy.busdaycalendar": "weekmask holidays",
     "sqlalchemy.engine.base.Engine": "url",
+    "sqlalchemy.sql.elements.BindParameter": "value",
 }
 """An instance counts as these attributes. Its others are addresses, ids, times or compiled code."""
 
@@ -114,14 +124,6 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
     bases, name = kind.__mro__, name_of_class(kind)
     module = module_of(kind)
     is_local = not exemptions.classes.isdisjoint(map(id, bases))
-    is_of_each_process = is_local or (
-        (
-            not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, bases))
-            or package_of(kind) in _PACKAGES_OF_EACH_PROCESS
-        )
-        and not issubclass(kind, io.StringIO | io.BytesIO)
-    )
-    is_of_each_process |= kind.__name__.lower() == "swigvarlink"  # SWIG's `cvar` is the library's own state.
     is_immutable = module in _IMMUTABLE or name in _IMMUTABLE
     is_immutable |= (
         module == "numpy" and name != "numpy.void" and "numpy.generic" in map(name_of_class, bases)
@@ -138,7 +140,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
     skipped = cached | exemptions.names_in(bases) | (_PLACE_OF_A_MAP if name == "numpy.memmap" else set())
     defining = (_DEFINING_ATTRIBUTES.get(name_of_class(it), "") for it in bases)
     return Layout(
-        is_of_each_process,
+        is_local or _is_of_each_process(kind),
         is_immutable,
         defining_attributes=[] if is_local else " ".join(defining).split(),
         native_base=next(it for it in bases if not _is_written_in_python(it)),
@@ -148,6 +150,15 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         cached_properties=cached,
         skipped=skipped | _CACHES_OF_AN_ENUM if issubclass(kind, enum.Enum | enum.EnumMeta) else skipped,
     )
+
+
+def _is_of_each_process(kind: type) -> bool:
+    if issubclass(kind, io.StringIO | io.BytesIO) or module_of(kind) in _STATEMENTS:
+        return False
+    if kind.__name__.lower() == "swigvarlink":  # SWIG's `cvar` is the library's own state.
+        return True
+    is_listed = not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, kind.__mro__))
+    return is_listed or package_of(kind) in _PACKAGES_OF_EACH_PROCESS
 
 
 def name_of_class(kind: type) -> str:

@@ -44,6 +44,7 @@ class Objects:
         self._free: list[Node] = []
         self._parts = Parts(())
         self._watched: set[Node] = set()
+        self._unwatched: set[Node] = set()
         self._watched_volatile: list[tuple[Node, Any, _Signature]] = []
 
     def node_of(self, obj: object) -> Node | None:
@@ -126,6 +127,12 @@ class Objects:
             self._drop_notes(node)
         self._read([*changed])
 
+    def has_left_a_constant(self, roots: list[Node], constants: list[Node]) -> bool:
+        """Whether it must watch an object that it has not watched since it read it."""
+        return bool(self._unwatched) and not self._unwatched.isdisjoint(
+            self.graph.reachable(roots, constants)
+        )
+
     def keep(self, roots: list[Node], constants: list[Node]) -> None:
         """Lets go of what the roots no longer lead to, and stops watching what only a constant leads to."""
         live = self.graph.reachable(roots, [])
@@ -135,6 +142,7 @@ class Objects:
             self.graph.set(node, 0, [])
             self._free.append(node)
         self._watched = set(self.graph.reachable(roots, constants) if constants else live)
+        self._unwatched = self.objects.keys() - self._watched
         self._parts = self._parts.only([*self._watched])
         self._watched_volatile = [
             (node, self.objects[node], known)

@@ -80,7 +80,9 @@ class Reader:
         kept = [*self._nodes.values()]
         digests = self._digests(roots, objects, kept)
         if self._watches:
-            objects.keep(kept, self._constants(objects, scope))
+            if objects.has_left_a_constant(kept, constants := self._constants(objects, scope)):
+                return self.read(modules, scope)
+            objects.keep(kept, constants)
             if not objects.keeps_alive(kept):  # Otherwise each call reads everything again.
                 self._objects = objects
         if self._objects is None:

@@ -1,0 +1,69 @@
+"""The parts of the instances of built-in types. No reader here runs a subclass's code."""
+
+import collections
+import datetime
+import decimal
+import functools
+import gc
+import types
+from collections.abc import Callable, Iterable
+from itertools import chain
+from typing import Any, NamedTuple
+
+from tenure._native import ObjectRef
+from tenure._state.digests import definitions
+
+
+class Members(NamedTuple):
+    """The part of a set that has no order."""
+
+    items: list[object]
+
+
+def _items(view: Iterable[tuple[object, object]]) -> list[object]:
+    return [*chain.from_iterable(list(view))]
+
+
+IMMUTABLE: dict[type, Callable[[Any], list[object]]] = {
+    tuple: lambda it: ["tuple", *it],
+    frozenset: lambda it: ["frozenset", Members([*it])],
+    classmethod: lambda it: ["classmethod", it.__func__],
+    staticmethod: lambda it: ["staticmethod", it.__func__],
+    property: lambda it: ["property", it.fget, it.fset, it.fdel],
+    ObjectRef: lambda it: ["handle", it.hex()],
+    datetime.date: lambda it: ["date", it.toordinal()],
+    datetime.datetime: lambda it: ["datetime", it.replace(tzinfo=None).isoformat(), it.fold, it.tzinfo],
+    decimal.Decimal: lambda it: ["decimal", *it.as_tuple()],
+    types.BuiltinFunctionType: lambda it: ["built-in", it.__qualname__, it.__self__],
+    types.CodeType: definitions.parts_of_code,
+    types.MappingProxyType: lambda it: ["mapping proxy", *gc.get_referents(it)],
+    types.MethodType: lambda it: ["method", it.__func__, it.__self__],
+    types.MethodWrapperType: lambda it: ["built-in", it.__qualname__, it.__self__],
+    **dict.fromkeys(
+        map(type, ({}.keys(), {}.values(), {}.items())), lambda it: [type(it), *gc.get_referents(it)]
+    ),
+}
+"""By their exact classes."""
+
+NATIVE_BASES: dict[type, Callable[[Any], list[object]]] = {
+    object: lambda it: [],
+    bytes: lambda it: [bytes.__getitem__(it, slice(None))],
+    dict: lambda it: _items(dict.items(it)),
+    float: lambda it: [float.__float__(it)],
+    frozenset: lambda it: [Members([*frozenset.__iter__(it)])],
+    int: lambda it: [int.__int__(it)],
+    list: lambda it: [*list.__iter__(it)],
+    set: lambda it: [Members([*set.__iter__(it)])],
+    str: lambda it: [str.__str__(it)],
+    tuple: lambda it: [*tuple.__iter__(it)],
+    classmethod: lambda it: [it.__func__],
+    property: lambda it: [it.fget, it.fset, it.fdel],
+    staticmethod: lambda it: [it.__func__],
+    collections.OrderedDict: lambda it: _items(collections.OrderedDict.items(it)),
+    collections.defaultdict: lambda it: [it.default_factory, *_items(dict.items(it))],
+    collections.deque: lambda it: [it.maxlen, *collections.deque.__iter__(it)],
+    functools.partial: lambda it: [it.func, it.args, it.keywords],
+    types.CellType: gc.get_referents,
+    types.SimpleNamespace: lambda it: [],
+}
+"""The built-in classes whose whole state the collector sees, so that `Parts` can watch it."""
