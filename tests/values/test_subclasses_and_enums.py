@@ -4,6 +4,7 @@ import textwrap
 
 import pytest
 
+from support.remedies import send
 from support.marks import REPRODUCTION
 
 pytestmark = REPRODUCTION
@@ -314,11 +315,9 @@ def test_a_derived_cached_property_may_keep_its_function_under_another_name(outc
 
 
 OPEN_CASES = {
-    "test_a_module_that_a_helper_replaces_has_the_same_classes[helper]": "R164",
     "test_a_module_that_the_script_makes_does_not_lose_to_a_nodes[functions]": "R164",
     "test_a_module_that_the_script_makes_does_not_lose_to_a_nodes[no_global]": "R164",
     "test_a_task_has_the_library_that_the_script_has_only_a_stub_of[data]": "R164",
-    "test_an_object_in_a_modules_place_has_what_the_script_assigned[assigned]": "R164",
     "test_a_deques_constructor_makes_anew_what_cannot_be_pickled[queue.Queue]": "R165",
     "test_an_item_has_what_append_gave_it[position]": "R165",
     "test_a_class_has_its_slots_although_its_metaclass_is_a_modules[kinds.Meta]": "R166",
@@ -332,4 +331,10 @@ OPEN_CASES = {
 
 EXPECTED_ERRORS = {
     "test_a_task_has_the_library_that_the_script_has_only_a_stub_of[data]": "ModuleNotFoundError",
+}
+
+
+REMEDIES = {
+    "test_an_object_in_a_modules_place_has_what_the_script_assigned[assigned]": send("rates.RATE"),
+    "test_a_module_that_a_helper_replaces_has_the_same_classes[helper]": send("model.old"),
 }
