@@ -1286,19 +1286,6 @@ PROGRAMS = {
         for RATE in (0, 1):
             see(get(read.remote(handle)))
     """,
-    "a put value keeps the variables that cannot be sent apart from it": """
-        import threading
-        RATE, LIMITS, LOCK, MISSING = 0, {}, None, object()
-        CAPS = {"rates": MISSING}
-        class Desk:
-            def __init__(self, limit): LIMITS[self] = limit
-            def read(self): return [RATE, LIMITS.get(self, 0), CAPS["rates"] is MISSING]
-            def save(self): return LOCK
-        desks, read = [put(Desk(limit)) for limit in (1, 2)], remote(lambda desk: desk.read())
-        CAPS["credit"] = 5
-        for RATE, LOCK in ((1, 0), (2, threading.Lock())):
-            see(get([read.remote(it) for it in desks]))
-    """,
     "a hook registers a class through a variable": """
         import numbers
         KINDS = [numbers.Number]
@@ -1320,13 +1307,6 @@ PROGRAMS = {
             def __init_subclass__(cls): cls.is_known = True
         class Bond(Product, metaclass=Meta): pass
         see(call(lambda bond: hasattr(sys.other, "is_known"), Bond()))
-    """,
-    "a put value is in a list that has changed since": """
-        DESKS = []
-        class Desk:
-            def __init__(self): DESKS.append(self)
-            def is_open(self): return self in DESKS
-        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
     """,
     "a method leads to frozensets in a circle": """
         @dataclasses.dataclass(unsafe_hash=True)
@@ -1764,7 +1744,6 @@ STILL_DIFFERENT = {
 
 
 ALWAYS_DIFFERENT = {
-    "W164-beside-a-list",
     "W106-attribute",
     "W106-global",
     "W106-script",
@@ -1977,29 +1956,6 @@ def test_a_put_value_inside_a_list_has_a_changed_table(site):
 
 
 NOT_SENT_WITH_A_CALL = {
-    "W164-beside-a-list": """
-        RATE, DESKS = 0, []
-        class Desk:
-            def __init__(self): DESKS.append(self)
-            def read(self): return [RATE, self in DESKS]
-        desks = [put(Desk()), put(Desk())]
-        RATE = 1
-        see(call(lambda desks: get(desks[0]).read(), desks))
-    """,
-    "W164-attribute": """
-        class Bond: spread = 0
-        book = put(Bond())
-        Bond.spread = 1
-        see(call(lambda bond: bond.spread, book))
-    """,
-    "W164-keys": """
-        class Desk:
-            def limit(self): return LIMITS[self]
-        LIMITS = {(desk := Desk()): 1}
-        handle = put(desk)
-        LIMITS[desk] = 2
-        see(call(lambda desk: desk.limit(), handle))
-    """,
     "W39-refused": """
         RATE = 0
         class Bond:
@@ -2041,42 +1997,6 @@ NOT_SENT_WITH_A_CALL = {
         made = remote(lambda: MARKET.update(name="base") or Bond()).remote()
         see(call(lambda bond: MARKET.update(rate=1) or bond.price(), made))
     """,
-    "W175-changed": """
-        DESKS = []
-        class Desk:
-            def is_open(self): return self in DESKS
-        DESKS.append(Desk())
-        desk = put(DESKS[0])
-        DESKS[0].size = 2
-        see(call(lambda desk: desk.is_open(), desk))
-    """,
-    "W175-shared": """
-        DESKS = []
-        class Desk:
-            def is_open(self): return self in DESKS
-        DESKS.append(HOME := Desk())
-        desk = put(HOME)
-        DESKS.append(Desk())
-        see(call(lambda desk: [desk.is_open(), HOME in DESKS], desk))
-    """,
-    "W175-read": """
-        DESKS = []
-        class Desk:
-            def is_open(self): return self in DESKS
-        DESKS.append(Desk())
-        DESK = put(DESKS[0])
-        DESKS.append(Desk())
-        see(call(lambda: get(DESK).is_open()))
-    """,
-    "W175-part": """
-        MARKET = {"rate": 1}
-        class Bond:
-            def __init__(self): self.market = MARKET
-            def stressed(self): return self.market.update(rate=5) or MARKET["rate"]
-        bond = put(Bond())
-        MARKET["name"] = "base"
-        see(call(lambda bond: bond.stressed(), bond))
-    """,
     "W176-table": """
         import copyreg
         TABLES = [lambda cls: copyreg.pickle(cls, lambda it: (int, ()))]
@@ -2112,12 +2032,6 @@ NOT_SENT_WITH_A_CALL = {
         pd.set_option("display.float_format", lambda it: f"{it:.{DIGITS}f}")
         task = remote(lambda: pd.Series([1 / 3]).to_string())
         for DIGITS in (2, 4): see(get(task.remote()))
-    """,
-    "W170-method": """
-        @functools.cache
-        def settings(): return {"paths": 1}
-        settings().update(paths=2)
-        see(call(lambda: settings()["paths"]))
     """,
     "W170-module": """
         import cached
@@ -2196,19 +2110,6 @@ def test_a_key_that_no_task_uses_needs_no_new_worker(site):
         report(len({stats.STATS.update({step: 0.5}) or run(stats.count) for step in range(4)}))
         """)
     assert driver.read() == 1, driver.output()
-
-
-def test_a_put_values_methods_keep_a_table_whose_entries_are_then_put(site):
-    site.add_nodes()
-    driver = site.start("""
-        CURVES = {"base": 2}
-        class Bond:
-            def price(self): return CURVES["base"] * 2
-        bond = tenure.put(Bond())
-        CURVES = {name: tenure.put(it) for name, it in CURVES.items()}
-        report(run(lambda bond: bond.price(), bond))
-        """)
-    assert driver.read() == 4, driver.output()
 
 
 def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):

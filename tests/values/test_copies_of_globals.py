@@ -10,7 +10,9 @@ pytestmark = pytest.mark.by_version
 
 PRELUDE = """
 import collections, dataclasses, functools, threading, types, tenure
+from tenure import get, put, remote
 tenure.init(num_cpus=1, object_store_memory=64 << 20)
+see = (seen := []).append
 
 def call(function, *args): return tenure.get(tenure.remote(function).remote(*args), timeout=60)
 def check(function): assert (found := call(function)) == function(), found
@@ -123,6 +125,109 @@ PROGRAMS = {
         own.update(paths=2)
         assert tenure.get(task.remote()) == 2
         """,
+    "a rate changes beside a list of the values": """
+        RATE, DESKS = 0, []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def read(self): return [RATE, self in DESKS]
+        desks = [put(Desk()), put(Desk())]
+        RATE = 1
+        see(call(lambda desks: get(desks[0]).read(), desks))
+        assert seen == [[1, True]], seen
+        """,
+    "a class attribute changes": """
+        class Bond: spread = 0
+        book = put(Bond())
+        Bond.spread = 1
+        see(call(lambda bond: bond.spread, book))
+        assert seen == [1], seen
+        """,
+    "the value is a key of a table that changes": """
+        class Desk:
+            def limit(self): return LIMITS[self]
+        LIMITS = {(desk := Desk()): 1}
+        handle = put(desk)
+        LIMITS[desk] = 2
+        see(call(lambda desk: desk.limit(), handle))
+        assert seen == [2], seen
+        """,
+    "the value itself changes in a list": """
+        DESKS = []
+        class Desk:
+            def is_open(self): return self in DESKS
+        DESKS.append(Desk())
+        desk = put(DESKS[0])
+        DESKS[0].size = 2
+        see(call(lambda desk: desk.is_open(), desk))
+        assert seen == [True], seen
+        """,
+    "another global has the value too": """
+        DESKS = []
+        class Desk:
+            def is_open(self): return self in DESKS
+        DESKS.append(HOME := Desk())
+        desk = put(HOME)
+        DESKS.append(Desk())
+        see(call(lambda desk: [desk.is_open(), HOME in DESKS], desk))
+        assert seen == [[True, True]], seen
+        """,
+    "the task reads the handle itself": """
+        DESKS = []
+        class Desk:
+            def is_open(self): return self in DESKS
+        DESKS.append(Desk())
+        DESK = put(DESKS[0])
+        DESKS.append(Desk())
+        see(call(lambda: get(DESK).is_open()))
+        assert seen == [True], seen
+        """,
+    "the value keeps a global that changes": """
+        MARKET = {"rate": 1}
+        class Bond:
+            def __init__(self): self.market = MARKET
+            def stressed(self): return self.market.update(rate=5) or MARKET["rate"]
+        bond = put(Bond())
+        MARKET["name"] = "base"
+        see(call(lambda bond: bond.stressed(), bond))
+        assert seen == [5], seen
+        """,
+    "some variables cannot be sent apart from the value": """
+        import threading
+        RATE, LIMITS, LOCK, MISSING = 0, {}, None, object()
+        CAPS = {"rates": MISSING}
+        class Desk:
+            def __init__(self, limit): LIMITS[self] = limit
+            def read(self): return [RATE, LIMITS.get(self, 0), CAPS["rates"] is MISSING]
+            def save(self): return LOCK
+        desks, read = [put(Desk(limit)) for limit in (1, 2)], remote(lambda desk: desk.read())
+        CAPS["credit"] = 5
+        for RATE, LOCK in ((1, 0), (2, threading.Lock())):
+            see(get([read.remote(it) for it in desks]))
+        assert seen == [[[1, 1, True], [1, 2, True]], [[2, 1, True], [2, 2, True]]], seen
+        """,
+    "the value is in a list that has changed since": """
+        DESKS = []
+        class Desk:
+            def __init__(self): DESKS.append(self)
+            def is_open(self): return self in DESKS
+        see([call(lambda desk: desk.is_open(), it) for it in [put(Desk()), put(Desk())]])
+        assert seen == [[True, True]], seen
+        """,
+    "a method changes a cached result": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        settings().update(paths=2)
+        see(call(lambda: settings()["paths"]))
+        assert seen == [2], seen
+        """,
+    "the entries of a table are put after the value": """
+        CURVES = {"base": 2}
+        class Bond:
+            def price(self): return CURVES["base"] * 2
+        bond = tenure.put(Bond())
+        CURVES = {name: tenure.put(it) for name, it in CURVES.items()}
+        assert call(lambda bond: bond.price(), bond) == 4
+        """,
 }
 
 
@@ -133,6 +238,38 @@ def test_a_task_agrees_with_the_script_if(script, program):
 
 AGREES = "test_a_task_agrees_with_the_script_if"
 REMEDIES = {
+    f"{AGREES}[a rate changes beside a list of the values]": edit(
+        "get(desks[0]).read(), desks", "desks[0].read(), DESKS", names="__main__.DESKS"
+    ),
+    f"{AGREES}[the value is a key of a table that changes]": edit(
+        "limit(), handle", "limit(), put(desk)", names="__main__.LIMITS"
+    ),
+    f"{AGREES}[the value itself changes in a list]": edit(
+        "is_open(), desk)", "is_open(), put(DESKS[0]))", names="__main__.DESKS"
+    ),
+    f"{AGREES}[another global has the value too]": edit(
+        "lambda desk: [desk.is_open(), HOME in DESKS], desk",
+        "lambda: [HOME.is_open(), HOME in DESKS]",
+        names="__main__.DESKS",
+    ),
+    f"{AGREES}[the task reads the handle itself]": edit(
+        "get(DESK).is_open()", "DESKS[0].is_open()", names="__main__.DESKS"
+    ),
+    f"{AGREES}[the value keeps a global that changes]": edit(
+        "stressed(), bond)", "stressed(), put(Bond()))", names="__main__.MARKET"
+    ),
+    f"{AGREES}[the value is in a list that has changed since]": edit(
+        "[put(Desk()), put(Desk())]", "[Desk(), Desk()]", names="__main__.DESKS"
+    ),
+    f"{AGREES}[some variables cannot be sent apart from the value]": local(
+        "__main__.LIMITS", "__main__.LOCK"
+    ).naming("__main__.LIMITS"),
+    f"{AGREES}[the entries of a table are put after the value]": local("__main__.CURVES"),
+    f"{AGREES}[a method changes a cached result]": edit(
+        '@functools.cache\ndef settings(): return {"paths": 1}',
+        'SETTINGS = {"paths": 1}\ndef settings(): return SETTINGS',
+        names="settings",
+    ),
     f"{AGREES}[a value is added to a list after its put]": edit(
         "(), handle)", "(), desk)", names="__main__.DESKS"
     ),
