@@ -68,9 +68,9 @@ def test_what_a_call_sends_down_a_pipe_arrives_or_the_call_is_refused(printed, p
         """
         import multiprocessing, os, tempfile
         tempfile.tempdir = "/tmp"  # The test's own is too long for a socket's path.
-        __import__("tenure").local("tempfile.tempdir")
         reader, writer = multiprocessing.Pipe(duplex=False)
         import tenure
+        tenure.local("tempfile.tempdir")
         from concurrent.futures import ProcessPoolExecutor
         from tenure import Executor
 

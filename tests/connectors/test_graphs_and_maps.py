@@ -3,6 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit
 from support.scenes.restarts import restart_on
 
 pytestmark = REPRODUCTION
@@ -154,4 +155,11 @@ def test_a_package_finds_its_data_in_an_odd_folder_in_a_container(site, name):
 
 OPEN_CASES = {
     "test_a_package_finds_its_data_in_an_odd_folder_in_a_container[bracket]": "R182",
+}
+
+
+REMEDIES = {
+    "test_a_driver_goes_on_after_it_has_cut_the_file_of_a_map_short": edit(
+        "file.truncate(200_000)", "file.truncate(200_000); data.TABLE = None", "data.TABLE"
+    ),
 }

@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -167,7 +168,8 @@ def test_a_task_sees_a_mocks_new_return_value(printed, case):
     assert printed(main, case, rates=rates).split() == ["5", "6"]
 
 
-OPEN_CASES = {
-    "test_a_task_sees_a_mocks_new_return_value[plain]": "W256",
-    "test_a_task_sees_a_mocks_new_return_value[with_a_spec]": "W256",
+ONCE = "test_a_set_up_that_a_task_notes_in_a_default_runs_once_in_each_worker"
+REMEDIES = {
+    f"{ONCE}[from_two_callers]": local("fees.price"),
+    f"{ONCE}[child_through_a_table]": local("fees.book", "fees.TASKS"),
 }

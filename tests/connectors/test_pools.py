@@ -1285,7 +1285,9 @@ def test_a_failure_is_warned_of_only_if_its_future_is_dropped_unread(run):
 SAME = "test_a_program_prints_what_it_does_with_the_standard_pools"
 IMPORTED_FIRST = edit("\nstart()", "\ntenure.setup(__import__, 'reader'), start()", "reader.FIRST")
 REMEDIES = {
-    f"{SAME}[nor does it for Dask, unless only a function imports it]": local("lazy.RATE")
+    f"{SAME}[nor does it for Dask, unless only a function imports it]": local("lazy.RATE").naming(
+        "eager.RATE"
+    )
     + edit("start(), read()", "start(), IS_STANDARD or tenure.setup(__import__, 'eager'), read()"),
     f"{SAME}[a late import does not see what a call has changed in a large table]": IMPORTED_FIRST,
     f"{SAME}[nor what a call has changed in a frame]": IMPORTED_FIRST,

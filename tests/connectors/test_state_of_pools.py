@@ -177,6 +177,18 @@ def test_the_scripts_name_for_an_object_of_a_module_that_is_newer_than_the_pool_
     run(main)
 
 
+def test_a_function_of_the_script_that_a_module_holds_is_the_one_that_the_calls_have(run):
+    main = """
+        def price(): pass
+        def hook(): pass
+        def named(): pass
+        def read(): return config.PRICE is price, config.HOOKS.index(hook), config.BY_NAME["a"] is named
+        config.PRICE, config.HOOKS, config.BY_NAME = price, [int, hook], {"a": named}
+        assert executor(read) == (True, 1, True)
+        """
+    run(main)
+
+
 MODEL = """
     class Model:
         def __init__(self): self.rate, self.prices = 1, {}

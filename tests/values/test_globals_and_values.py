@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import send
+from support.remedies import local, send
 from support.scenes.identity import PRELUDE
 
 pytestmark = REPRODUCTION
@@ -263,10 +263,10 @@ OPEN_CASES = {
     "test_a_task_copies_an_object_as_the_script_has_told_copyreg[call]": "R191",
     "test_a_task_copies_an_object_as_the_script_has_told_copyreg[in_a_pool]": "R191",
     "test_the_method_of_an_argument_finds_numpys_nan_in_a_global": "R115",
-    "test_a_module_that_only_a_graph_imports_sees_its_initializer[threads]": "R193",
 }
 
 
 REMEDIES = {
+    "test_a_module_that_only_a_graph_imports_sees_its_initializer": local("rates.RATE"),
     "test_an_installed_packages_helper_sees_a_change_through_its_tasks_default": send("pricing.CURVE")
 }

@@ -67,6 +67,7 @@ def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterat
         _prepare(start, () if state is None else state.modules)
         if state is not None:
             worker.current.update(state)
+            worker.current.share_with_modules(state)
             _globals.of_the_running_task = worker.current.main_globals
         loaded = [load()]
         _state.check()

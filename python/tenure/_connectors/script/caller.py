@@ -10,6 +10,7 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from tenure import _classes, _pickling, _process, _state, _wrappers
+from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
 from tenure._connectors.script.variables import ATOMS, may_read, names_in, variables_of
@@ -78,11 +79,12 @@ class Script:
         self._checked: set[int] = set()
         """The pieces that have been compared with their values for this call."""
         self._inherited: _state.Snapshot | None = None
+        self._held: dict[int, list[held_functions.Held]] = {}
         self._snapshot: _state.Snapshot | None = None
         """The modules as they are for this call. It is taken only if a piece needs it."""
 
     def note_inherited(self, snapshot: _state.Snapshot) -> None:
-        self._inherited = snapshot
+        self._inherited, self._held = snapshot, held_functions.places(snapshot)
 
     def describe(self, mentions: Mentions) -> State:
         """The state now of what a call mentions, and of all that it leads to."""
@@ -101,7 +103,9 @@ class Script:
         state, self._arrays = walk.state(), []
         absent = self._variables.keys() - {it[:2] for it in state.variables}
         deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
-        return state._replace(deleted=tuple(sorted(deleted)), modules=self._modules_for(mentions, walk))
+        held = tuple((key, it) for key, places in self._held.items() if key in state.holders for it in places)
+        modules = *self._modules_for(mentions, walk), *(it.module for _, it in held)
+        return state._replace(deleted=tuple(sorted(deleted)), modules=modules, held=held)
 
     def _modules_for(self, mentions: Mentions, walk: "_Walk") -> tuple[str, ...]:
         assert self._inherited is not None

@@ -7,6 +7,7 @@ from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import _checksums, _native, _pickling, _state, _wrappers
+from tenure._connectors.script.held_functions import Held
 from tenure._native import ObjectRef
 
 
@@ -41,6 +42,8 @@ class State(NamedTuple):
     modules: tuple[str, ...] = ()
     """The job's modules that the call seems to use. A fork has them all, so a worker imports these before
     the initializer can change what their imports read. If one is missed, the check says so."""
+    held: tuple[tuple[int, Held], ...] = ()
+    """Those of its holders that the job's modules have too, and where."""
 
 
 class ModulesObject(NamedTuple):

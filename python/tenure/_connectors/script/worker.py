@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, NoReturn, cast
 from weakref import WeakValueDictionary
 
 from tenure import _classes, _main_module, _native, _state
+from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
 from tenure._native import ObjectRef
 from tenure._results import get
@@ -83,6 +84,7 @@ class Copy:
         """The variables that it can reach. Had it set one to the value that it had, that would not show."""
         self._state = State({}, {}, [], [], {})
         self._new_pieces: list[Piece] = []
+        self._shared: set[tuple[int, held_functions.Held]] = set()
 
     def update(self, state: State, wanted: int | None = None) -> Any:
         """Brings in what a call can reach. Returns the wanted piece, which lasts while it is referred to."""
@@ -107,6 +109,11 @@ class Copy:
         piece: Piece = self.update(state, number)
         self._of_initializer = {variable[:2] for variable in state.variables}
         return piece
+
+    def share_with_modules(self, state: State) -> None:
+        for key, place in set(state.held) - self._shared:
+            held_functions.replace(place, self._holders[key])
+        self._shared.update(state.held)
 
     def holder(self, key: int) -> Any:
         if key not in self._holders:
